@@ -25,10 +25,10 @@ const (
 	maxQueuedReports = 1024
 	// maxReportsPerSync bounds the time for which an alarm waits behind other reports.
 	maxReportsPerSync = 128
-	// greetingsPerSecond spreads the handshakes of 2,000 stations over 4 s.
-	greetingsPerSecond = 500
-	greetingInterval   = 2 * time.Second
-	pruneInterval      = time.Hour
+	// startupNotificationsPerSecond spreads the handshakes of 2,000 stations over 4 s.
+	startupNotificationsPerSecond = 500
+	startupNotificationInterval   = 2 * time.Second
+	pruneInterval                 = time.Hour
 	// diskCheckInterval of a storm's reports takes a few megabytes.
 	diskCheckInterval = time.Second
 )
@@ -150,16 +150,16 @@ func (c *Centre) Run(ctx context.Context) {
 	maintenance.Wait()
 }
 
-// greetStations repeats the greeting to each station until it has reported, or counts as silent.
+// greetStations repeats the startup notification to each station until it has reported, or counts as silent.
 func (c *Centre) greetStations(ctx context.Context) {
-	messages := rate.NewLimiter(greetingsPerSecond, 1)
-	rounds := rate.NewLimiter(rate.Every(greetingInterval), 1)
+	messages := rate.NewLimiter(startupNotificationsPerSecond, 1)
+	rounds := rate.NewLimiter(rate.Every(startupNotificationInterval), 1)
 	ctx, cancel := context.WithTimeout(ctx, silenceTimeout)
 	defer cancel()
 	for rounds.Wait(ctx) == nil {
 		for _, station := range c.GetFleet().Stations() {
 			if !station.IsCentre && !c.contacts.hasRecentContact(station.ID) && messages.Wait(ctx) == nil {
-				c.SendMessages([]feed.Envelope{{Peer: station.ID, Payload: feed.Encode(&feed.Greeting{})}})
+				c.SendMessages([]feed.Envelope{{Peer: station.ID, Payload: feed.Encode(&feed.StartupNotification{})}})
 			}
 		}
 	}

@@ -31,7 +31,7 @@ type overdueWatcher struct {
 func (c *Centre) watchOverdue(ctx context.Context) {
 	// Stations report what happened while the centre was down once they have been greeted.
 	select {
-	case <-time.After(time.Second * time.Duration(len(c.GetFleet().Stations())) / greetingsPerSecond):
+	case <-time.After(time.Second * time.Duration(len(c.GetFleet().Stations())) / startupNotificationsPerSecond):
 	case <-ctx.Done():
 	}
 	w := overdueWatcher{Centre: c, checking: map[decision.ID]bool{}, checked: make(chan decision.ID, maxOverdueChecks)}

@@ -136,8 +136,8 @@ type Record struct {
 	IsTimeUnverified bool
 	// TimeUnverifiedBy is the members that are known to have no means left to verify the time of their execution.
 	TimeUnverifiedBy protocol.MemberSet
-	// UnheardMembers reported results that no clock sample accompanied. Their timers may yet show a pause before the execution.
-	UnheardMembers protocol.MemberSet
+	// UnverifiedTimerMembers reported results that no clock sample accompanied. Their timers may yet show a pause before the execution.
+	UnverifiedTimerMembers protocol.MemberSet
 	// Timers is zero in a finished record.
 	Timers SavedTimers
 	// HasConflictingResult means that a controller's report was refused, and contradicts Result or Outcome.

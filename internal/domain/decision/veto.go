@@ -50,9 +50,9 @@ func (r *Record) GetVeto() Veto {
 	return veto
 }
 
-// GetShownVote returns Vote, apart from the NO with which an initiator ends a wait: that is no controller's
+// GetPublishedVote returns Vote, apart from the NO with which an initiator ends a wait: that is no controller's
 // choice, so the vote that it replaced stays.
-func (r *Record) GetShownVote() protocol.Vote {
+func (r *Record) GetPublishedVote() protocol.Vote {
 	switch {
 	case r.Reason == ReasonNoLocalVote:
 		return protocol.VoteNone

@@ -83,7 +83,7 @@ func (v *View) ExecuteNotAfter() time.Time { return v.ExecuteAt().Add(ExecuteWin
 // NewView describes a saved record, as seen at the station self.
 func NewView(record *Record, self fleet.StationID) View {
 	view := View{
-		Spec: record.Spec, Vote: record.GetShownVote(), Status: Status(record.Outcome),
+		Spec: record.Spec, Vote: record.GetPublishedVote(), Status: Status(record.Outcome),
 		Reason: record.Reason, Group: record.Group, Execution: record.Execution,
 		HeldUpBy: record.Spec.ListMembers(record.HeldUpBy),
 		Note:     record.Note, OpenedBy: record.OpenedBy, CancelledBy: record.CancelledBy,

@@ -52,7 +52,7 @@ type Link struct {
 	// spacing is the time between frames that the link's values last asked for.
 	spacing time.Duration
 	sent    *[sentFrameCount]sentFrame
-	fates   fateCell
+	fates   lossCounter
 	load    wire.Load
 	loadAt  time.Duration
 

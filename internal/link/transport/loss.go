@@ -18,7 +18,7 @@ const spacingBucketCount = 11
 // sent, so repeating more during a fade does not bias them.
 type lossEstimator struct {
 	// cells is indexed by spacing, and by whether the previous frame was lost.
-	cells     [spacingBucketCount][2]fateCell
+	cells     [spacingBucketCount][2]lossCounter
 	count     float64
 	decayedAt time.Duration
 	// last is the estimate as of lostAt, when a loss was last counted. arrivedCount frames have arrived since.
@@ -29,16 +29,16 @@ type lossEstimator struct {
 	longFades    longFadeEstimator
 }
 
-type fateCell struct{ count, lostCount, spacingSum float64 }
+type lossCounter struct{ count, lostCount, spacingSum float64 }
 
-func (c *fateCell) add(spacing time.Duration, isLost bool) {
+func (c *lossCounter) add(spacing time.Duration, isLost bool) {
 	c.count, c.spacingSum = c.count+1, c.spacingSum+spacing.Seconds()
 	if isLost {
 		c.lostCount++
 	}
 }
 
-func (c *fateCell) scale(factor float64) {
+func (c *lossCounter) scale(factor float64) {
 	c.count, c.lostCount, c.spacingSum = c.count*factor, c.lostCount*factor, c.spacingSum*factor
 }
 

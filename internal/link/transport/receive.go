@@ -46,15 +46,15 @@ func (l *Link) receiveFrame(now clock.Now, from netip.AddrPort, counter uint64, 
 	if isNewest && len(frame.Advert) > 0 {
 		t.emit(Event{Kind: EventAdvert, Link: l, Message: frame.Advert})
 	}
-	hasNews := l.receiveFragments(frame.Fragments)
+	hasNewData := l.receiveFragments(frame.Fragments)
 	for index := range frame.Entries {
 		entry := &frame.Entries[index]
 		c := l.getOrCreateChannel(entry)
 		if c == nil {
 			l.reader.applyEntry(nil, entry, counter)
-			hasNews = true
+			hasNewData = true
 		} else if l.reader.applyEntry(&c.in, entry, counter) {
-			hasNews = true
+			hasNewData = true
 			l.announceValue(c)
 		}
 	}
@@ -63,13 +63,13 @@ func (l *Link) receiveFrame(now clock.Now, from netip.AddrPort, counter uint64, 
 		for _, in := range t.changed {
 			l.announceValue(in.channel)
 		}
-		hasNews = hasNews || len(t.changed) > 0
+		hasNewData = hasNewData || len(t.changed) > 0
 	}
 	switch {
 	case frame.AckNow:
 		l.needsFullAck = true
 		l.scheduleAck(now.Mono)
-	case frame.AckSoon && (hasNews || l.getRedundancy().Fade > 0 && now.Mono-l.lastSentAt > l.path.roundTrip+l.path.getReorderTime()):
+	case frame.AckSoon && (hasNewData || l.getRedundancy().Fade > 0 && now.Mono-l.lastSentAt > l.path.roundTrip+l.path.getReorderTime()):
 		// Repeats that go on for longer than a round trip mean that the acknowledgement was lost.
 		l.scheduleAck(now.Mono + l.path.getAckWait())
 	}
@@ -99,7 +99,7 @@ func (l *Link) getOrCreateChannel(entry *wire.Entry) *Channel {
 	return c
 }
 
-func (l *Link) receiveFragments(fragments []wire.Fragment) (hasNews bool) {
+func (l *Link) receiveFragments(fragments []wire.Fragment) (hasNewData bool) {
 	for index := range fragments {
 		fragment := &fragments[index]
 		if fragment.Sequence == 0 {
@@ -107,7 +107,7 @@ func (l *Link) receiveFragments(fragments []wire.Fragment) (hasNews bool) {
 			continue
 		}
 		// A repeat means that the peer has missed the acknowledgement.
-		hasNews = true
+		hasNewData = true
 		body, first, isComplete := l.inbox.addFragment(fragment)
 		switch {
 		case !isComplete:
@@ -117,7 +117,7 @@ func (l *Link) receiveFragments(fragments []wire.Fragment) (hasNews bool) {
 			l.transport.emit(Event{Kind: EventMessage, Link: l, Message: body})
 		}
 	}
-	return hasNews
+	return hasNewData
 }
 
 func (l *Link) acceptChannel(handle wire.Handle, opening []byte) {

@@ -33,7 +33,7 @@ type ClassDelay struct {
 type Anomaly struct {
 	Station fleet.StationID
 	// IsCellWide means that Station is a relay, and that the anomaly applies to every station of its cell.
-	// IsReplaced means that it is a relay whose cell works without it, so new routes take the deputy.
+	// IsReplaced means that it is a relay whose cell works without it, so new routes take the secondary relay.
 	IsCellWide, IsReplaced, IsUnreachable bool
 	// IsSummary means that Station is a relay, and that Delay and Sync bound those of its members that the advert omits.
 	IsSummary bool

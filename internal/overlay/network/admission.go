@@ -14,12 +14,12 @@ import (
 
 // Plan returns the best plan for request, without reserving anything.
 func (n *Network) Plan(request planner.Request) (planner.Plan, error) {
-	return n.planner.Plan(request, n.survey.GetConditions())
+	return n.planner.Plan(request, n.linkState.GetConditions())
 }
 
 // MeetsMinGo reports whether the plan of start still reaches its min_go under the current conditions.
 func (n *Network) MeetsMinGo(start *planner.Start) bool {
-	return start.MeetsMinGo(n.survey.GetConditions())
+	return start.MeetsMinGo(n.linkState.GetConditions())
 }
 
 // CheckLoad returns CodeBusy for an overload that the station already knows of.
@@ -27,7 +27,7 @@ func (n *Network) CheckLoad(now clock.Now, isUrgent bool) error {
 	return n.gate.CheckLoad(now.Mono, n.getBusyShare(now.Mono), isUrgent)
 }
 
-// Debit counts an offer against the lease, from its opening call until the route's answer.
+// Debit counts an offer against the offer credit, from its opening call until the route's answer.
 func (n *Network) Debit(offer *wire.Offer) { n.gate.Debit(offer) }
 
 // RouteWait describes an opening call's wait for its route.
@@ -42,7 +42,7 @@ type RouteWait struct {
 // Originate distributes an offer that was passed to Debit, once the initiator has saved it. A dissemination.NoticeAnswer
 // follows. The opening call has spent inquiryTime before the decision's creation, and syncTime since.
 func (n *Network) Originate(now clock.Now, offer *wire.Offer, start *planner.Start, inquiryTime, syncTime time.Duration) RouteWait {
-	usualSyncTime := n.survey.GetSyncTime(n.transport.FindLink(n.config.Self.ID))
+	usualSyncTime := n.linkState.GetSyncTime(n.transport.FindLink(n.config.Self.ID))
 	timeout := max(n.gate.GetAnswerTimeout(offer, usualSyncTime, 0), start.RouteTime)
 	wait := RouteWait{IsSyncLate: syncTime > timeout/2, ExtendedUntil: clock.Never}
 	if offer.Pace.IsLossy {
@@ -64,7 +64,7 @@ func (n *Network) getBusyShare(now time.Duration) float64 {
 	if n.home == nil {
 		return 0
 	}
-	return n.getRelayBusyShare(now, n.survey.GetConditions().ChooseRelay(n.config.Self).ID)
+	return n.getRelayBusyShare(now, n.linkState.GetConditions().ChooseRelay(n.config.Self).ID)
 }
 
 func (n *Network) getRelayBusyShare(now time.Duration, relay fleet.StationID) float64 {
@@ -83,8 +83,8 @@ func (n *Network) getRelayBusyShare(now time.Duration, relay fleet.StationID) fl
 }
 
 func (h *host) Reserve(now clock.Now, offer *wire.Offer, relayIndex int, isForced bool) admission.Grant {
-	h.survey.RecordRoute(now.Mono, offer.Route)
-	if !isForced && !offer.Pace.IsLossy && offer.FindRelayIndex(offer.Spec.ID.Initiator()) == relayIndex && h.survey.RequestOmittedPaths(now.Mono, offer.Route) {
+	h.linkState.RecordRoute(now.Mono, offer.Route)
+	if !isForced && !offer.Pace.IsLossy && offer.FindRelayIndex(offer.Spec.ID.Initiator()) == relayIndex && h.linkState.RequestOmittedPaths(now.Mono, offer.Route) {
 		return admission.Grant{} // The initiator has yet to hear how slow a path of the route is.
 	}
 	if !isForced && (!h.gate.AllowRoute(now.Mono, offer, relayIndex, (*Network)(h).getRelayBusyShare) || !h.gate.AllowPeers(now.Mono, offer, relayIndex, h.getUnackedBytes)) {
@@ -125,13 +125,13 @@ func (n *Network) dispatchInvitations(now clock.Now) {
 	n.timers.Set(&n.dispatchTimer, n.gate.GetDispatchAt())
 }
 
-func (h *host) IsQueueing() bool { return h.survey.GetConditions().IsQueueing }
+func (h *host) IsQueueing() bool { return h.linkState.GetConditions().IsQueueing }
 
-func (h *host) GetSyncTime(l *transport.Link) time.Duration { return h.survey.GetSyncTime(l) }
+func (h *host) GetSyncTime(l *transport.Link) time.Duration { return h.linkState.GetSyncTime(l) }
 
 func (h *host) RecordLevelTime(now clock.Now, offer *wire.Offer, last, mean time.Duration, isCatchingUp bool) {
-	h.survey.RecordLevelTime(now.Mono, last, mean, func() prediction.LevelTime {
-		levelTime := h.planner.PredictLevelTime(offer, h.survey.GetConditions())
+	h.linkState.RecordLevelTime(now.Mono, last, mean, func() prediction.LevelTime {
+		levelTime := h.planner.PredictLevelTime(offer, h.linkState.GetConditions())
 		// Plans count on the gain from shorter intervals, which a relay with many late decisions cannot give.
 		if isCatchingUp && levelTime.Mean > 0 {
 			return levelTime.ScaleIntervals(wire.CatchUpIntervalRatio)

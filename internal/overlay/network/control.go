@@ -24,7 +24,7 @@ func getControlOverbooking(cell *placement.Cell) float64 {
 
 // getCellRate returns the bytes per second that the station's cell has been measured to carry.
 func (n *Network) getCellRate() float64 {
-	return n.home.Capacity.GetCellRate() * n.survey.GetConditions().GetCapacityShare(n.config.Self.ID)
+	return n.home.Capacity.GetCellRate() * n.linkState.GetConditions().GetCapacityShare(n.config.Self.ID)
 }
 
 // getOwnBudget returns the station's budget, at the rate that its relay's load allows. After an outage all
@@ -96,7 +96,7 @@ func (n *Network) GetReportRate() float64 {
 	switch {
 	case n.node.HasGuaranteedMember() || n.scheduler.HasGuarantee():
 		return reportShare * rate
-	case n.survey.GetConditions().Loss < maxGuaranteeLoss:
+	case n.linkState.GetConditions().Loss < maxGuaranteeLoss:
 		return idleReportShare * rate
 	default:
 		return 0

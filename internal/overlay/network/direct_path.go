@@ -54,7 +54,7 @@ func (n *Network) recordRelayMismatch(now clock.Now, source fleet.StationID) {
 }
 
 func (n *Network) getDirectAttemptDelay(destination fleet.StationID) time.Duration {
-	conditions := n.survey.GetConditions()
+	conditions := n.linkState.GetConditions()
 	for _, cell := range [...]*placement.Cell{n.home, n.placement.FindAreaCell(destination)} {
 		if cell == nil {
 			continue
@@ -63,7 +63,7 @@ func (n *Network) getDirectAttemptDelay(destination fleet.StationID) time.Durati
 			return outageAttemptDelay
 		}
 	}
-	if conditions.GetAnomaly(destination).IsUnreachable || n.survey.HasRelayResigned() {
+	if conditions.GetAnomaly(destination).IsUnreachable || n.linkState.HasRelayStoppedAdvertising() {
 		return mismatchAttemptDelay
 	}
 	return directAttemptDelay

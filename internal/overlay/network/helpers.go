@@ -17,7 +17,7 @@ func (h *host) ListHelpers(spec *decision.Spec) (helpers []fleet.StationID) {
 	own, lastResorts := h.home.Relay, []fleet.StationID{spec.ID.Initiator()}
 	for _, member := range spec.Members {
 		if cell := h.placement.FindAreaCell(member); cell != nil && cell != h.home {
-			relay := h.survey.GetConditions().ChooseRelay(cell.Relay).ID
+			relay := h.linkState.GetConditions().ChooseRelay(cell.Relay).ID
 			helpers = append(helpers, relay)
 			if member == spec.ID.Initiator() {
 				lastResorts = []fleet.StationID{relay, member}

@@ -62,7 +62,7 @@ type Network struct {
 	node      *dissemination.Node
 	planner   *planner.Planner
 	gate      *admission.Gate
-	survey    *linkstate.Survey
+	linkState *linkstate.Monitor
 	// dispatchTimer fires when the next decision in the gate's queue may invite its members.
 	dispatchTimer                              clock.Timer
 	ownControl, forwardedControl, spareControl scheduler.ControlBudget
@@ -87,11 +87,11 @@ func New(now clock.Now, config Config) *Network {
 	})
 	n.node = dissemination.NewNode(config.Self.ID, n.transport, &n.timers, (*host)(n))
 	n.planner = planner.New(config.Self, config.Fleet, config.MaxClockError)
-	n.survey = linkstate.New(now, linkstate.Config{
+	n.linkState = linkstate.New(now, linkstate.Config{
 		Transport: n.transport, Scheduler: n.scheduler, Timers: &n.timers, Random: config.Random,
 		AddLoad: func(now time.Duration, advert *wire.Advert) { n.gate.AddLoad(now, advert) },
 	})
-	n.gate, n.dispatchTimer.Fire = admission.NewGate(n.survey.GetConditions(), n.scheduler, config.Random.Float64()), n.dispatchInvitations
+	n.gate, n.dispatchTimer.Fire = admission.NewGate(n.linkState.GetConditions(), n.scheduler, config.Random.Float64()), n.dispatchInvitations
 	n.applyPlacement(now)
 	return n
 }
@@ -111,21 +111,21 @@ func (n *Network) applyPlacement(now clock.Now) {
 	n.placement, n.home, n.cell = p, p.FindAreaCell(self.ID), p.FindServedCell(self.ID)
 	n.scheduler.SetCapacity(p.GetCapacity(self))
 	n.gate.SetFleet(now.Mono, self, n.config.Fleet, p.GetCapacity(self))
-	n.survey.SetFleet(now, self, p)
+	n.linkState.SetFleet(now, self, p)
 }
 
 // IsMeasured reports whether plans can rest on measurements, or waiting for them has timed out.
-func (n *Network) IsMeasured(now time.Duration) bool { return n.survey.IsMeasured(now) }
+func (n *Network) IsMeasured(now time.Duration) bool { return n.linkState.IsMeasured(now) }
 
 // SetDiskFault takes in whether the station's disk is stalled or failing.
-func (n *Network) SetDiskFault(isFaulty bool) { n.survey.SetDiskFault(isFaulty) }
+func (n *Network) SetDiskFault(isFaulty bool) { n.linkState.SetDiskFault(isFaulty) }
 
 // RecordSync takes in how long a sync of the station's disk took.
-func (n *Network) RecordSync(elapsed time.Duration) { n.survey.RecordSync(elapsed) }
+func (n *Network) RecordSync(elapsed time.Duration) { n.linkState.RecordSync(elapsed) }
 
 // GetSyncProbeDelay returns how long after a sync plans need the time of another, if they do.
 func (n *Network) GetSyncProbeDelay() (delay time.Duration, isNeeded bool) {
-	return n.survey.GetSyncProbeDelay()
+	return n.linkState.GetSyncProbeDelay()
 }
 
 // Receive takes one datagram. Call Poll until it is empty before the next.
@@ -152,11 +152,11 @@ func (n *Network) Poll(now clock.Now) *Inbox {
 		case transport.EventMessage:
 			isValid = n.receiveEnvelope(now, event.Link, event.Message)
 		case transport.EventAdvert:
-			isValid = n.survey.ReceiveAdvert(now, event.Link, event.Message)
+			isValid = n.linkState.ReceiveAdvert(now, event.Link, event.Message)
 		case transport.EventConnected:
-			n.survey.MeasureLink(now, event.Link)
+			n.linkState.MeasureLink(now, event.Link)
 		case transport.EventReachability:
-			n.survey.HandleReachability(now)
+			n.linkState.HandleReachability(now)
 			isValid = n.node.HandleEvent(now, event)
 		default:
 			isValid = n.node.HandleEvent(now, event)
@@ -257,11 +257,11 @@ func (h *host) CheckCreationTime(now clock.Now, peer fleet.StationID, spec *deci
 }
 
 func (h *host) GetAdvert(l *transport.Link) (advert []byte, version uint32) {
-	return h.survey.GetAdvert(l)
+	return h.linkState.GetAdvert(l)
 }
 
 func (h *host) RecordRoundTrip(now clock.Now, l *transport.Link, sample transport.RoundTrip) (hasQueued bool) {
-	return h.survey.RecordRoundTrip(now, l, sample)
+	return h.linkState.RecordRoundTrip(now, l, sample)
 }
 
 func (h *host) GetBusyShare() float64 { return h.gate.GetBusyShare(h.now.Mono) }

@@ -87,12 +87,12 @@ const (
 	// busyShareCacheTime keeps the loop over the queue off the path of each frame.
 	busyShareCacheTime = 50 * time.Millisecond
 
-	// leaseTime of a relay's capacity may be in unconfirmed offers from one initiator. Refused offers
-	// keep counting against it, and are refunded at a rate of leaseShare of the capacity for the whole cell.
-	leaseTime  = 250 * time.Millisecond
-	leaseShare = 0.1
-	// The leases of a cell add up to leaseOverbooking times that, since few stations open in bursts at once.
-	leaseOverbooking = 4
+	// offerCreditTime of a relay's capacity may be in unconfirmed offers from one initiator. Refused offers
+	// keep counting against it, and are refunded at a rate of offerCreditShare of the capacity for the whole cell.
+	offerCreditTime  = 250 * time.Millisecond
+	offerCreditShare = 0.1
+	// The offer credits of a cell add up to offerCreditOverbooking times that, since few stations open in bursts at once.
+	offerCreditOverbooking = 4
 	// peerQueueTime is the traffic that the link of another relay is assumed to queue.
 	peerQueueTime = 50 * time.Millisecond
 )

@@ -28,10 +28,10 @@ type Gate struct {
 	conditions   *prediction.Conditions
 	scheduler    *scheduler.Scheduler
 	ledger       *Ledger
-	lease        Lease
+	offerCredit  OfferCredit
 	routeShedder shedder
-	// peerLeases holds the leases at other relays.
-	peerLeases map[fleet.StationID]*Lease
+	// peerOfferCredits holds the offer credits at other relays.
+	peerOfferCredits map[fleet.StationID]*OfferCredit
 	// periods counts the live decisions with each period.
 	periods map[time.Duration]int
 	// busyShare is valid until busyShareUntil.
@@ -43,8 +43,8 @@ type Gate struct {
 
 // NewGate returns a gate that needs a call of SetFleet. conditions must stay current, and phase is random from 0 to 1.
 func NewGate(conditions *prediction.Conditions, s *scheduler.Scheduler, phase float64) *Gate {
-	return &Gate{conditions: conditions, scheduler: s, ledger: NewLedger(Capacity{}), lease: Lease{shedder: shedder{phase}}, routeShedder: shedder{phase}, periods: map[time.Duration]int{},
-		peerLeases: map[fleet.StationID]*Lease{}}
+	return &Gate{conditions: conditions, scheduler: s, ledger: NewLedger(Capacity{}), offerCredit: OfferCredit{shedder: shedder{phase}}, routeShedder: shedder{phase}, periods: map[time.Duration]int{},
+		peerOfferCredits: map[fleet.StationID]*OfferCredit{}}
 }
 
 // SetFleet replaces the fleet, and the station's capacity in it. Reservations stay.
@@ -52,27 +52,29 @@ func (g *Gate) SetFleet(now time.Duration, self *fleet.Station, f *fleet.Fleet, 
 	g.self, g.fleet = self, f
 	g.ledger.SetCapacity(now, NewCapacity(self.ID, capacity))
 	if home := placement.Get(f).FindAreaCell(self.ID); home != nil {
-		g.lease.SetCapacity(NewCapacity(home.Relay.ID, home.Capacity), len(home.Members), scheduler.GetUsableRate(self.Link.Rate))
+		g.offerCredit.SetCapacity(NewCapacity(home.Relay.ID, home.Capacity), len(home.Members), scheduler.GetUsableRate(self.Link.Rate))
 	}
 }
 
 // CheckLoad returns CodeBusy for an overload that the initiator already knows of. busyShare is its relay's.
 func (g *Gate) CheckLoad(now time.Duration, busyShare float64, isUrgent bool) error {
-	if isUrgent && !g.lease.AllowUrgent(now) || !isUrgent && !g.lease.Allow(now, busyShare) {
+	if isUrgent && !g.offerCredit.AllowUrgent(now) || !isUrgent && !g.offerCredit.Allow(now, busyShare) {
 		return decision.NewRetryError(decision.CodeBusy, "the area's relays have no capacity for another decision now")
 	}
 	return nil
 }
 
-// Debit counts an offer against the initiator's lease, from its opening call until Settle.
-func (g *Gate) Debit(offer *wire.Offer) { g.lease.Debit(offer.GetOfferBytes(len(offer.Spec.Members))) }
+// Debit counts an offer against the initiator's offer credit, from its opening call until Settle.
+func (g *Gate) Debit(offer *wire.Offer) {
+	g.offerCredit.Debit(offer.GetOfferBytes(len(offer.Spec.Members)))
+}
 
 // Settle takes in that an offer has been answered, or will not be sent.
 func (g *Gate) Settle(now time.Duration, offer *wire.Offer, isRefused bool) {
 	offerBytes := offer.GetOfferBytes(len(offer.Spec.Members))
-	g.lease.Settle(now, offerBytes, isRefused)
+	g.offerCredit.Settle(now, offerBytes, isRefused)
 	if isRefused && offer.Pace.IsUrgent {
-		g.lease.RecordUrgentRefusal(now, offerBytes)
+		g.offerCredit.RecordUrgentRefusal(now, offerBytes)
 	}
 }
 
@@ -232,7 +234,7 @@ func (g *Gate) Relax(now time.Duration, reservation *Reservation, factor float64
 func (g *Gate) Release(now time.Duration, offer *wire.Offer, reservation *Reservation) {
 	g.ledger.Release(now, reservation)
 	if g.ledger.guaranteedCount == 0 && g.conditions.Placement.FindServedCell(g.self.ID) == nil {
-		g.scheduler.SetFloor(0) // A deputy gets no call of AddLoad.
+		g.scheduler.SetFloor(0) // A secondary relay gets no call of AddLoad.
 	}
 	switch period := offer.Pace.Period; {
 	case offer.Pace.Topology != wire.TopologyArea:

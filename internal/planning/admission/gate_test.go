@@ -16,7 +16,7 @@ import (
 	"github.com/pelham-grid/gonogo/internal/require"
 )
 
-func TestDeputyLowersItsIntervalScaleAfterItsLastDecision(t *testing.T) {
+func TestSecondaryRelayLowersItsIntervalScaleAfterItsLastDecision(t *testing.T) {
 	stations := make([]fleet.Station, 2)
 	for index := range stations {
 		stations[index] = fleet.Station{
@@ -27,10 +27,10 @@ func TestDeputyLowersItsIntervalScaleAfterItsLastDecision(t *testing.T) {
 	f, err := fleet.New(stations)
 	require.NoError(t, err)
 	p := placement.Get(f)
-	deputy := p.FindAreaCell(1).Deputy
-	s := scheduler.New(p.GetCapacity(deputy))
+	secondaryRelay := p.FindAreaCell(1).SecondaryRelay
+	s := scheduler.New(p.GetCapacity(secondaryRelay))
 	gate := NewGate(&prediction.Conditions{Placement: p}, s, 0)
-	gate.SetFleet(0, deputy, f, p.GetCapacity(deputy))
+	gate.SetFleet(0, secondaryRelay, f, p.GetCapacity(secondaryRelay))
 	reservation := gate.ledger.Reserve(0, decision.ID{}, Cost{}, true)
 	s.SetFloor(1)
 	gate.Release(0, &wire.Offer{}, reservation)

@@ -12,10 +12,10 @@ import (
 )
 
 // isCongested reports whether the relay's cell lacks capacity. Its delays are then queues, and say nothing of any link.
-func (s *Survey) isCongested() bool { return s.lostCapacity > loadStep }
+func (s *Monitor) isCongested() bool { return s.lostCapacity > loadStep }
 
 // listOwnAnomalies returns how the relay's cell and its members differ from what is usual.
-func (s *Survey) listOwnAnomalies() (anomalies []wire.Anomaly) {
+func (s *Monitor) listOwnAnomalies() (anomalies []wire.Anomaly) {
 	s.lostCapacity += (1 - s.config.Scheduler.GetCapacityShare() - s.lostCapacity) * capacityGain
 	cellExcess := s.getCellExcess()
 	// A round trip has four crossings, two at each end.
@@ -50,7 +50,7 @@ func (s *Survey) listOwnAnomalies() (anomalies []wire.Anomaly) {
 
 // getCellExcess returns the part of the members' excess that is the tower's or the relay's own. That is their
 // median, unless some link has been as fast as usual since they became slow.
-func (s *Survey) getCellExcess() float64 {
+func (s *Monitor) getCellExcess() float64 {
 	excesses := make([]float64, 0, len(s.cell.Members))
 	var slowSince time.Duration
 	for _, member := range s.cell.Members {
@@ -73,13 +73,13 @@ func (s *Survey) getCellExcess() float64 {
 }
 
 // isUsed reports whether the peer of l is a relay that this one's next decisions are likely to pass.
-func (s *Survey) isUsed(now time.Duration, l *transport.Link) bool {
+func (s *Monitor) isUsed(now time.Duration, l *transport.Link) bool {
 	return now < s.ensurePeer(l.Peer().ID).usedUntil || slices.Contains(s.measuredPeers, l.Peer())
 }
 
 // appendPeerAnomalies adds those of other cells to the relay's own, as far as an advert has room. It also returns
 // the paths that the relay has measured itself.
-func (s *Survey) appendPeerAnomalies(now clock.Now, anomalies []wire.Anomaly, pooled *wire.Advert) (all, ownPaths []wire.Anomaly) {
+func (s *Monitor) appendPeerAnomalies(now clock.Now, anomalies []wire.Anomaly, pooled *wire.Advert) (all, ownPaths []wire.Anomaly) {
 	// With most of its members lost or slow, the relay cannot tell another's fault from its own.
 	isImpaired := 2*len(anomalies) > len(s.home.Members) || len(anomalies) > 0 && anomalies[0].IsCellWide && anomalies[0].Delay > 0
 	var unused, deputies []wire.Anomaly
@@ -88,11 +88,11 @@ func (s *Survey) appendPeerAnomalies(now clock.Now, anomalies []wire.Anomaly, po
 		if cell == nil || cell == s.home || cell.Relay.ID != l.Peer().ID {
 			continue
 		}
-		var reported, deputyReported []wire.Anomaly
-		deputy := s.findDeputyReport(cell)
-		hasActingDeputy := deputy != nil && now.Mono-deputy.heardAt < advertLifetime
-		if hasActingDeputy {
-			deputyReported = slices.DeleteFunc(slices.Clone(deputy.advert.Anomalies), isPath)
+		var reported, secondaryRelayReported []wire.Anomaly
+		secondaryRelay := s.findSecondaryRelayReport(cell)
+		hasActingSecondaryRelay := secondaryRelay != nil && now.Mono-secondaryRelay.heardAt < advertLifetime
+		if hasActingSecondaryRelay {
+			secondaryRelayReported = slices.DeleteFunc(slices.Clone(secondaryRelay.advert.Anomalies), isPath)
 		} else if p := s.ensurePeer(l.Peer().ID); now.Mono-p.heardAt < advertLifetime {
 			if reported = p.advert.Anomalies; slices.ContainsFunc(reported, isPath) {
 				reported = slices.DeleteFunc(slices.Clone(reported), isPath)
@@ -106,16 +106,16 @@ func (s *Survey) appendPeerAnomalies(now clock.Now, anomalies []wire.Anomaly, po
 			l.SetRole(now, role)
 		}
 		if isImpaired || !s.isUsed(now.Mono, l) {
-			if hasActingDeputy && !isImpaired {
+			if hasActingSecondaryRelay && !isImpaired {
 				reported, _ = s.reviewRelay(now, cell, nil)
 			} else {
-				s.watchWitness(now, cell, s.needsDeputyLink(now.Mono, cell))
+				s.watchWitness(now, cell, s.needsSecondaryRelayLink(now.Mono, cell))
 			}
-			unused = append(append(unused, reported...), deputyReported...)
+			unused = append(append(unused, reported...), secondaryRelayReported...)
 			continue
 		}
 		reported, _ = s.reviewRelay(now, cell, reported)
-		anomalies, deputies = append(append(anomalies, reported...), deputyReported...), s.appendSlowDeputy(deputies, cell, reported)
+		anomalies, deputies = append(append(anomalies, reported...), secondaryRelayReported...), s.appendSlowSecondaryRelay(deputies, cell, reported)
 	}
 	ownPaths = s.listPathAnomalies(now.Mono, slices.Concat(anomalies, unused))
 	anomalies = append(s.limitAnomalies(slices.Concat(anomalies, deputies, ownPaths, s.listRemotePaths(now.Mono, ownPaths))), unused...)
@@ -125,7 +125,7 @@ func (s *Survey) appendPeerAnomalies(now clock.Now, anomalies []wire.Anomaly, po
 // reviewRelay adds the state of a cell's relay to reported, which it does not modify. A relay that is lost
 // or slow is replaced once this station's path to another station of the cell shows neither fault. A lost one
 // at another tower is also replaced across a slow path, which a helper would have to cross too. While isWatching, the result may change without an event.
-func (s *Survey) reviewRelay(now clock.Now, cell *placement.Cell, reported []wire.Anomaly) (anomalies []wire.Anomaly, isWatching bool) {
+func (s *Monitor) reviewRelay(now clock.Now, cell *placement.Cell, reported []wire.Anomaly) (anomalies []wire.Anomaly, isWatching bool) {
 	isOfCell := func(a wire.Anomaly) bool { return a.IsCellWide && a.Station == cell.Relay.ID }
 	relay, anomaly := s.config.Transport.EnsureLink(cell.Relay.ID), wire.Anomaly{Station: cell.Relay.ID}
 	if index := slices.IndexFunc(reported, isOfCell); index >= 0 {
@@ -158,19 +158,19 @@ func (s *Survey) reviewRelay(now clock.Now, cell *placement.Cell, reported []wir
 		return isOfCell(a) || (anomaly.IsReplaced || anomaly.IsUnreachable) && s.conditions.Placement.FindAreaCell(a.Station) == cell
 	})
 	if anomaly.IsReplaced && !anomaly.IsUnreachable && lostCapacity > loadStep {
-		// The stations of the cell follow the interval scale of their relay for as long as they hear it, also toward the deputy.
+		// The stations of the cell follow the interval scale of their relay for as long as they hear it, also toward the secondary relay.
 		others = append(others, wire.Anomaly{Station: cell.Relay.ID, IsCellWide: true, LostCapacity: lostCapacity})
 	}
 	return append(others, anomaly), true
 }
 
 // watchWitness keeps a link open, if isNeeded, to the station that shows whether a cell works without its
-// relay. That is the deputy, which can then reach this station behind a NAT. It returns the link, or nil.
-func (s *Survey) watchWitness(now clock.Now, cell *placement.Cell, isNeeded bool) *transport.Link {
-	witness := cell.Deputy
+// relay. That is the secondary relay, which can then reach this station behind a NAT. It returns the link, or nil.
+func (s *Monitor) watchWitness(now clock.Now, cell *placement.Cell, isNeeded bool) *transport.Link {
+	witness := cell.SecondaryRelay
 	if witness != nil && witness.ID == s.self.ID {
 		witness = nil
-		if index := slices.IndexFunc(cell.Members, func(m *fleet.Station) bool { return m != cell.Relay && m != cell.Deputy }); index >= 0 {
+		if index := slices.IndexFunc(cell.Members, func(m *fleet.Station) bool { return m != cell.Relay && m != cell.SecondaryRelay }); index >= 0 {
 			witness = cell.Members[index]
 		}
 	}

@@ -27,7 +27,7 @@ func getRank(anomaly wire.Anomaly) int {
 
 // limitAnomalies reduces anomalies, which it reorders, to what an advert holds. The least slow members of each
 // cell become one summary, so that no plan underestimates them.
-func (s *Survey) limitAnomalies(anomalies []wire.Anomaly) []wire.Anomaly {
+func (s *Monitor) limitAnomalies(anomalies []wire.Anomaly) []wire.Anomaly {
 	compareRanks := func(a, b wire.Anomaly) int { return cmp.Compare(getRank(a), getRank(b)) }
 	if len(anomalies) <= wire.MaxAnomalies {
 		slices.SortStableFunc(anomalies, compareRanks)

@@ -88,15 +88,15 @@ func TestAnomalyNeedsLastingOutliersAndEndsWithOneUsualSample(t *testing.T) {
 	}
 }
 
-func TestDeputyReplacesALostOrSlowRelayUntilItRecovers(t *testing.T) {
+func TestSecondaryRelayReplacesALostOrSlowRelayUntilItRecovers(t *testing.T) {
 	for name, fault := range map[string]*station{"lost": {isCut: true}, "slow": {addedDelay: faultDelay}} {
 		t.Run(name, func(t *testing.T) {
 			c := startCluster(t)
-			relay, deputy := c.cells[0][0], c.cells[0][1]
+			relay, secondaryRelay := c.cells[0][0], c.cells[0][1]
 			relay.isCut, relay.addedDelay = fault.isCut, fault.addedDelay
 			c.advance(detectionTime)
-			c.requireRelay(c.cells[0][1:], deputy)
-			c.requireRelay(c.cells[1], deputy)
+			c.requireRelay(c.cells[0][1:], secondaryRelay)
+			c.requireRelay(c.cells[1], secondaryRelay)
 			c.requireUsualClass()
 			relay.isCut, relay.addedDelay = false, 0
 			c.advance(detectionTime)

@@ -21,7 +21,7 @@ func getPoolingError(measured, pooled []wire.ClassDelay) (delay time.Duration) {
 
 // getOwnLinkExcess returns what a crossing of the relay's link takes beyond cellDelay. Round trips to the members cannot
 // tell which end is slow, so cellDelay splits their excess evenly. Those to other relays cross no member's link.
-func (s *Survey) getOwnLinkExcess(cellDelay time.Duration) time.Duration {
+func (s *Monitor) getOwnLinkExcess(cellDelay time.Duration) time.Duration {
 	if cellDelay == 0 || s.isCongested() {
 		return 0
 	}

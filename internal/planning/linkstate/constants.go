@@ -35,14 +35,14 @@ const (
 	startWindowCount      = 4
 	measurementRoundTrips = 8
 	announceTimeout       = 4 * time.Second
-	// A deputy takes over the survey if its relay is still unreachable takeoverDelay after another peer has answered.
+	// A secondary relay takes over the monitor if its relay is still unreachable takeoverDelay after another peer has answered.
 	takeoverDelay = 4 * time.Second
 	// minFirstSamples round trips end the first measurement on slow links.
 	minFirstSamples = 24
 
-	// surveyPeriod is the time between a relay's summaries, and firstSurveyPeriod before it has measured.
-	surveyPeriod      = 250 * time.Millisecond
-	firstSurveyPeriod = 100 * time.Millisecond
+	// monitorPeriod is the time between a relay's summaries, and firstMonitorPeriod before it has measured.
+	monitorPeriod      = 250 * time.Millisecond
+	firstMonitorPeriod = 100 * time.Millisecond
 	// advertLifetime is how long another relay's measurements count, and queueingLifetime its queue.
 	advertLifetime   = time.Minute
 	queueingLifetime = 4 * time.Second

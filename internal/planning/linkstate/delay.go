@@ -101,7 +101,7 @@ func (d *linkDelay) addOutlier(now time.Duration, excess float64) {
 }
 
 // getClassMoments returns what a round trip to peer usually adds to its nominal time. Its weight is zero if that is unknown.
-func (s *Survey) getClassMoments(peer *fleet.Station) moments {
+func (s *Monitor) getClassMoments(peer *fleet.Station) moments {
 	c := &s.conditions
 	ownClass, peerClass := c.Placement.GetClass(s.self), c.Placement.GetClass(peer)
 	if !c.IsMeasured || max(ownClass, peerClass) >= len(c.Classes) {
@@ -113,13 +113,13 @@ func (s *Survey) getClassMoments(peer *fleet.Station) moments {
 }
 
 // getTolerance returns how much longer than usual a round trip to peer may be without a standing queue.
-func (s *Survey) getTolerance(peer *fleet.Station) time.Duration {
+func (s *Monitor) getTolerance(peer *fleet.Station) time.Duration {
 	slowest := fleet.Link{Rate: min(s.self.Link.Rate, peer.Link.Rate, cmp.Or(s.self.Tower.Rate, peer.Link.Rate))}
 	return minQueueDelay + slowest.GetSendTime(queueFrameCount*scheduler.FrameBytes)
 }
 
 // RecordRoundTrip implements transport.Host.
-func (s *Survey) RecordRoundTrip(now clock.Now, l *transport.Link, sample transport.RoundTrip) (hasQueued bool) {
+func (s *Monitor) RecordRoundTrip(now clock.Now, l *transport.Link, sample transport.RoundTrip) (hasQueued bool) {
 	delay, class, tolerance := &s.ensurePeer(l.Peer().ID).delay, s.getClassMoments(l.Peer()), s.getTolerance(l.Peer())
 	seconds, deviation := (sample.Elapsed - sample.Nominal).Seconds(), math.Sqrt(class.variance)
 	if class.weight < minFirstSamples {
@@ -170,7 +170,7 @@ func (s *Survey) RecordRoundTrip(now clock.Now, l *transport.Link, sample transp
 }
 
 // reactToOutlier has a relay confirm a member's first outlier at once, and then check the whole cell.
-func (s *Survey) reactToOutlier(now clock.Now, l *transport.Link, outlierCount int) {
+func (s *Monitor) reactToOutlier(now clock.Now, l *transport.Link, outlierCount int) {
 	switch {
 	case !l.GetRole().IsInCell:
 	case outlierCount == 1:
@@ -181,7 +181,7 @@ func (s *Survey) reactToOutlier(now clock.Now, l *transport.Link, outlierCount i
 }
 
 // getExcess returns the seconds by which a round trip to peer is known to be longer than usual for its class.
-func (s *Survey) getExcess(peer *fleet.Station) float64 {
+func (s *Monitor) getExcess(peer *fleet.Station) float64 {
 	delay, class := &s.ensurePeer(peer.ID).delay, s.getClassMoments(peer)
 	excess := delay.usual.mean - class.mean
 	switch jitterExcess := max(delay.history.getJitterExcess(class), delay.getRecentExcess()); {
@@ -197,7 +197,7 @@ func (s *Survey) getExcess(peer *fleet.Station) float64 {
 }
 
 // measureClasses splits the relay's round trips into one crossing of each class of link.
-func (s *Survey) measureClasses() []wire.ClassDelay {
+func (s *Monitor) measureClasses() []wire.ClassDelay {
 	p := s.conditions.Placement
 	var links, remoteLinks [wire.MaxClasses][]moments
 	var nominals [wire.MaxClasses]float64
@@ -235,7 +235,7 @@ func (s *Survey) measureClasses() []wire.ClassDelay {
 
 // getOwnCrossing returns the relay's part of the round trips, each of which crosses both links twice.
 // Without a peer of its own class, the relay takes its part in proportion to the nominal delays.
-func (s *Survey) getOwnCrossing(roundTrips []moments, nominals []float64) moments {
+func (s *Monitor) getOwnCrossing(roundTrips []moments, nominals []float64) moments {
 	if same := roundTrips[s.conditions.Placement.GetClass(s.self)]; same.weight > 0 {
 		return moments{same.mean / 4, same.variance / 4, same.weight}
 	}

@@ -10,12 +10,12 @@ import (
 
 func TestFewSamplesOfTheOwnClassDoNotHideTheJitterOfAnother(t *testing.T) {
 	c := newCluster(t)
-	relay, deputy := c.cells[0][0], c.cells[0][1]
+	relay, secondaryRelay := c.cells[0][0], c.cells[0][1]
 	var stations []fleet.Station
 	for _, s := range c.stations {
 		station := *s.self
 		relay.ensurePeer(station.ID).delay.usual = moments{variance: 0.05, weight: 16}
-		if s != relay && s != deputy {
+		if s != relay && s != secondaryRelay {
 			station.Link.Class, relay.ensurePeer(station.ID).delay.usual.variance = "other", 0.023
 		}
 		stations = append(stations, station)

@@ -10,7 +10,7 @@ import (
 )
 
 // IsMeasured reports whether plans can rest on measurements, or waiting for them has timed out.
-func (s *Survey) IsMeasured(now time.Duration) bool {
+func (s *Monitor) IsMeasured(now time.Duration) bool {
 	if s.home == nil || s.conditions.IsMeasured || now-s.startedAt >= s.getMeasurementTimeout()+announceTimeout {
 		return true
 	}
@@ -18,7 +18,7 @@ func (s *Survey) IsMeasured(now time.Duration) bool {
 }
 
 // MeasureLink starts the first measurement of a link that has just connected, if the relay needs one.
-func (s *Survey) MeasureLink(now clock.Now, l *transport.Link) {
+func (s *Monitor) MeasureLink(now clock.Now, l *transport.Link) {
 	switch isMeasuredPeer := slices.Contains(s.measuredPeers, l.Peer()); {
 	case l.GetRole().IsInCell:
 		l.Measure(now, max(memberProbeCount, 2*minFirstSamples/max(len(s.cell.Members)-1, 1)))
@@ -30,10 +30,10 @@ func (s *Survey) MeasureLink(now clock.Now, l *transport.Link) {
 }
 
 // isCellSmall reports whether the relay has too few members to measure, and so relies on its links to other relays.
-func (s *Survey) isCellSmall() bool { return len(s.cell.Members) < minFirstSamples/peerProbeCount }
+func (s *Monitor) isCellSmall() bool { return len(s.cell.Members) < minFirstSamples/peerProbeCount }
 
 // hasMeasured reports whether the first measurement is complete, or has minFirstSamples and takes too long.
-func (s *Survey) hasMeasured(now time.Duration, classes []wire.ClassDelay) bool {
+func (s *Monitor) hasMeasured(now time.Duration, classes []wire.ClassDelay) bool {
 	sampleCount, elapsed := 0, now-s.startedAt
 	for _, class := range classes {
 		sampleCount += class.SampleCount
@@ -48,7 +48,7 @@ func (s *Survey) hasMeasured(now time.Duration, classes []wire.ClassDelay) bool 
 }
 
 // getMeasurementTimeout leaves the stations of a slow cell the time to contact their relay one by one.
-func (s *Survey) getMeasurementTimeout() time.Duration {
+func (s *Monitor) getMeasurementTimeout() time.Duration {
 	if s.home == nil {
 		return measurementTimeout
 	}

@@ -30,7 +30,7 @@ var testLink = fleet.Link{Rate: 1_000_000, Delay: 20 * time.Millisecond}
 
 // station is one process, and the Host of its transport.
 type station struct {
-	*Survey
+	*Monitor
 	timers clock.Timers
 	wakeAt time.Duration
 	// addedDelay, and a uniform delay of up to addedJitter, apply to each crossing of the station's link.
@@ -50,7 +50,7 @@ type cluster struct {
 	testing.TB
 	random *rand.Rand
 	now    clock.Now
-	// stations is in order of ID. Each of the two cells lists its relay, its deputy and then its other members.
+	// stations is in order of ID. Each of the two cells lists its relay, its secondary relay and then its other members.
 	stations []*station
 	cells    [2][]*station
 	inFlight clock.Queue[datagram]
@@ -80,16 +80,16 @@ func newCluster(t testing.TB) *cluster {
 		config.Transport = transport.New(transport.Config{
 			Self: self, Fleet: f, Sessions: sessions, Scheduler: config.Scheduler, Clocks: &clockoffset.Estimator{}, Random: c.random, Host: s,
 		})
-		s.Survey = New(c.now, config)
+		s.Monitor = New(c.now, config)
 		s.SetFleet(c.now, self, p)
 		s.RecordSync(usualSync)
 		c.stations = append(c.stations, s)
 	}
 	for index := range c.cells {
 		cell := c.stations[index*cellSize].home
-		relay, deputy := c.stations[cell.Relay.ID-1], c.stations[cell.Deputy.ID-1]
-		others := slices.DeleteFunc(slices.Clone(c.stations), func(s *station) bool { return s.home != cell || s == relay || s == deputy })
-		c.cells[index] = append([]*station{relay, deputy}, others...)
+		relay, secondaryRelay := c.stations[cell.Relay.ID-1], c.stations[cell.SecondaryRelay.ID-1]
+		others := slices.DeleteFunc(slices.Clone(c.stations), func(s *station) bool { return s.home != cell || s == relay || s == secondaryRelay })
+		c.cells[index] = append([]*station{relay, secondaryRelay}, others...)
 	}
 	return c
 }

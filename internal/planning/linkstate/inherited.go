@@ -7,18 +7,18 @@ import (
 	"github.com/pelham-grid/gonogo/internal/planning/placement"
 )
 
-// An acting deputy keeps each anomaly of its relay's last advert until it has evidence as good as the relay had. A busy
-// link gives few undisturbed samples, and relays of earlier versions send a deputy no advert.
+// An acting secondary relay keeps each anomaly of its relay's last advert until it has evidence as good as the relay had. A busy
+// link gives few undisturbed samples, and relays of earlier versions send a secondary relay no advert.
 
 // listInheritedAnomalies returns the current anomalies, without what the relay has measured of its own cell.
-func (s *Survey) listInheritedAnomalies() []wire.Anomaly {
+func (s *Monitor) listInheritedAnomalies() []wire.Anomaly {
 	return slices.DeleteFunc(slices.Clone(s.conditions.Anomalies), func(anomaly wire.Anomaly) bool {
 		return !anomaly.IsPath && s.conditions.Placement.FindAreaCell(anomaly.Station) == s.home
 	})
 }
 
-// reviewInherited removes the inherited anomalies that the deputy has measured or heard anew.
-func (s *Survey) reviewInherited() {
+// reviewInherited removes the inherited anomalies that the secondary relay has measured or heard anew.
+func (s *Monitor) reviewInherited() {
 	s.takeover.inherited = slices.DeleteFunc(s.takeover.inherited, func(anomaly wire.Anomaly) bool {
 		if anomaly.Station != 0 {
 			cell := s.conditions.Placement.FindAreaCell(anomaly.Station)
@@ -27,7 +27,7 @@ func (s *Survey) reviewInherited() {
 		// The entry stands for all towers, of which the nearest reachable ones are a sample.
 		isReplaced := true
 		for _, relay := range s.measuredPeers {
-			if cell := s.conditions.Placement.FindAreaCell(relay.ID); s.config.Transport.FindLink(relay.ID).IsReachable() || s.findDeputyReport(cell) != nil {
+			if cell := s.conditions.Placement.FindAreaCell(relay.ID); s.config.Transport.FindLink(relay.ID).IsReachable() || s.findSecondaryRelayReport(cell) != nil {
 				isReplaced = s.checkEvidence(cell, anomaly) && isReplaced
 			}
 		}
@@ -35,9 +35,9 @@ func (s *Survey) reviewInherited() {
 	})
 }
 
-// checkEvidence reports whether the deputy's own knowledge of cell replaces anomaly. It requests the probes that a path still needs.
-func (s *Survey) checkEvidence(cell *placement.Cell, anomaly wire.Anomaly) (isSufficient bool) {
-	reporter := s.findDeputyReport(cell)
+// checkEvidence reports whether the secondary relay's own knowledge of cell replaces anomaly. It requests the probes that a path still needs.
+func (s *Monitor) checkEvidence(cell *placement.Cell, anomaly wire.Anomaly) (isSufficient bool) {
+	reporter := s.findSecondaryRelayReport(cell)
 	if reporter == nil {
 		reporter = s.ensurePeer(cell.Relay.ID)
 	}

@@ -14,7 +14,7 @@ import (
 
 // listPathAnomalies returns what the paths to other towers add to a hop, beyond the anomalies of the relays at
 // both ends. The classes rest on round trips within cells, which cross no such path.
-func (s *Survey) listPathAnomalies(now time.Duration, anomalies []wire.Anomaly) (paths []wire.Anomaly) {
+func (s *Monitor) listPathAnomalies(now time.Duration, anomalies []wire.Anomaly) (paths []wire.Anomaly) {
 	known := prediction.Conditions{Advert: wire.Advert{Anomalies: anomalies}, Placement: s.conditions.Placement}
 	ownDelay := known.GetAnomaly(s.self.ID).Delay
 	var delays []time.Duration
@@ -24,12 +24,12 @@ func (s *Survey) listPathAnomalies(now time.Duration, anomalies []wire.Anomaly) 
 		if cell == nil || cell.Relay.ID != relay.ID || known.HaveSameTower(s.self, relay) {
 			continue
 		}
-		// The history of a lost relay stands for the path until the link to its deputy has one.
+		// The history of a lost relay stands for the path until the link to its secondary relay has one.
 		remote := relay
 		excess, isKnown := s.measurePathExcess(relay)
-		if !l.IsReachable() && cell.Deputy != nil && s.config.Transport.FindLink(cell.Deputy.ID).IsReachable() {
-			if deputyExcess, isDeputyKnown := s.measurePathExcess(cell.Deputy); isDeputyKnown {
-				remote, excess, isKnown = cell.Deputy, deputyExcess, true
+		if !l.IsReachable() && cell.SecondaryRelay != nil && s.config.Transport.FindLink(cell.SecondaryRelay.ID).IsReachable() {
+			if secondaryRelayExcess, isSecondaryRelayKnown := s.measurePathExcess(cell.SecondaryRelay); isSecondaryRelayKnown {
+				remote, excess, isKnown = cell.SecondaryRelay, secondaryRelayExcess, true
 			}
 		}
 		if !isKnown {
@@ -63,7 +63,7 @@ func (s *Survey) listPathAnomalies(now time.Duration, anomalies []wire.Anomaly) 
 
 // measurePathExcess returns the seconds by which round trips to a station of another tower exceed their class. It uses
 // only the history, which is free of both ends' queues, and requests a probe if that is too short and has a slow sample.
-func (s *Survey) measurePathExcess(remote *fleet.Station) (excess float64, isKnown bool) {
+func (s *Monitor) measurePathExcess(remote *fleet.Station) (excess float64, isKnown bool) {
 	delay, class := &s.ensurePeer(remote.ID).delay, s.getClassMoments(remote)
 	history := &delay.history
 	if len(history.samples) < minHistorySamples {
@@ -77,18 +77,18 @@ func (s *Survey) measurePathExcess(remote *fleet.Station) (excess float64, isKno
 	return max(history.getBaseExcess(class, s.getTolerance(remote).Seconds()), history.getJitterExcess(class), history.getMedianExcess(class)), true
 }
 
-// appendSlowDeputy adds an anomaly for the deputy of a lost relay at another tower, if its round trips are longer than those
-// to that relay were. Either the path or the deputy's own link has slowed down, and plans must cover both.
-func (s *Survey) appendSlowDeputy(deputies []wire.Anomaly, cell *placement.Cell, reported []wire.Anomaly) []wire.Anomaly {
-	if cell.Deputy == nil || !slices.ContainsFunc(reported, func(a wire.Anomaly) bool { return a.Station == cell.Relay.ID && a.IsReplaced && a.IsUnreachable }) {
+// appendSlowSecondaryRelay adds an anomaly for the secondary relay of a lost relay at another tower, if its round trips are longer than those
+// to that relay were. Either the path or the secondary relay's own link has slowed down, and plans must cover both.
+func (s *Monitor) appendSlowSecondaryRelay(deputies []wire.Anomaly, cell *placement.Cell, reported []wire.Anomaly) []wire.Anomaly {
+	if cell.SecondaryRelay == nil || !slices.ContainsFunc(reported, func(a wire.Anomaly) bool { return a.Station == cell.Relay.ID && a.IsReplaced && a.IsUnreachable }) {
 		return deputies
 	}
-	delay := &s.ensurePeer(cell.Deputy.ID).delay
+	delay := &s.ensurePeer(cell.SecondaryRelay.ID).delay
 	pathExcess, isKnown := s.measurePathExcess(cell.Relay)
-	if delay.outlierCount == 0 || isKnown && delay.excess <= pathExcess+s.getTolerance(cell.Deputy).Seconds() {
+	if delay.outlierCount == 0 || isKnown && delay.excess <= pathExcess+s.getTolerance(cell.SecondaryRelay).Seconds() {
 		return deputies
 	}
-	return append(deputies, wire.Anomaly{Station: cell.Deputy.ID, Delay: clock.FromSeconds(max(delay.excess, s.getExcess(cell.Deputy)) / 2)})
+	return append(deputies, wire.Anomaly{Station: cell.SecondaryRelay.ID, Delay: clock.FromSeconds(max(delay.excess, s.getExcess(cell.SecondaryRelay)) / 2)})
 }
 
 // appendRemoteLinks adds the links to other towers to those of the same class at the relay's own. It leaves out

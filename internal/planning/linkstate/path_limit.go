@@ -17,7 +17,7 @@ type omittedPath struct {
 
 // limitPaths reduces paths, which it reorders, to maxListedPaths, with those in use first. It returns the highest
 // delay of the further ones in use, and records the rest as omitted.
-func (s *Survey) limitPaths(now time.Duration, paths []wire.Anomaly) (listed []wire.Anomaly, unlistedDelay time.Duration) {
+func (s *Monitor) limitPaths(now time.Duration, paths []wire.Anomaly) (listed []wire.Anomaly, unlistedDelay time.Duration) {
 	getDelay := func(path wire.Anomaly) time.Duration { return max(path.Delay, path.RemoteDelay) }
 	getUseRank := func(path wire.Anomaly) int {
 		if s.isUsed(now, s.config.Transport.EnsureLink(path.Station)) {
@@ -45,7 +45,7 @@ func (s *Survey) limitPaths(now time.Duration, paths []wire.Anomaly) (listed []w
 
 // RequestOmittedPaths reports whether route reaches a tower with a slow path for which the members' advert has had no
 // room. The next advert then covers that path.
-func (s *Survey) RequestOmittedPaths(now time.Duration, route wire.Route) (isOmitted bool) {
+func (s *Monitor) RequestOmittedPaths(now time.Duration, route wire.Route) (isOmitted bool) {
 	for _, omitted := range s.omittedPaths {
 		if now < omitted.expiresAt && slices.ContainsFunc(route, func(assignment wire.Assignment) bool {
 			cell := s.conditions.Placement.FindAreaCell(assignment.Relay)

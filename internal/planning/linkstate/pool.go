@@ -31,10 +31,10 @@ func getTrimmedMean(adverts []*wire.Advert, getValue func(*wire.Advert) float64)
 
 // poolAdverts combines the relay's measurements with those of the relays that it hears. Its own loss
 // rests on lossSampleCount frames.
-func (s *Survey) poolAdverts(now time.Duration, own *wire.Advert, lossSampleCount float64) wire.Advert {
+func (s *Monitor) poolAdverts(now time.Duration, own *wire.Advert, lossSampleCount float64) wire.Advert {
 	pooled, adverts := *own, []*wire.Advert{own}
 	for _, l := range s.config.Transport.ListLinks() {
-		if p := s.ensurePeer(l.Peer().ID); now-p.heardAt < advertLifetime && len(p.advert.Classes) == len(own.Classes) && s.findDeputyCell(l.Peer().ID) == nil {
+		if p := s.ensurePeer(l.Peer().ID); now-p.heardAt < advertLifetime && len(p.advert.Classes) == len(own.Classes) && s.findSecondaryRelayCell(l.Peer().ID) == nil {
 			adverts = append(adverts, &p.advert)
 			pooled.IsQueueing = pooled.IsQueueing || p.advert.IsQueueing && now-p.heardAt < queueingLifetime
 		}

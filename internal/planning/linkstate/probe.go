@@ -7,7 +7,7 @@ import (
 
 // probeIdleLinks sends the probes that a relay's estimates have requested, within keepaliveShare. With mayLossHaveEnded,
 // it probes every link on which it measures the loss.
-func (s *Survey) probeIdleLinks(now clock.Now, mayLossHaveEnded bool) {
+func (s *Monitor) probeIdleLinks(now clock.Now, mayLossHaveEnded bool) {
 	var links []*transport.Link
 	for _, l := range s.config.Transport.ListLinks() {
 		role := l.GetRole()

@@ -22,16 +22,16 @@ type publication struct {
 }
 
 // GetAdvert implements transport.Host.
-func (s *Survey) GetAdvert(l *transport.Link) (advert []byte, version uint32) {
+func (s *Monitor) GetAdvert(l *transport.Link) (advert []byte, version uint32) {
 	if p := s.findPublication(l); p != nil {
 		return p.encoded, p.version
 	}
 	return nil, 0
 }
 
-func (s *Survey) findPublication(l *transport.Link) *publication {
+func (s *Monitor) findPublication(l *transport.Link) *publication {
 	switch role := l.GetRole(); {
-	case role.IsInCell, role.HasAdvert && s.isActingDeputy() && l.Peer().ID != s.home.Relay.ID && s.conditions.Placement.FindAreaCell(l.Peer().ID) == s.home:
+	case role.IsInCell, role.HasAdvert && s.isActingSecondaryRelay() && l.Peer().ID != s.home.Relay.ID && s.conditions.Placement.FindAreaCell(l.Peer().ID) == s.home:
 		return &s.forMembers
 	case role.HasAdvert:
 		return &s.forPeers
@@ -40,8 +40,8 @@ func (s *Survey) findPublication(l *transport.Link) *publication {
 	}
 }
 
-func (s *Survey) publishMemberAdvert() {
-	if s.deputyReport != nil {
+func (s *Monitor) publishMemberAdvert() {
+	if s.secondaryRelayReport != nil {
 		return
 	}
 	advert := wire.Advert{Sync: s.sync.mean, HasDiskFault: s.sync.isFaulty}
@@ -49,7 +49,7 @@ func (s *Survey) publishMemberAdvert() {
 }
 
 // publish replaces a relay's advert, and tells the idle peers that would otherwise plan with a wrong one.
-func (s *Survey) publish(now clock.Now, p *publication, advert *wire.Advert) {
+func (s *Monitor) publish(now clock.Now, p *publication, advert *wire.Advert) {
 	p.encoded = advert.Append(p.encoded[:0])
 	if hasLoadChanged(advert, &p.versioned) {
 		p.version, p.versioned = p.version+1, *advert

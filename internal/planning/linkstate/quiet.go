@@ -8,7 +8,7 @@ import (
 )
 
 // markQuietCells adds to a pooled advert that IsQueueing the slow cells that have no queue themselves, as far as it has room.
-func (s *Survey) markQuietCells(now time.Duration, pooled *wire.Advert, isOwnCellQueueing bool) {
+func (s *Monitor) markQuietCells(now time.Duration, pooled *wire.Advert, isOwnCellQueueing bool) {
 	if !pooled.IsQueueing {
 		return
 	}

@@ -23,7 +23,7 @@ func listReportedPaths(ownPaths []wire.Anomaly) (paths []wire.Anomaly) {
 }
 
 // listPathEnds returns the ends of the reported paths that are slower than ownPaths to both their ends.
-func (s *Survey) listPathEnds(now time.Duration, ownPaths []wire.Anomaly) (ends []wire.Anomaly) {
+func (s *Monitor) listPathEnds(now time.Duration, ownPaths []wire.Anomaly) (ends []wire.Anomaly) {
 	known := prediction.Conditions{Advert: wire.Advert{Anomalies: ownPaths}, Placement: s.conditions.Placement}
 	addEnd := func(relay *fleet.Station, delay, remoteDelay time.Duration) {
 		index := slices.IndexFunc(ends, func(end wire.Anomaly) bool {
@@ -37,13 +37,13 @@ func (s *Survey) listPathEnds(now time.Duration, ownPaths []wire.Anomaly) (ends 
 	}
 	for _, l := range s.config.Transport.ListLinks() {
 		sender, p := l.Peer(), s.ensurePeer(l.Peer().ID)
-		// The last report of a lost relay stands until its deputy sends one.
+		// The last report of a lost relay stands until its secondary relay sends one.
 		if now-p.heardAt >= advertLifetime && l.IsReachable() || !slices.ContainsFunc(p.advert.Anomalies, isPath) ||
 			known.Placement.FindAreaCell(sender.ID) == nil || known.HaveSameTower(s.self, sender) {
 			continue
 		}
 		senderCell := known.Placement.FindAreaCell(sender.ID)
-		if deputy := s.findDeputyReport(senderCell); p != deputy && (deputy != nil || s.findDeputyCell(sender.ID) != nil) {
+		if secondaryRelay := s.findSecondaryRelayReport(senderCell); p != secondaryRelay && (secondaryRelay != nil || s.findSecondaryRelayCell(sender.ID) != nil) {
 			continue
 		}
 		sender = senderCell.Relay
@@ -68,7 +68,7 @@ func (s *Survey) listPathEnds(now time.Duration, ownPaths []wire.Anomaly) (ends 
 
 // listRemotePaths returns the entries of the pooled advert for the paths between other towers. Beyond maxListedPaths
 // towers, one entry bounds the slow paths that are in use.
-func (s *Survey) listRemotePaths(now time.Duration, ownPaths []wire.Anomaly) []wire.Anomaly {
+func (s *Monitor) listRemotePaths(now time.Duration, ownPaths []wire.Anomaly) []wire.Anomaly {
 	paths, unlistedDelay := s.limitPaths(now, s.listPathEnds(now, ownPaths))
 	if unlistedDelay > 0 {
 		paths = append(paths, wire.Anomaly{IsPath: true, RemoteDelay: unlistedDelay})

@@ -8,7 +8,7 @@ import (
 
 // updateReorderExcess renews the jitter that overtaken frames prove. A busy link has no undisturbed samples, so
 // its history cannot tell jitter from a queue.
-func (s *Survey) updateReorderExcess(now time.Duration) {
+func (s *Monitor) updateReorderExcess(now time.Duration) {
 	var highest, secondHighest float64
 	for _, member := range s.cell.Members {
 		if member.ID == s.self.ID {

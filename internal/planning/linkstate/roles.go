@@ -33,7 +33,7 @@ func getStartWindow(role transport.Role) time.Duration {
 func getPassiveKeepalive(role transport.Role) time.Duration { return role.Keepalive + role.Keepalive/8 }
 
 // getMemberRole returns the role of a relay's links to its members.
-func (s *Survey) getMemberRole(now time.Duration) transport.Role {
+func (s *Monitor) getMemberRole(now time.Duration) transport.Role {
 	role := getCellRole(s.cell)
 	role.IsInCell, role.MeasuresLoss, role.Keepalive = true, true, getPassiveKeepalive(role)
 	if now < s.probeUntil {
@@ -43,7 +43,7 @@ func (s *Survey) getMemberRole(now time.Duration) transport.Role {
 }
 
 // updateMemberRoles starts and ends a relay's probing.
-func (s *Survey) updateMemberRoles(now clock.Now) {
+func (s *Monitor) updateMemberRoles(now clock.Now) {
 	role := s.getMemberRole(now.Mono)
 	for _, l := range s.config.Transport.ListLinks() {
 		if l.GetRole().IsInCell && l.GetRole() != role {
@@ -53,7 +53,7 @@ func (s *Survey) updateMemberRoles(now clock.Now) {
 }
 
 // keepOpen gives the link to peer a role with a keepalive. Its first handshake waits for at least delay.
-func (s *Survey) keepOpen(now clock.Now, peer *fleet.Station, role transport.Role, delay time.Duration) {
+func (s *Monitor) keepOpen(now clock.Now, peer *fleet.Station, role transport.Role, delay time.Duration) {
 	l := s.config.Transport.EnsureLink(peer.ID)
 	if !l.HasSession() {
 		l.DelayStart(now.Mono + delay + clock.Scale(getStartWindow(role), s.config.Random.Float64()))
@@ -62,12 +62,12 @@ func (s *Survey) keepOpen(now clock.Now, peer *fleet.Station, role transport.Rol
 }
 
 // SetFleet gives each link that every decision may need its role, which keeps it open. Measurements stay.
-func (s *Survey) SetFleet(now clock.Now, self *fleet.Station, p *placement.Placement) {
+func (s *Monitor) SetFleet(now clock.Now, self *fleet.Station, p *placement.Placement) {
 	t := s.config.Transport
 	s.self, s.conditions.Placement, s.home, s.cell, s.measuredPeers = self, p, p.FindAreaCell(self.ID), p.FindServedCell(self.ID), nil
 	s.takeover = nil
-	if s.findDeputyCell(self.ID) == nil {
-		s.deputyReport = nil
+	if s.findSecondaryRelayCell(self.ID) == nil {
+		s.secondaryRelayReport = nil
 	}
 	s.config.Timers.Set(&s.timer, now.Mono)
 	for _, l := range t.ListLinks() {
@@ -94,7 +94,7 @@ func (s *Survey) SetFleet(now clock.Now, self *fleet.Station, p *placement.Place
 	}
 }
 
-func (s *Survey) openRelayLinks(now clock.Now, role transport.Role) {
+func (s *Monitor) openRelayLinks(now clock.Now, role transport.Role) {
 	startWindow, memberRole := getStartWindow(role), s.getMemberRole(now.Mono)
 	for _, member := range s.cell.Members {
 		if member.ID != s.self.ID {
@@ -105,7 +105,7 @@ func (s *Survey) openRelayLinks(now clock.Now, role transport.Role) {
 }
 
 // openPeerLinks opens the links to the nearest relays of other cells, and returns the longest delay of a first handshake.
-func (s *Survey) openPeerLinks(now clock.Now, role transport.Role) (maxDelay time.Duration) {
+func (s *Monitor) openPeerLinks(now clock.Now, role transport.Role) (maxDelay time.Duration) {
 	startWindow := getStartWindow(role)
 	peerCount := int(keepaliveShare * s.home.Capacity.GetCellRate() * role.Keepalive.Seconds() / keepaliveBytes * 2)
 	peers := s.conditions.Placement.ListNearestRelays(s.home.Relay, min(max(peerCount, 2*measuredPeerCount), maxWarmPeers))

@@ -22,7 +22,7 @@ type slowdown struct {
 
 // RecordLevelTime takes the time of one level, and the mean of its decision's last levels.
 // predict runs the model, and is called about once in slowdownInterval.
-func (s *Survey) RecordLevelTime(now, last, mean time.Duration, predict func() prediction.LevelTime) {
+func (s *Monitor) RecordLevelTime(now, last, mean time.Duration, predict func() prediction.LevelTime) {
 	d := &s.slowdown
 	d.levelRate.Window = recentSlowdownWindow
 	d.levelRate.Add(now, 1)

@@ -9,7 +9,7 @@ import (
 )
 
 func TestSlowdownFollowsManySlowLevelsAndForgetsThem(t *testing.T) {
-	var s Survey
+	var s Monitor
 	const predicted, decisionCount = 200 * time.Millisecond, 100
 	predict := func() prediction.LevelTime {
 		return prediction.LevelTime{Mean: predicted.Seconds(), Deviation: predicted.Seconds()}
@@ -25,7 +25,7 @@ func TestSlowdownFollowsManySlowLevelsAndForgetsThem(t *testing.T) {
 }
 
 // recordLevels records a batch of levels every 50 ms from start to end. The model gives each level 200 ms with a deviation of 20 ms.
-func recordLevels(s *Survey, start, end time.Duration, batch ...time.Duration) {
+func recordLevels(s *Monitor, start, end time.Duration, batch ...time.Duration) {
 	for now := start; now < end; now += 50 * time.Millisecond {
 		for _, observed := range batch {
 			s.RecordLevelTime(now, observed, observed, func() prediction.LevelTime { return prediction.LevelTime{Mean: 0.2, Deviation: 0.02} })
@@ -34,7 +34,7 @@ func recordLevels(s *Survey, start, end time.Duration, batch ...time.Duration) {
 }
 
 func TestSlowdownFollowsAStepWithinASecond(t *testing.T) {
-	var s Survey
+	var s Monitor
 	recordLevels(&s, 0, 20*time.Second, 200*time.Millisecond)
 	recordLevels(&s, 20*time.Second, 21*time.Second, 400*time.Millisecond)
 	require.Near(t, "the ratio 1 s after a step from 1 to 2", s.slowdown.getRatio(21*time.Second), 2, 0.35)
@@ -44,7 +44,7 @@ func TestSlowdownFollowsAStepWithinASecond(t *testing.T) {
 }
 
 func TestSlowdownIsNotBiasedByTheFirstLevelOfABatch(t *testing.T) {
-	var s Survey
+	var s Monitor
 	const unit = 100 * time.Millisecond
 	recordLevels(&s, 0, 20*time.Second, unit, 2*unit, 2*unit, 2*unit, 2*unit, 2*unit, 3*unit)
 	require.Near(t, "the ratio", s.slowdown.getRatio(20*time.Second), 1, 0.1)

@@ -49,7 +49,7 @@ func (e *syncEstimator) addSample(elapsed time.Duration) {
 }
 
 // GetSyncProbeDelay returns how long after a sync the estimate needs another, if it does.
-func (s *Survey) GetSyncProbeDelay() (delay time.Duration, isNeeded bool) {
+func (s *Monitor) GetSyncProbeDelay() (delay time.Duration, isNeeded bool) {
 	if s.sync.fastCount > 0 {
 		return fastSyncProbeDelay, true
 	}
@@ -57,7 +57,7 @@ func (s *Survey) GetSyncProbeDelay() (delay time.Duration, isNeeded bool) {
 }
 
 // RecordSync takes in how long a sync of the station's disk took.
-func (s *Survey) RecordSync(elapsed time.Duration) {
+func (s *Monitor) RecordSync(elapsed time.Duration) {
 	previous := s.sync.mean
 	s.sync.addSample(elapsed)
 	if s.cell == nil {
@@ -69,7 +69,7 @@ func (s *Survey) RecordSync(elapsed time.Duration) {
 }
 
 // SetDiskFault takes in whether the station's disk is stalled or failing.
-func (s *Survey) SetDiskFault(isFaulty bool) {
+func (s *Monitor) SetDiskFault(isFaulty bool) {
 	if s.sync.isFaulty == isFaulty {
 		return
 	}
@@ -81,7 +81,7 @@ func (s *Survey) SetDiskFault(isFaulty bool) {
 }
 
 // hasDiskFault reports whether a member of the relay's cell can save nothing now.
-func (s *Survey) hasDiskFault(member *fleet.Station) bool {
+func (s *Monitor) hasDiskFault(member *fleet.Station) bool {
 	if member.ID == s.self.ID {
 		return s.sync.isFaulty
 	}
@@ -89,7 +89,7 @@ func (s *Survey) hasDiskFault(member *fleet.Station) bool {
 }
 
 // getSync returns the mean sync time of a member of the relay's cell, or zero if that is unknown.
-func (s *Survey) getSync(member *fleet.Station) time.Duration {
+func (s *Monitor) getSync(member *fleet.Station) time.Duration {
 	if member.ID == s.self.ID {
 		return s.sync.mean
 	}
@@ -99,7 +99,7 @@ func (s *Survey) getSync(member *fleet.Station) time.Duration {
 func isSlowSync(sync, usual time.Duration) bool { return sync > slowSyncRatio*usual+minSlowSync }
 
 // measureSync returns the longest sync time of the cell's members of a class, without the slow disks.
-func (s *Survey) measureSync(class int) time.Duration {
+func (s *Monitor) measureSync(class int) time.Duration {
 	var syncs []time.Duration
 	for index := 0; s.isAreaRelay() && index < len(s.cell.Members); index++ {
 		if member := s.cell.Members[index]; s.getSync(member) > 0 && s.conditions.Placement.GetClass(member) == class {
@@ -114,7 +114,7 @@ func (s *Survey) measureSync(class int) time.Duration {
 }
 
 // GetSyncTime returns how long the peer of a link, which may be nil, usually needs to save a level.
-func (s *Survey) GetSyncTime(l *transport.Link) time.Duration {
+func (s *Monitor) GetSyncTime(l *transport.Link) time.Duration {
 	const margin = 3 // A write may wait for the one before it, and syncs vary.
 	if l == nil {
 		return 0

@@ -24,9 +24,9 @@ const (
 // Cell is a relay and the stations that it serves. An area relay is one of its own members.
 type Cell struct {
 	Relay *fleet.Station
-	// Deputy, unless nil, relays new decisions while an area relay is lost or slow.
-	Deputy  *fleet.Station
-	Members []*fleet.Station
+	// SecondaryRelay, unless nil, relays new decisions while an area relay is lost or slow.
+	SecondaryRelay *fleet.Station
+	Members        []*fleet.Station
 	// Capacity is the relay's link, and the members' part of their tower.
 	Capacity scheduler.Capacity
 }
@@ -95,7 +95,7 @@ func build(f *fleet.Fleet) *Placement {
 				cell.Capacity.TowerShare = cell.Capacity.TowerRate * float64(len(stations)) / float64(towerSize)
 			}
 			if others := slices.DeleteFunc(slices.Clone(stations), func(s *fleet.Station) bool { return s == cell.Relay }); len(others) > 0 {
-				cell.Deputy = ChooseRelay(others)
+				cell.SecondaryRelay = ChooseRelay(others)
 			}
 			p.relays = append(p.relays, cell.Relay)
 		}
@@ -208,10 +208,10 @@ func (p *Placement) FindWiredCell(station fleet.StationID) *Cell { return p.wire
 // FindServedCell returns the cell that station is the relay of, or nil.
 func (p *Placement) FindServedCell(station fleet.StationID) *Cell { return p.byRelay[station] }
 
-// GetCapacity returns what a station may send and receive. A relay and its deputy have their cell's share of the tower.
+// GetCapacity returns what a station may send and receive. A relay and its secondary relay have their cell's share of the tower.
 func (p *Placement) GetCapacity(station *fleet.Station) scheduler.Capacity {
 	var capacity scheduler.Capacity
-	if cell := p.areaCells[station.ID]; cell != nil && (cell.Relay == station || cell.Deputy == station) {
+	if cell := p.areaCells[station.ID]; cell != nil && (cell.Relay == station || cell.SecondaryRelay == station) {
 		capacity = cell.Capacity
 	}
 	capacity.Link = station.Link.Rate

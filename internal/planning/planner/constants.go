@@ -78,8 +78,8 @@ const (
 
 	// towerQueueFrames is the mean queue of a tower whose frames arrive at random and fill admission.SafeFrameShare of it.
 	towerQueueFrames = admission.SafeFrameShare / (2 * (1 - admission.SafeFrameShare))
-	// leaseRepeats is how often an offer is sent when all members of a cell send one at once.
-	leaseRepeats = 2.0
+	// offerCreditRepeats is how often an offer is sent when all members of a cell send one at once.
+	offerCreditRepeats = 2.0
 	// idleMargin covers the differences between the initiator's view of a relay and the relay's own.
 	idleMargin = 1.15
 	// A plan lets its invitations wait for those of burstOfferCount decisions like it, and with time to

@@ -25,7 +25,7 @@ func (s *schedule) solveCutoffs() (cutoffs prediction.Cutoffs, lossFreeSlack flo
 	cutoffs.Slack = max(cutoffs.Slack, stallTime+min(max(s.getBoundSpareTime()-2*stallTime, 0), spareSlack))
 	// A loss-free run has no stall, so its bound may use up half of the slack.
 	cutoffs.Step = max(cutoffs.Step, s.period, min((promised.BoundSum(rounds)-cutoffs.Slack/2)/rounds, promised.BoundMean()))
-	lossFreeSlack = promised.GetBoundSlack(s.rounds, cutoffs.Step) + s.leaseTime
+	lossFreeSlack = promised.GetBoundSlack(s.rounds, cutoffs.Step) + s.offerCreditTime
 	cutoffs.Slack = max(cutoffs.Slack, lossFreeSlack+s.backlogTime)
 	// A plan that barely reaches min_go by its deadline can afford no earlier cutoff.
 	cutoffs.Last = s.getSettleAt() - s.predictStartAt()
@@ -72,7 +72,7 @@ func (s *schedule) setEarliestTimes(plan *Plan) (startAt float64, cutoffs predic
 // setFixedTimes is setEarliestTimes for a fixed execution time. The levels start as late as a stall and the
 // spread of their total time allow, which shortens the exposure.
 func (s *schedule) setFixedTimes(plan *Plan) (startAt float64, cutoffs prediction.Cutoffs) {
-	neededTime := s.getLevelsTime() + s.getStallTime() + s.leaseTime
+	neededTime := s.getLevelsTime() + s.getStallTime() + s.offerCreditTime
 	// The late start must not take the prediction below min_go.
 	for neededTime < s.getSettleAt() && decision.RoundProbability(s.predictGo(prediction.Cutoffs{Slack: math.Inf(1), Last: neededTime - time.Millisecond.Seconds()})) < s.request.MinGo {
 		neededTime *= earlierStartRatio

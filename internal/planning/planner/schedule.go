@@ -25,9 +25,9 @@ type schedule struct {
 	// offerSendTime is the time for which the offers fill the slowest station on their way. leastOfferTime is
 	// what an idle relay needs for them and for the invitations, and offerTime what the plan allows a busy one.
 	offerSendTime, leastOfferTime, offerTime float64
-	// leaseTime is for how long unconfirmed offers of other initiators can hold a relay up.
+	// offerCreditTime is for how long unconfirmed offers of other initiators can hold a relay up.
 	// backlogTime is the same for the offers that relays pass on.
-	leaseTime, backlogTime float64
+	offerCreditTime, backlogTime float64
 }
 
 // findLargest returns the largest value from low to high for which isValid holds, or low.
@@ -89,8 +89,8 @@ func (s *schedule) measureOffers() {
 		admission.AddExtraFrames(links, func(int) int { return 0 })
 		s.leastOfferTime = max(s.leastOfferTime, idleMargin*relayCapacity.GetMessageTimes(links).GetMax()/admission.GetMessageShare(0))
 		memberCount := len(s.planner.placement.FindAreaCell(relay.ID).Members)
-		s.backlogTime = max(s.backlogTime, leaseRepeats*relayCapacity.GetMaxOfferWait())
-		s.leaseTime = max(s.leaseTime, leaseRepeats*relayCapacity.GetLeaseTime(memberCount, offerBytes))
+		s.backlogTime = max(s.backlogTime, offerCreditRepeats*relayCapacity.GetMaxOfferWait())
+		s.offerCreditTime = max(s.offerCreditTime, offerCreditRepeats*relayCapacity.GetOfferCreditTime(memberCount, offerBytes))
 	})
 }
 

@@ -12,8 +12,8 @@ type Start struct {
 	RouteTime time.Duration
 	// AnswerBy is when the wait for the route's answer ends at the latest.
 	AnswerBy time.Duration
-	// GiveUpAt is when a YES that was given at vote_by would have arrived.
-	GiveUpAt time.Duration
+	// TimeoutAt is when a YES that was given at vote_by would have arrived.
+	TimeoutAt time.Duration
 	// The first cutoff is Slack after the initiator's claim.
 	Slack    time.Duration
 	forecast forecast

@@ -35,7 +35,7 @@ func (s *schedule) boundAreaExchange() float64 {
 
 // boundProposalTime bounds the time from the opening call to the last proposed event.
 func (s *schedule) boundProposalTime() float64 {
-	return s.boundAreaExchange() + s.slowestSync + offerStageCount*s.offerSendTime + max(s.offerTime, s.leastOfferTime) + s.leaseTime
+	return s.boundAreaExchange() + s.slowestSync + offerStageCount*s.offerSendTime + max(s.offerTime, s.leastOfferTime) + s.offerCreditTime
 }
 
 // predictRouteTime returns the time in which an idle route answers. The last relay's offer waits behind those of all
@@ -50,7 +50,7 @@ func (s *schedule) predictRouteTime() float64 {
 // getOfferTime returns wire.Pace.OfferTime.
 func (s *schedule) getOfferTime() float64 {
 	lastHop := min(s.area.roundTrip/2+s.area.burst+s.getAreaInterval(), s.boundAreaExchange()/2)
-	return s.boundProposalTime() - s.leaseTime - lastHop
+	return s.boundProposalTime() - s.offerCreditTime - lastHop
 }
 
 // getFirstLevelExtra returns by how much the first level exceeds a later one. It overlaps no other, and takes the area route.
@@ -72,7 +72,7 @@ func (s *schedule) getStartAt(votedAt, exchangeTime float64) float64 {
 // last controller's vote_time ends. The offers of a surge may delay the levels that follow it.
 func (s *schedule) getVoteBy() float64 {
 	latestStartAt := s.getSettleAt() - s.getPromised().BoundSum(float64(s.rounds)) - s.getFirstLevelExtra() + s.area.lastHop
-	voteBy := max(latestStartAt-s.boundAreaExchange()-s.leaseTime, s.getEarliestVoteBy())
+	voteBy := max(latestStartAt-s.boundAreaExchange()-s.offerCreditTime, s.getEarliestVoteBy())
 	if s.isLossCertain() {
 		return max(voteBy, s.getEarliestVoteBy()+min(s.boundRepeatTime(), s.getMeanSpareTime()))
 	}
@@ -91,7 +91,7 @@ func (s *schedule) boundRepeatTime() float64 {
 // getEarliestVoteBy returns when the last controller's vote_time ends. Only a guarantee allows for a surge of offers
 // at the cost of a refusal.
 func (s *schedule) getEarliestVoteBy() float64 {
-	return s.boundProposalTime() + s.request.VoteTime.Seconds() - min(max(-s.getBoundSpareTime(), 0), s.leaseTime)
+	return s.boundProposalTime() + s.request.VoteTime.Seconds() - min(max(-s.getBoundSpareTime(), 0), s.offerCreditTime)
 }
 
 // boundStartAt returns by when the levels start if nothing is lost, and every controller takes all of vote_time.

@@ -141,8 +141,8 @@ func (c *Conditions) GetCapacityShare(station fleet.StationID) float64 {
 // ChooseRelay returns the station that relays new decisions for a member.
 func (c *Conditions) ChooseRelay(member *fleet.Station) *fleet.Station {
 	cell := c.Placement.FindAreaCell(member.ID)
-	if cell.Deputy != nil && c.GetAnomaly(cell.Relay.ID).IsReplaced {
-		return cell.Deputy
+	if cell.SecondaryRelay != nil && c.GetAnomaly(cell.Relay.ID).IsReplaced {
+		return cell.SecondaryRelay
 	}
 	return cell.Relay
 }

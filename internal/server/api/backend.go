@@ -48,7 +48,7 @@ type Backend interface {
 type Executor interface {
 	// ApproveVote calls Engine.ApproveVote.
 	ApproveVote(ctx context.Context, id decision.ID) error
-	// HandOverExecute calls write if the execution window is open, with the end of the window on the
+	// DeliverExecute calls write if the execution window is open, with the end of the window on the
 	// monotonic clock, and returns its error. The decision counts as executed only if write succeeds.
-	HandOverExecute(ctx context.Context, id decision.ID, write func(expiresAt time.Time) error) error
+	DeliverExecute(ctx context.Context, id decision.ID, write func(expiresAt time.Time) error) error
 }

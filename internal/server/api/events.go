@@ -234,7 +234,7 @@ func (e *eventStream) sendExecute(ctx context.Context, event decision.Event) err
 	}
 	ctx, cancel := context.WithTimeout(ctx, backendTimeout)
 	defer cancel()
-	return e.executor.HandOverExecute(ctx, event.View.Spec.ID, func(expiresAt time.Time) error {
+	return e.executor.DeliverExecute(ctx, event.View.Spec.ID, func(expiresAt time.Time) error {
 		if !e.isOpen() {
 			return errListenerClosed // The kernel would accept the write.
 		}

@@ -104,7 +104,7 @@ func TestClosedConnectionIsNoticedBeforeItsHandlerReturns(t *testing.T) {
 	startedAt := time.Now()
 	controller, view := connectPlainController(t, station), newDueView(1)
 	station.Store(view)
-	station.Update(func(*apitest.Script) { // The lock blocks the handler in HandOverExecute, as a pause would.
+	station.Update(func(*apitest.Script) { // The lock blocks the handler in DeliverExecute, as a pause would.
 		station.Hub.Publish([]decision.Event{{Type: decision.EventDecided, View: view}, {Type: decision.EventExecute, View: view}})
 		controller.readField(t, "data")
 		controller.Close()

@@ -119,10 +119,10 @@ func (d *driver) Plan(ctx context.Context, request decision.Request) (decision.P
 	return d.runPlanQuery(ctx, func(now clock.Now) (decision.PlanTable, error) { return d.engine.Plan(now, request) })
 }
 
-func (d *driver) HandOverExecute(ctx context.Context, id decision.ID, write func(expiresAt time.Time) error) error {
+func (d *driver) DeliverExecute(ctx context.Context, id decision.ID, write func(expiresAt time.Time) error) error {
 	var windowEnd time.Duration
 	isOpen, err := repeatQuery(ctx, d, func(now clock.Now) (bool, error) {
-		windowEnd = now.Mono + d.engine.BeginHandover(now, id)
+		windowEnd = now.Mono + d.engine.BeginExecuteDelivery(now, id)
 		return windowEnd > now.Mono, nil
 	}, d.callEngineAheadOfQueue)
 	if !isOpen {
@@ -132,7 +132,7 @@ func (d *driver) HandOverExecute(ctx context.Context, id decision.ID, write func
 	readAt := time.Now()
 	err = write(readAt.Add(windowEnd - d.readClock().Mono))
 	return errors.Join(err, d.callEngineAheadOfQueue(func(now clock.Now) error {
-		d.engine.FinishHandover(now, id, err == nil)
+		d.engine.FinishExecuteDelivery(now, id, err == nil)
 		return nil
 	}))
 }

@@ -60,7 +60,7 @@ func TestHandoverOfExecuteOvertakesQueuedInputs(t *testing.T) {
 	d, isDone := startReadyFleet(t, 2)[0].driver, make(chan error, 1)
 	d.queueMutex.Lock() // As a queue that never ends.
 	defer d.queueMutex.Unlock()
-	go func() { isDone <- d.HandOverExecute(t.Context(), decision.ID{1}, func(time.Time) error { return nil }) }()
+	go func() { isDone <- d.DeliverExecute(t.Context(), decision.ID{1}, func(time.Time) error { return nil }) }()
 	require.WaitUntil(t, "the handover has returned", func() bool { return len(isDone) > 0 })
 	require.NoError(t, <-isDone)
 }

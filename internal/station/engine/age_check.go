@@ -77,24 +77,24 @@ type ageCheck struct {
 	wasCutOff, wasIsolated bool
 	// current is the members whose timers, since the execution, were provably at most pauseCheckTime behind these.
 	current protocol.MemberSet
-	// provisional is the part of Record.UnheardMembers that a restart needs, and that the verification may drop.
+	// provisional is the part of Record.UnverifiedTimerMembers that a restart needs, and that the verification may drop.
 	provisional protocol.MemberSet
 	// timely is the members whose results arrived inside the window, so that they did not execute after it by these timers.
 	timely protocol.MemberSet
 	// comparedPausedTime is the station's proven paused time when checkUnexplainedPause last started the check.
 	comparedPausedTime time.Duration
-	// giveUpAt, unless zero, is when inconclusive answers make the time of the execution unverifiable.
-	giveUpAt time.Duration
+	// timeoutAt, unless zero, is when inconclusive answers make the time of the execution unverifiable.
+	timeoutAt time.Duration
 	// hasGivenUp means that this has happened. The check goes on, since a member may still prove the execution late.
 	hasGivenUp bool
-	outside    outsideTime
+	outside    externalTimeEstimate
 }
 
 // creationRange holds a decision's creation by another station's clock, on the own monotonic clock.
 type creationRange struct{ earliest, latest time.Duration }
 
 // getRemoteMembers returns the members that are least likely to share a clock fault: those of other towers, or else all others.
-func (m *membership) getRemoteMembers() (remote protocol.MemberSet) {
+func (m *liveDecision) getRemoteMembers() (remote protocol.MemberSet) {
 	for index, id := range m.record.Spec.Members {
 		if m.engine.isInOtherTower(id) {
 			remote |= protocol.OnlyMember(index)
@@ -108,19 +108,19 @@ func (e *Engine) isInOtherTower(id fleet.StationID) bool {
 	return station != nil && station.Tower != e.self.Tower
 }
 
-func (m *membership) getOtherMembers() protocol.MemberSet {
+func (m *liveDecision) getOtherMembers() protocol.MemberSet {
 	return protocol.AllMembers(len(m.record.Spec.Members)) &^ protocol.OnlyMember(m.selfIndex)
 }
 
 // mayExecuteHere reports whether this boot has handed execute over, or still may.
-func (m *membership) mayExecuteHere() bool {
+func (m *liveDecision) mayExecuteHere() bool {
 	record := &m.record
 	return !record.Spec.Test && (record.Outcome == protocol.OutcomeNone || m.hasHandedOver ||
 		record.Outcome == protocol.OutcomeGo && slices.Contains([]decision.Execution{decision.ExecutionNone, decision.ExecutionScheduled, decision.ExecutionDue}, record.Execution))
 }
 
 // startAgeCheck starts the check, or starts it again. execute waits for it for up to holdTime.
-func (m *membership) startAgeCheck(now clock.Now, holdTime time.Duration) {
+func (m *liveDecision) startAgeCheck(now clock.Now, holdTime time.Duration) {
 	if check := &m.ageCheck; m.mayExecuteHere() {
 		check.isActive, check.agreed, check.startedAt, check.holdUntil = true, 0, now.Mono, max(check.holdUntil, now.Mono+holdTime)
 		check.roundCount, check.hasAskedDirectly, check.timer.Fire = 0, false, m.requestAges
@@ -131,7 +131,7 @@ func (m *membership) startAgeCheck(now clock.Now, holdTime time.Duration) {
 	}
 }
 
-func (m *membership) requestAges(now clock.Now) {
+func (m *liveDecision) requestAges(now clock.Now) {
 	e, check, spec := m.engine, &m.ageCheck, &m.record.Spec
 	elapsed := now.Mono - check.startedAt
 	if !check.isActive && m.askRemainingMembers(now) {
@@ -139,7 +139,7 @@ func (m *membership) requestAges(now clock.Now) {
 	}
 	if !check.isActive || elapsed > maxAgeCheckTime || !m.mayExecuteHere() {
 		check.isActive = false
-		if m.hasHandedOver && m.getUnheardMembers() != 0 && now.Mono-m.executedAt < maxAgeCheckTime {
+		if m.hasHandedOver && m.getUnverifiedTimerMembers() != 0 && now.Mono-m.executedAt < maxAgeCheckTime {
 			checkAt := now.Mono + maxPauseCheckInterval
 			if e.live[spec.ID] != m && !e.reconciler.IsTracked(spec.ID) {
 				check.heard, checkAt = m.getOtherMembers(), now.Mono+ageCheckLinger // The reconciler has all results.
@@ -178,7 +178,7 @@ func (m *membership) requestAges(now clock.Now) {
 
 // askRemainingMembers sends a round to the members that have not agreed since a reported pause, and reports whether there are any.
 // Those that ended the check may have shared the pause. execute does not wait for these answers.
-func (m *membership) askRemainingMembers(now clock.Now) bool {
+func (m *liveDecision) askRemainingMembers(now clock.Now) bool {
 	e, check, spec := m.engine, &m.ageCheck, &m.record.Spec
 	peers := spec.ListMembers(m.getOtherMembers() &^ check.agreed)
 	if !check.hasReportedPause || len(peers) == 0 || m.hasHandedOver || m.isRebooted || e.live[spec.ID] != m || !m.mayExecuteHere() {
@@ -186,7 +186,7 @@ func (m *membership) askRemainingMembers(now clock.Now) bool {
 	}
 	e.timers.Set(&check.timer, now.Mono+min(max((now.Mono-check.startedAt)/4, 2*minAgeRequestInterval), maxPauseCheckInterval))
 	// Decisions with no answer at all need the link first.
-	if !slices.ContainsFunc(e.ageQueue.members, func(other *membership) bool { return other.ageCheck.needsUrgentRequests && other.isInAgeQueue() }) {
+	if !slices.ContainsFunc(e.ageQueue.members, func(other *liveDecision) bool { return other.ageCheck.needsUrgentRequests && other.isInAgeQueue() }) {
 		for index := range min(len(peers), 2*agePeerCount) {
 			peer := peers[(m.selfIndex+check.roundCount*2*agePeerCount+index)%len(peers)]
 			e.sendAgeMessage(now, peer, ageMessage{id: spec.ID, sentAt: now.Mono, clockTag: uint16(e.clockID)})
@@ -197,10 +197,10 @@ func (m *membership) askRemainingMembers(now clock.Now) bool {
 }
 
 // chooseAgePeers returns the stations of one round, the most useful first.
-func (m *membership) chooseAgePeers(elapsed time.Duration) (chosen []fleet.StationID) {
+func (m *liveDecision) chooseAgePeers(elapsed time.Duration) (chosen []fleet.StationID) {
 	check, spec, remote := &m.ageCheck, &m.record.Spec, m.getRemoteMembers()
 	if check.isReopened {
-		remote = cmp.Or(m.getUnheardMembers(), remote)
+		remote = cmp.Or(m.getUnverifiedTimerMembers(), remote)
 	}
 	for _, members := range []protocol.MemberSet{remote, m.getOtherMembers() &^ remote &^ check.agreed} {
 		peers := spec.ListMembers(members)
@@ -210,7 +210,7 @@ func (m *membership) chooseAgePeers(elapsed time.Duration) (chosen []fleet.Stati
 	}
 	// All other members may have rebooted too, or be down.
 	if m.isUnconfirmed && check.roundCount > 0 || m.hasHandedOver && elapsed >= ageCheckLinger {
-		for _, peers := range m.engine.listWitnesses() {
+		for _, peers := range m.engine.listClockReferences() {
 			if len(peers) > 0 && !slices.Contains(chosen, peers[check.roundCount%len(peers)]) {
 				chosen = append(chosen, peers[check.roundCount%len(peers)])
 			}
@@ -220,14 +220,14 @@ func (m *membership) chooseAgePeers(elapsed time.Duration) (chosen []fleet.Stati
 }
 
 // isAwaitingAge reports whether execute must wait. Timers that have moved need a confirmation, since the answer may have been delayed.
-func (m *membership) isAwaitingAge(now clock.Now) bool {
+func (m *liveDecision) isAwaitingAge(now clock.Now) bool {
 	check := &m.ageCheck
 	// Only the station's own restart or pause extends the wait. Reports of a relay's pauses could otherwise use up the window.
 	timeoutAt := max(m.getExecuteAt(), m.engine.startedAt, m.lagFoundAt) + pauseCheckTime
 	return check.isActive && (check.isMoved || m.isLateByOtherDecision(now) || now.Mono < min(check.holdUntil, timeoutAt))
 }
 
-func (m *membership) takeAge(now clock.Now, sender fleet.StationID, answer *ageMessage) {
+func (m *liveDecision) takeAge(now clock.Now, sender fleet.StationID, answer *ageMessage) {
 	e := m.engine
 	if !m.mayExecuteHere() || m.isVerificationFinal(now) {
 		return
@@ -235,11 +235,11 @@ func (m *membership) takeAge(now clock.Now, sender fleet.StationID, answer *ageM
 	m.ageCheck.isResultKnown = m.ageCheck.isResultKnown || answer.holdsResult
 	observed := creationRange{answer.sentAt - answer.age, now.Mono - answer.age}
 	if m.isRebooted && !m.hasHandedOver {
-		m.adoptOutsideTime(now, sender, answer, observed)
+		m.adoptExternalTimeEstimate(now, sender, answer, observed)
 	} else {
 		m.compareTimers(now, sender, answer, observed)
 	}
-	m.doubtExecution(now)
+	m.resumeTimeVerification(now)
 	if e.live[answer.id] == m {
 		m.advance(now)
 	}
@@ -247,7 +247,7 @@ func (m *membership) takeAge(now clock.Now, sender fleet.StationID, answer *ageM
 
 // compareTimers follows the member whose timers are furthest ahead, because a pause can only delay them. Any other clock
 // can only agree with the timers, which a pause of this machine would not let it do.
-func (m *membership) compareTimers(now clock.Now, sender fleet.StationID, answer *ageMessage, observed creationRange) {
+func (m *liveDecision) compareTimers(now clock.Now, sender fleet.StationID, answer *ageMessage, observed creationRange) {
 	e, check := m.engine, &m.ageCheck
 	index, isMember := m.record.Spec.FindMember(sender)
 	tolerance := 2 * e.settings.MaxClockError
@@ -295,44 +295,44 @@ func (m *membership) compareTimers(now clock.Now, sender fleet.StationID, answer
 }
 
 // correctAnswers compares the moved timers with those of all members, since one that has asked for the age may have shared the pause.
-func (m *membership) correctAnswers(now clock.Now) {
+func (m *liveDecision) correctAnswers(now clock.Now) {
 	if check := &m.ageCheck; check.hasAnswered && !m.hasHandedOver {
 		check.hasAnswered, check.hasReportedPause = false, true
 		m.startAgeCheck(now, 0)
 	}
 }
 
-func (m *membership) limitAgeCheck(now clock.Now, sender fleet.StationID, timeout time.Duration) {
+func (m *liveDecision) limitAgeCheck(now clock.Now, sender fleet.StationID, timeout time.Duration) {
 	if check := &m.ageCheck; m.hasHandedOver && m.isRemoteStation(sender) {
-		if check.giveUpAt == 0 {
+		if check.timeoutAt == 0 {
 			m.startAgeCheck(now, 0) // This ends the backoff of an outage.
 		}
-		check.giveUpAt, check.wasCutOff = min(cmp.Or(check.giveUpAt, clock.Never), now.Mono+timeout), true
+		check.timeoutAt, check.wasCutOff = min(cmp.Or(check.timeoutAt, clock.Never), now.Mono+timeout), true
 	}
 }
 
 // isRemoteStation reports whether station is in another tower, or no member is.
-func (m *membership) isRemoteStation(station fleet.StationID) bool {
+func (m *liveDecision) isRemoteStation(station fleet.StationID) bool {
 	return m.engine.isInOtherTower(station) || !slices.ContainsFunc(m.record.Spec.Members, m.engine.isInOtherTower)
 }
 
 // recordAgreement ends the check unless sender may have shared a pause.
-func (m *membership) recordAgreement(sender fleet.StationID, sentAt time.Duration) {
+func (m *liveDecision) recordAgreement(sender fleet.StationID, sentAt time.Duration) {
 	check := &m.ageCheck
 	if index, isMember := m.record.Spec.FindMember(sender); isMember {
 		if check.agreed |= protocol.OnlyMember(index); m.hasHandedOver && sentAt >= m.executedAt {
 			check.heard |= protocol.OnlyMember(index)
 		}
 	}
-	awaitsUnheard := check.isReopened && m.getUnheardMembers() != 0 && sentAt < check.startedAt+ageAnswerTimeout
+	awaitsUnheard := check.isReopened && m.getUnverifiedTimerMembers() != 0 && sentAt < check.startedAt+ageAnswerTimeout
 	if m.isRemoteStation(sender) && !awaitsUnheard {
-		check.isActive, check.isMoved, check.giveUpAt, check.checkedAt = false, false, 0, max(check.checkedAt, sentAt)
+		check.isActive, check.isMoved, check.timeoutAt, check.checkedAt = false, false, 0, max(check.checkedAt, sentAt)
 		check.suspectedCreatedAt, check.needsUrgentRequests = clock.Never, false
 	}
 }
 
 // retainForAgeCheck keeps a retiring decision that has executed.
-func (m *membership) retainForAgeCheck(now clock.Now) {
+func (m *liveDecision) retainForAgeCheck(now clock.Now) {
 	e, check := m.engine, &m.ageCheck
 	m.rememberCreationTime(now)
 	if !m.hasHandedOver {
@@ -368,7 +368,7 @@ func (e *Engine) handlePauses(now clock.Now) {
 			m.ageCheck.hasReportedPause = true
 			m.withdrawVerification(now)
 			m.queueAgeCheck(now, decision.ExecuteWindow)
-			m.doubtExecution(now)
+			m.resumeTimeVerification(now)
 		}
 	}
 }

@@ -69,7 +69,7 @@ func (e *Engine) receiveAgeMessage(now clock.Now, sender fleet.StationID, encode
 		case e.heldInvitations[message.id] != nil:
 			e.takeInitiatorAge(now, sender, &message)
 		case m == nil || m.ageCheck.verifiedAt != 0 && message.sentAt > m.ageCheck.verifiedAt:
-			e.compareUnheardMember(now, sender, &message) // Only the reconciler asks after the verification.
+			e.compareUnverifiedTimerMember(now, sender, &message) // Only the reconciler asks after the verification.
 		default:
 			m.shareAge(now, sender, &message)
 			m.takeAge(now, sender, &message)
@@ -81,7 +81,7 @@ func (e *Engine) receiveAgeMessage(now clock.Now, sender fleet.StationID, encode
 		createdAt, isByTimers = past.createdAt, true
 	}
 	if message.isSteady {
-		e.addUnheardMember(now, message.id, sender)
+		e.addUnverifiedTimerMember(now, message.id, sender)
 	}
 	if m != nil {
 		createdAt, isByTimers = m.createdAt, !m.isRebooted

@@ -25,7 +25,7 @@ const (
 
 // ageQueue holds the decisions that may have been open during a pause, until they have an answer or have executed.
 type ageQueue struct {
-	members []*membership
+	members []*liveDecision
 	timer   clock.Timer
 	// isNewestNext alternates the selection between the decision that is due first and the newest one with a level, whose
 	// answer shareAge applies to all older ones.
@@ -35,12 +35,12 @@ type ageQueue struct {
 	raisedUntil time.Duration
 }
 
-func (m *membership) isInAgeQueue() bool {
+func (m *liveDecision) isInAgeQueue() bool {
 	return m.ageCheck.isQueued && m.ageCheck.isActive && !m.hasHandedOver && m.engine.live[m.record.Spec.ID] == m && m.mayExecuteHere()
 }
 
 // queueAgeCheck is startAgeCheck with a turn at urgent requests.
-func (m *membership) queueAgeCheck(now clock.Now, holdTime time.Duration) {
+func (m *liveDecision) queueAgeCheck(now clock.Now, holdTime time.Duration) {
 	queue, check := &m.engine.ageQueue, &m.ageCheck
 	if !check.isQueued {
 		queue.members = append(queue.members, m)
@@ -53,7 +53,7 @@ func (m *membership) queueAgeCheck(now clock.Now, holdTime time.Duration) {
 
 // getFirstRequestDelay keeps the links free for the urgent requests, whose answers may correct this decision too.
 // After a restart, only its own answer can show that it has executed.
-func (m *membership) getFirstRequestDelay() time.Duration {
+func (m *liveDecision) getFirstRequestDelay() time.Duration {
 	if !m.isRestored && m.isInAgeQueue() && m.ageCheck.needsUrgentRequests {
 		return pauseCheckTime
 	}
@@ -61,7 +61,7 @@ func (m *membership) getFirstRequestDelay() time.Duration {
 }
 
 // getPublicDueAt returns a time before which the decision does not execute, whatever its threshold.
-func (m *membership) getPublicDueAt() time.Duration {
+func (m *liveDecision) getPublicDueAt() time.Duration {
 	if m.record.Spec.CutoffSpan > 0 {
 		return m.getCommitAt()
 	}
@@ -80,7 +80,7 @@ func (e *Engine) getUrgentCheckLimit() int {
 
 // raiseUrgentCheckLimit follows an answer that has proven a pause. The station then executes nothing late for lack of an
 // answer, and a quick one shows that the tower's first requests have left room. Only the members of m count as sharing it.
-func (m *membership) raiseUrgentCheckLimit(now clock.Now, roundTrip time.Duration) {
+func (m *liveDecision) raiseUrgentCheckLimit(now clock.Now, roundTrip time.Duration) {
 	if queue := &m.engine.ageQueue; roundTrip <= urgentTurnTime {
 		localCount := len(slices.DeleteFunc(slices.Clone(m.record.Spec.Members), m.engine.isInOtherTower))
 		queue.raisedLimit, queue.raisedUntil = min(towerUrgentCheckCount/localCount, maxRaisedCheckCount), now.Mono+decision.ExecuteWindow
@@ -93,7 +93,7 @@ type askedPeers struct {
 	towers   map[fleet.Tower]bool
 }
 
-func (a askedPeers) addDecision(m *membership) {
+func (a askedPeers) addDecision(m *liveDecision) {
 	remote := m.record.Spec.ListMembers(m.getRemoteMembers())
 	for _, id := range remote {
 		a.stations[id] = true
@@ -103,22 +103,22 @@ func (a askedPeers) addDecision(m *membership) {
 	}
 }
 
-func (a askedPeers) lacksStationOf(m *membership) bool {
+func (a askedPeers) lacksStationOf(m *liveDecision) bool {
 	return slices.ContainsFunc(m.record.Spec.ListMembers(m.getRemoteMembers()), func(id fleet.StationID) bool { return !a.stations[id] })
 }
 
-func (a askedPeers) lacksTowerOf(m *membership) bool {
+func (a askedPeers) lacksTowerOf(m *liveDecision) bool {
 	return slices.ContainsFunc(m.engine.listTowers(m.record.Spec.ListMembers(m.getRemoteMembers())), func(tower fleet.Tower) bool { return !a.towers[tower] })
 }
 
 // advanceAgeQueue drops the settled decisions, and makes the requests of further ones urgent.
 func (e *Engine) advanceAgeQueue(now clock.Now) {
-	var waiting, unanswered []*membership
+	var waiting, unanswered []*liveDecision
 	freeCount := e.getUrgentCheckLimit()
 	if now.Mono < e.ageQueue.raisedUntil {
 		freeCount = max(freeCount, e.ageQueue.raisedLimit)
 	}
-	e.ageQueue.members = slices.DeleteFunc(e.ageQueue.members, func(m *membership) bool {
+	e.ageQueue.members = slices.DeleteFunc(e.ageQueue.members, func(m *liveDecision) bool {
 		switch check := &m.ageCheck; {
 		case !m.isInAgeQueue():
 			check.isQueued = false
@@ -142,8 +142,8 @@ func (e *Engine) advanceAgeQueue(now clock.Now) {
 }
 
 // startUrgentChecks prefers members that have not been asked, so that silent ones cannot take every turn.
-func (q *ageQueue) startUrgentChecks(now clock.Now, waiting, unanswered []*membership, freeCount int) {
-	isConfirmed := func(m *membership) bool { return m.ageCheck.hasSharedAgreement && !m.ageCheck.isMoved }
+func (q *ageQueue) startUrgentChecks(now clock.Now, waiting, unanswered []*liveDecision, freeCount int) {
+	isConfirmed := func(m *liveDecision) bool { return m.ageCheck.hasSharedAgreement && !m.ageCheck.isMoved }
 	if unconfirmed := slices.DeleteFunc(slices.Clone(waiting), isConfirmed); len(unconfirmed) > 0 {
 		waiting = unconfirmed
 	}
@@ -151,16 +151,16 @@ func (q *ageQueue) startUrgentChecks(now clock.Now, waiting, unanswered []*membe
 	for _, m := range unanswered {
 		asked.addDecision(m)
 	}
-	startCheck := func(m *membership) {
+	startCheck := func(m *liveDecision) {
 		asked.addDecision(m)
 		m.ageCheck.needsUrgentRequests, m.ageCheck.urgentUntil = false, now.Mono+decision.ExecuteWindow
 		m.startAgeCheck(now, 0)
 	}
-	newest := slices.DeleteFunc(slices.Clone(waiting), func(m *membership) bool { return m.member.GetLatest().Level == 0 })
-	slices.SortFunc(newest, func(a, b *membership) int { return decision.CompareIDs(b.record.Spec.ID, a.record.Spec.ID) })
-	slices.SortStableFunc(waiting, func(a, b *membership) int { return cmp.Compare(a.getPublicDueAt(), b.getPublicDueAt()) })
-	for _, isPreferred := range []func(*membership) bool{asked.lacksStationOf, func(*membership) bool { return true }} {
-		isEligible := func(m *membership) bool { return m.ageCheck.needsUrgentRequests && isPreferred(m) }
+	newest := slices.DeleteFunc(slices.Clone(waiting), func(m *liveDecision) bool { return m.member.GetLatest().Level == 0 })
+	slices.SortFunc(newest, func(a, b *liveDecision) int { return decision.CompareIDs(b.record.Spec.ID, a.record.Spec.ID) })
+	slices.SortStableFunc(waiting, func(a, b *liveDecision) int { return cmp.Compare(a.getPublicDueAt(), b.getPublicDueAt()) })
+	for _, isPreferred := range []func(*liveDecision) bool{asked.lacksStationOf, func(*liveDecision) bool { return true }} {
+		isEligible := func(m *liveDecision) bool { return m.ageCheck.needsUrgentRequests && isPreferred(m) }
 		for ; freeCount > 0 && slices.ContainsFunc(waiting, isEligible); freeCount-- {
 			candidates := waiting
 			if q.isNewestNext && slices.ContainsFunc(newest, isEligible) {

@@ -33,6 +33,6 @@ func (e *Engine) ApproveVote(now clock.Now, id decision.ID) {
 }
 
 // hasController reports whether a connected controller would act on execute.
-func (m *membership) hasController() bool {
+func (m *liveDecision) hasController() bool {
 	return m.engine.isControllerConnected && (m.isApproved || !m.engine.isApprovalRequired)
 }

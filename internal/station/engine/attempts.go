@@ -18,17 +18,17 @@ import (
 const proofPollInterval = 100 * time.Millisecond
 
 // tagIndex holds the live decisions under each of their Record.ListIndexTags.
-type tagIndex map[decision.Tag][]*membership
+type tagIndex map[decision.Tag][]*liveDecision
 
-func (index tagIndex) addMembership(m *membership) {
+func (index tagIndex) addLiveDecision(m *liveDecision) {
 	for _, tag := range m.record.ListIndexTags() {
 		index[tag] = append(index[tag], m)
 	}
 }
 
-func (index tagIndex) removeMembership(m *membership) {
+func (index tagIndex) removeLiveDecision(m *liveDecision) {
 	for _, tag := range m.record.ListIndexTags() {
-		index[tag] = slices.DeleteFunc(index[tag], func(other *membership) bool { return other == m })
+		index[tag] = slices.DeleteFunc(index[tag], func(other *liveDecision) bool { return other == m })
 		if len(index[tag]) == 0 {
 			delete(index, tag)
 		}
@@ -50,7 +50,7 @@ type deferredYes struct {
 
 // voteYesUnlessDuplicate takes the controller's YES. If another attempt of the action may switch, it
 // votes NO instead, or defers the YES. After an error nothing has changed.
-func (m *membership) voteYesUnlessDuplicate(now clock.Now) error {
+func (m *liveDecision) voteYesUnlessDuplicate(now clock.Now) error {
 	e, id := m.engine, m.record.Spec.ID
 	if isBlocked, err := m.voteNoIfBlocked(now); isBlocked || err != nil {
 		return err
@@ -102,7 +102,7 @@ func (m *membership) voteYesUnlessDuplicate(now clock.Now) error {
 
 // endUnvotedSmallerRetries runs before a YES, which may let a member cancel m without a quorum. The check of a retry
 // without that member may have been cleared before m arrived.
-func (m *membership) endUnvotedSmallerRetries(now clock.Now) {
+func (m *liveDecision) endUnvotedSmallerRetries(now clock.Now) {
 	for _, other := range m.engine.listLiveAttempts(&m.record.Spec) {
 		isLeftOut := func(station fleet.StationID) bool { return !slices.Contains(other.record.Spec.Members, station) }
 		if other.retry.check != nil && other.member.CanCancel() && other.member.GetLatest().Vote == protocol.VoteNone && slices.ContainsFunc(m.record.Spec.Members, isLeftOut) {
@@ -111,12 +111,12 @@ func (m *membership) endUnvotedSmallerRetries(now clock.Now) {
 	}
 }
 
-func (m *membership) voteNoAsDuplicate(now clock.Now, other decision.ID) {
+func (m *liveDecision) voteNoAsDuplicate(now clock.Now, other decision.ID) {
 	m.voteNo(decision.ReasonDuplicate, other.String())
 	m.advance(now)
 }
 
-func (m *membership) deferYes(now clock.Now, conflict decision.ID) {
+func (m *liveDecision) deferYes(now clock.Now, conflict decision.ID) {
 	if m.deferredYes == nil {
 		m.deferredYes = &deferredYes{timer: clock.Timer{Fire: m.resumeDeferredYes}}
 	}
@@ -124,7 +124,7 @@ func (m *membership) deferYes(now clock.Now, conflict decision.ID) {
 	m.engine.timers.Set(&m.deferredYes.timer, min(now.Mono+proofPollInterval, m.getVoteBy()))
 }
 
-func (m *membership) resumeDeferredYes(now clock.Now) {
+func (m *liveDecision) resumeDeferredYes(now clock.Now) {
 	switch conflict := m.deferredYes.conflict; {
 	case m.member.IsClosed() || m.member.GetLatest().Vote != protocol.VoteNone:
 	case now.Mono >= m.getVoteBy():

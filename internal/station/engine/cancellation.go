@@ -141,25 +141,25 @@ func (e *Engine) cancelUninvited(now clock.Now, id decision.ID, request cancella
 }
 
 // canCancelAlone has those conditions of a lone cancellation that only the member can test: see decision.Spec.KeepsFirstGroup.
-func (m *membership) canCancelAlone(now clock.Now) bool {
+func (m *liveDecision) canCancelAlone(now clock.Now) bool {
 	return now.Mono < m.getCommitAt() && m.getMissingVotes() == 0
 }
 
-func (m *membership) isAllNoGo() bool {
+func (m *liveDecision) isAllNoGo() bool {
 	return m.member.IsClosed() && m.member.InferGroup() == protocol.GroupAllNoGo
 }
 
 // listLiveAttempts returns the live decisions that share a tag with spec, some of them repeatedly. A test is no attempt of another decision's action.
-func (e *Engine) listLiveAttempts(spec *decision.Spec) (attempts []*membership) {
+func (e *Engine) listLiveAttempts(spec *decision.Spec) (attempts []*liveDecision) {
 	for _, tag := range spec.ListTags() {
 		attempts = append(attempts, e.liveByTag[tag]...)
 	}
-	return slices.DeleteFunc(attempts, func(m *membership) bool { return m.record.Spec.ID != spec.ID && (spec.Test || m.record.Spec.Test) })
+	return slices.DeleteFunc(attempts, func(m *liveDecision) bool { return m.record.Spec.ID != spec.ID && (spec.Test || m.record.Spec.Test) })
 }
 
 // cancelAttempts votes NO in each of attempts that allows it. An element may be nil.
-func (e *Engine) cancelAttempts(now clock.Now, attempts []*membership, request cancellation) {
-	var cancelled []*membership
+func (e *Engine) cancelAttempts(now clock.Now, attempts []*liveDecision, request cancellation) {
+	var cancelled []*liveDecision
 	for _, m := range attempts {
 		if m != nil && m.member.CanCancel() && (!request.isFromCentre || m.record.Spec.ID == request.id || e.coversLiveAttempt(&decision.Spec{}, request.identity, &m.record.Spec)) {
 			request.markRecord(e.getClockReading(now), &m.record)
@@ -265,7 +265,7 @@ func (e *Engine) cancelLinkedAttempts(now clock.Now, spec *decision.Spec, reques
 	attempts, err := e.reconciler.ListSwitchingAttempts(spec)
 	for _, attempt := range attempts {
 		m := e.live[attempt.Spec.ID]
-		e.cancelAttempts(now, []*membership{m}, request)
+		e.cancelAttempts(now, []*liveDecision{m}, request)
 		hasNoYes := m != nil && m.member.GetLatest().Vote != protocol.VoteYes
 		if attempt.Spec.ID != spec.ID && (!hasNoYes || attempt.VoidsRetries()) {
 			other = attempt.Spec.ID
@@ -275,7 +275,7 @@ func (e *Engine) cancelLinkedAttempts(now clock.Now, spec *decision.Spec, reques
 }
 
 // voteNoIfBlocked votes NO in place of the controller's YES if the action is cancelled or the key already has a closed decision.
-func (m *membership) voteNoIfBlocked(now clock.Now) (isBlocked bool, err error) {
+func (m *liveDecision) voteNoIfBlocked(now clock.Now) (isBlocked bool, err error) {
 	e, spec := m.engine, &m.record.Spec
 	blocking, isCancellation, err := e.reconciler.FindBlockingAttempt(spec)
 	if blocking == nil && err == nil && isCheckedRetry(spec) {
@@ -294,7 +294,7 @@ func (m *membership) voteNoIfBlocked(now clock.Now) (isBlocked bool, err error) 
 	return blocking != nil, err
 }
 
-func (m *membership) voteNoAsCancelled(now clock.Now, cancelled *decision.Record) {
+func (m *liveDecision) voteNoAsCancelled(now clock.Now, cancelled *decision.Record) {
 	note := cancelled.Note
 	if cancelled.Reason != decision.ReasonCancelled || note == "" {
 		note = fmt.Sprintf("decision %s of the same action was cancelled", cancelled.Spec.ID)

@@ -9,8 +9,8 @@ import (
 	"github.com/pelham-grid/gonogo/internal/domain/protocol"
 )
 
-// This file is a membership's interface to the network. The route reads getClaim, and calls the
-// learn methods with what is true of the group, in any order and any number of times. The membership
+// This file is a live decision's interface to the network. The route reads getClaim, and calls the
+// learn methods with what is true of the group, in any order and any number of times. The live decision
 // calls four methods of the route: openRoute, handleSpecSaved, publishClaim and closeRoute.
 
 // claimRetryInterval is the longest that the group waits after a controller or a clock has recovered.
@@ -25,7 +25,7 @@ type claim struct {
 	Result decision.Result
 }
 
-func (m *membership) getClaim() claim {
+func (m *liveDecision) getClaim() claim {
 	current := claim{Claim: m.member.GetClaim(), Result: m.record.Result}
 	switch {
 	case m.isAwaitingReservation:
@@ -36,17 +36,17 @@ func (m *membership) getClaim() claim {
 	return current
 }
 
-func (m *membership) getCommitAt() time.Duration { return m.createdAt + m.record.Spec.CommitAt }
+func (m *liveDecision) getCommitAt() time.Duration { return m.createdAt + m.record.Spec.CommitAt }
 
-func (m *membership) canClaim(now clock.Now) bool {
+func (m *liveDecision) canClaim(now clock.Now) bool {
 	return !m.isAwaitingReservation && m.member.CanClaim(now.Mono-m.createdAt)
 }
 
 // claimIfAllowed claims the saved level from commit_at on, while the member could execute together
 // with its group. No condition depends on the threshold.
-func (m *membership) claimIfAllowed(now clock.Now) {
+func (m *liveDecision) claimIfAllowed(now clock.Now) {
 	if m.isWaitingToStart() {
-		if now.Mono >= m.getGiveUpAt() {
+		if now.Mono >= m.getTimeoutAt() {
 			m.giveUp()
 		}
 		return
@@ -66,7 +66,7 @@ func (m *membership) claimIfAllowed(now clock.Now) {
 
 // findWithholdReason returns why the member could not execute together with its group, if it could
 // not. isLasting means that the group should not wait for that to change.
-func (m *membership) findWithholdReason(now clock.Now) (reason decision.Reason, isLasting bool) {
+func (m *liveDecision) findWithholdReason(now clock.Now) (reason decision.Reason, isLasting bool) {
 	switch state := m.checkClock(now); {
 	case m.engine.isCloned(now):
 		return decision.ReasonCloned, true
@@ -80,10 +80,10 @@ func (m *membership) findWithholdReason(now clock.Now) (reason decision.Reason, 
 }
 
 // getNextClaimAttempt returns when claimIfAllowed may next succeed without another input.
-func (m *membership) getNextClaimAttempt(now clock.Now) time.Duration {
+func (m *liveDecision) getNextClaimAttempt(now clock.Now) time.Duration {
 	switch {
 	case m.isWaitingToStart():
-		return m.getGiveUpAt()
+		return m.getTimeoutAt()
 	case !m.canClaim(now):
 		return clock.Never
 	case now.Mono < m.getCommitAt():
@@ -94,7 +94,7 @@ func (m *membership) getNextClaimAttempt(now clock.Now) time.Duration {
 }
 
 // learnVotes takes in members that have, or had, a YES on disk, and those that the route cannot reach now.
-func (m *membership) learnVotes(now clock.Now, voted, unreachable protocol.MemberSet) {
+func (m *liveDecision) learnVotes(now clock.Now, voted, unreachable protocol.MemberSet) {
 	m.voted, m.unreachable = m.voted|voted, unreachable&^protocol.OnlyMember(m.selfIndex)
 	if m.member.CanCancel() {
 		m.advance(now)
@@ -102,14 +102,14 @@ func (m *membership) learnVotes(now clock.Now, voted, unreachable protocol.Membe
 }
 
 // learnFirstCutoff takes in the start of the schedule, or zero. It needs an advance after it.
-func (m *membership) learnFirstCutoff(firstCutoff time.Duration) {
+func (m *liveDecision) learnFirstCutoff(firstCutoff time.Duration) {
 	m.member.LearnFirstCutoff(firstCutoff)
 	m.record.FirstCutoff = m.member.GetSchedule().First
 }
 
 // learnState takes in that state.Level exists, with the first cutoff if the sender gave it. state.Seen may
 // be empty; it only names the members that hold the group up.
-func (m *membership) learnState(now clock.Now, state protocol.State, firstCutoff time.Duration) {
+func (m *liveDecision) learnState(now clock.Now, state protocol.State, firstCutoff time.Duration) {
 	m.closeIfDue(now)
 	before := m.member
 	m.learnFirstCutoff(firstCutoff)
@@ -124,12 +124,12 @@ func (m *membership) learnState(now clock.Now, state protocol.State, firstCutoff
 }
 
 // learnAllGo takes in that level K+1 exists.
-func (m *membership) learnAllGo(now clock.Now) {
+func (m *liveDecision) learnAllGo(now clock.Now) {
 	m.learnState(now, protocol.State{Level: m.record.Threshold + 1}, 0)
 }
 
 // learnVeto takes in that the member with the given index has a NO on disk.
-func (m *membership) learnVeto(now clock.Now, memberIndex int, veto decision.Veto) {
+func (m *liveDecision) learnVeto(now clock.Now, memberIndex int, veto decision.Veto) {
 	m.closeIfDue(now)
 	before := m.member
 	if !m.member.LearnVeto() {
@@ -155,7 +155,7 @@ func (m *membership) learnVeto(now clock.Now, memberIndex int, veto decision.Vet
 
 // learnResults takes in members that have those results on disk. The member stays live until the
 // sets include itself, because the route would otherwise lose its claim.
-func (m *membership) learnResults(now clock.Now, switched, failed protocol.MemberSet) {
+func (m *liveDecision) learnResults(now clock.Now, switched, failed protocol.MemberSet) {
 	m.isResultDelivered = m.isResultDelivered || (switched | failed).Has(m.selfIndex)
 	m.mergeResults(switched, failed)
 	if now.Mono >= m.getExecuteAt() {

@@ -45,7 +45,7 @@ func (e *Engine) ReportResult(now clock.Now, id decision.ID, result decision.Res
 	return err
 }
 
-func (m *membership) reportResult(now clock.Now, result decision.Result) error {
+func (m *liveDecision) reportResult(now clock.Now, result decision.Result) error {
 	if now.Mono < m.getExecuteAt() && m.isUnconfirmed {
 		return decision.NewRetryError(decision.CodeUnavailable, "no peer has confirmed the station's clock since its restart")
 	}
@@ -75,7 +75,7 @@ func (m *membership) reportResult(now clock.Now, result decision.Result) error {
 }
 
 // markConflictingResult saves that refused contradicts the record or an unsaved result, if it does.
-func (m *membership) markConflictingResult(refused decision.Result) {
+func (m *liveDecision) markConflictingResult(refused decision.Result) {
 	if latest := m.buildRecord(); latest.MarkConflictingResult(refused) {
 		m.record.HasConflictingResult, m.hasUnsavedConflict = true, true
 		m.markRecordDirty()
@@ -83,14 +83,14 @@ func (m *membership) markConflictingResult(refused decision.Result) {
 }
 
 // applyResult adds a report that reportResult has accepted to record.
-func (m *membership) applyResult(record *decision.Record, report timedResult) {
+func (m *liveDecision) applyResult(record *decision.Record, report timedResult) {
 	if report.result != decision.ResultNone {
 		_, _ = record.SetResult(m.engine.self.ID, report.result, report.reportedAt)
 	}
 }
 
 // mergeResults takes only the other members' results: the own one counts once it is on the own disk.
-func (m *membership) mergeResults(switched, failed protocol.MemberSet) {
+func (m *liveDecision) mergeResults(switched, failed protocol.MemberSet) {
 	record := &m.record
 	others := protocol.AllMembers(len(record.Spec.Members)) &^ protocol.OnlyMember(m.selfIndex)
 	unreported := record.GetUnreported() & others
@@ -103,12 +103,12 @@ func (m *membership) mergeResults(switched, failed protocol.MemberSet) {
 	}
 }
 
-func (m *membership) getOverdueAt() time.Duration {
+func (m *liveDecision) getOverdueAt() time.Duration {
 	return m.getExecuteNotAfter() + m.engine.settings.ConfirmTimeout
 }
 
 // advanceConfirmation announces what the results prove, for a GO past its deadline.
-func (m *membership) advanceConfirmation(now clock.Now) {
+func (m *liveDecision) advanceConfirmation(now clock.Now) {
 	record := &m.record
 	if record.GetUnreported() == 0 {
 		// Only the result of a member with GO is counted.
@@ -122,13 +122,13 @@ func (m *membership) advanceConfirmation(now clock.Now) {
 
 // isGatheringResults reports whether the route may still complete the confirmation. In every other
 // case the reconciler asks the members itself.
-func (m *membership) isGatheringResults(now clock.Now) bool {
+func (m *liveDecision) isGatheringResults(now clock.Now) bool {
 	return m.record.Execution == decision.ExecutionExecuted && !m.isHandOverRequested &&
 		now.Mono < m.getOverdueAt() && (m.record.GetUnreported() != 0 || !m.isResultDelivered)
 }
 
 // askForResults keeps a failed route from causing a false alarm, and returns when to call it again.
-func (m *membership) askForResults(now clock.Now) time.Duration {
+func (m *liveDecision) askForResults(now clock.Now) time.Duration {
 	if m.askResultsAt = max(m.askResultsAt, m.getExecuteAt()+routeResultTime); now.Mono >= m.askResultsAt {
 		m.askResultsAt = now.Mono + askResultsInterval
 		m.engine.reconciler.AskLiveResults(m.engine.correctClock(now), m.record.Spec.ID)
@@ -147,7 +147,7 @@ func (e *Engine) getLiveRecord(id decision.ID) (record decision.Record, isSaved 
 
 // deferAdvance applies change to a live decision and leaves the consequences to its timer, because the
 // caller is the reconciler, which is not re-entrant.
-func (e *Engine) deferAdvance(id decision.ID, change func(*membership)) {
+func (e *Engine) deferAdvance(id decision.ID, change func(*liveDecision)) {
 	if m := e.live[id]; m != nil {
 		change(m)
 		e.timers.Expedite(&m.timer, e.now.Mono)

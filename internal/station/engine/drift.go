@@ -33,12 +33,12 @@ func measureDrift(since, now clock.Now, divisor time.Duration) time.Duration {
 	return min(max(now.ToMono(since.Wall)-since.Mono, -limit), limit)
 }
 
-func (m *membership) startDriftCorrection(now clock.Now) {
+func (m *liveDecision) startDriftCorrection(now clock.Now) {
 	m.drift.measuredAt, m.drift.timer.Fire = now, m.correctDrift
 	m.engine.timers.Set(&m.drift.timer, now.Mono+driftInterval)
 }
 
-func (m *membership) correctDrift(now clock.Now) {
+func (m *liveDecision) correctDrift(now clock.Now) {
 	isLive := m.engine.live[m.record.Spec.ID] == m
 	if !isLive && m.engine.retired[m.record.Spec.ID] != m && !slices.Contains(m.engine.watched, m) {
 		return
@@ -55,7 +55,7 @@ func (m *membership) correctDrift(now clock.Now) {
 	}
 }
 
-func (m *membership) shiftTimers(delay time.Duration) {
+func (m *liveDecision) shiftTimers(delay time.Duration) {
 	outside := &m.ageCheck.outside
 	m.createdAt, outside.earliest, outside.latest = m.createdAt+delay, outside.earliest+delay, outside.latest+delay
 }

@@ -61,11 +61,11 @@ type Engine struct {
 	remoteClock     remoteClockCheck
 	pastCreations   pastCreations
 	ageQueue        ageQueue
-	witnesses       witnessCache
+	clockReferences clockReferenceCache
 	// verdictWriteTimeoutAt is how long a drain waits for the write that ends the last check of an execution's time.
 	verdictWriteTimeoutAt time.Duration
 
-	live      map[decision.ID]*membership
+	live      map[decision.ID]*liveDecision
 	liveByTag tagIndex
 	refusals  refusalLog
 	// actionAnswers has the last time at which this station has answered, for each action, that it holds no attempt that may switch.
@@ -77,15 +77,15 @@ type Engine struct {
 	// endingCalls is oldest first.
 	endingCalls []*endingCall
 	// executed holds the retired decisions whose execution window is open, for further listeners.
-	executed map[decision.ID]*membership
+	executed map[decision.ID]*liveDecision
 	// watched holds the decisions whose time of execution is still being checked.
-	watched []*membership
+	watched []*liveDecision
 	// retired holds the executed decisions whose ageCheck runs, or may still start.
-	retired map[decision.ID]*membership
+	retired map[decision.ID]*liveDecision
 	// handledPauses is the own and the peers' paused time when handlePauses last acted on each.
 	handledPauses struct{ own, reported time.Duration }
 	// unannounced waits for the station to catch up before its controller is asked to vote.
-	unannounced []*membership
+	unannounced []*liveDecision
 	writer      writer
 	syncProbe   syncProbe
 
@@ -136,8 +136,8 @@ func New(now clock.Now, config Config) (*Engine, error) {
 	e := &Engine{
 		settings: config.Settings, self: self, fleet: config.Fleet,
 		random: config.Random, thresholdRandom: config.ThresholdRandom, sessions: sessions, now: now,
-		live: make(map[decision.ID]*membership), liveByTag: tagIndex{}, executed: make(map[decision.ID]*membership),
-		retired: make(map[decision.ID]*membership), heldInvitations: make(map[decision.ID]*wire.Invitation),
+		live: make(map[decision.ID]*liveDecision), liveByTag: tagIndex{}, executed: make(map[decision.ID]*liveDecision),
+		retired: make(map[decision.ID]*liveDecision), heldInvitations: make(map[decision.ID]*wire.Invitation),
 		startedAt: now.Mono, joinAfter: now.Wall.Add(2 * config.MaxClockError), joinAfterMono: now.Mono + 2*config.MaxClockError,
 		isStartProvisional: len(config.Fleet.Stations()) >= minQuorumFleetSize,
 		clockID:            cmp.Or(config.ClockID, decision.ClockID(binary.LittleEndian.Uint64(seed[:])|1)),

@@ -15,7 +15,7 @@ func (e *Engine) SetControllerConnected(now clock.Now, isConnected bool) {
 }
 
 // refreshExecuting is refreshLive that also returns a retired decision whose execution window is open.
-func (e *Engine) refreshExecuting(now clock.Now, id decision.ID) *membership {
+func (e *Engine) refreshExecuting(now clock.Now, id decision.ID) *liveDecision {
 	if m := e.refreshLive(now, id); m != nil {
 		return m
 	}
@@ -38,9 +38,9 @@ func (e *Engine) ConfirmExecute(now clock.Now, id decision.ID) bool {
 	return true
 }
 
-// BeginHandover and FinishHandover replace ConfirmExecute where writing the event can fail. BeginHandover
-// returns the monotonic time until the window closes. Unless that is zero, FinishHandover must follow the write.
-func (e *Engine) BeginHandover(now clock.Now, id decision.ID) time.Duration {
+// BeginExecuteDelivery and FinishExecuteDelivery replace ConfirmExecute where writing the event can fail. BeginExecuteDelivery
+// returns the monotonic time until the window closes. Unless that is zero, FinishExecuteDelivery must follow the write.
+func (e *Engine) BeginExecuteDelivery(now clock.Now, id decision.ID) time.Duration {
 	m := e.refreshExecuting(now, id)
 	if m == nil || now.Mono >= m.getExecuteNotAfter() || m.record.Execution != decision.ExecutionDue && m.record.Execution != decision.ExecutionExecuted {
 		return 0
@@ -50,8 +50,8 @@ func (e *Engine) BeginHandover(now clock.Now, id decision.ID) time.Duration {
 	return m.getExecuteNotAfter() - now.Mono
 }
 
-// FinishHandover takes the result of the write. If the window closes before it, the execution is unknown.
-func (e *Engine) FinishHandover(now clock.Now, id decision.ID, isWritten bool) {
+// FinishExecuteDelivery takes the result of the write. If the window closes before it, the execution is unknown.
+func (e *Engine) FinishExecuteDelivery(now clock.Now, id decision.ID, isWritten bool) {
 	if isWritten {
 		e.ConfirmExecute(now, id)
 	} else if m := e.live[id]; m != nil {
@@ -59,11 +59,11 @@ func (e *Engine) FinishHandover(now clock.Now, id decision.ID, isWritten bool) {
 	}
 }
 
-func (m *membership) getExecuteNotAfter() time.Duration {
+func (m *liveDecision) getExecuteNotAfter() time.Duration {
 	return m.getExecuteAt() + decision.ExecuteWindow - m.margin
 }
 
-func (m *membership) markExecuted() {
+func (m *liveDecision) markExecuted() {
 	if m.record.Execution == decision.ExecutionDue {
 		m.record.Execution = decision.ExecutionExecuted
 		m.markRecordDirty()
@@ -71,7 +71,7 @@ func (m *membership) markExecuted() {
 }
 
 // advanceExecution announces a saved outcome, and issues execute inside its window only.
-func (m *membership) advanceExecution(now clock.Now, outcome protocol.Outcome) {
+func (m *liveDecision) advanceExecution(now clock.Now, outcome protocol.Outcome) {
 	record := &m.record
 	previous := record.Execution
 	isExecutable := outcome == protocol.OutcomeGo && !record.Spec.Test
@@ -104,7 +104,7 @@ func (m *membership) advanceExecution(now clock.Now, outcome protocol.Outcome) {
 }
 
 // chooseExecution returns the state of a GO that no controller has been handed by this process.
-func (m *membership) chooseExecution(now clock.Now) decision.Execution {
+func (m *liveDecision) chooseExecution(now clock.Now) decision.Execution {
 	e := m.engine
 	startedAt := e.startedAt
 	if m.isRebooted {
@@ -112,7 +112,7 @@ func (m *membership) chooseExecution(now clock.Now) decision.Execution {
 	}
 	isUnsafe := m.isUnconfirmed || m.isRestored && (m.ageCheck.isResultKnown || e.reconciler.IsSuspect(&m.record))
 	switch {
-	case now.Mono < m.getExecuteAt() || m.isAwaitingOutsideTime(now) || now.Mono <= m.getExecuteNotAfter() && (m.mayHaveMoreLag(now) || m.isAwaitingAge(now)):
+	case now.Mono < m.getExecuteAt() || m.isAwaitingExternalTimeEstimate(now) || now.Mono <= m.getExecuteNotAfter() && (m.mayHaveMoreLag(now) || m.isAwaitingAge(now)):
 		return decision.ExecutionScheduled
 	case now.Mono <= m.getExecuteNotAfter() && !m.record.WasUnsaved && !isUnsafe:
 		return decision.ExecutionDue

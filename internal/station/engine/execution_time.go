@@ -14,14 +14,14 @@ import (
 // until other stations' clocks remove it or prove a late execution. If they cannot, the reconciler raises an alarm.
 
 // watchExecution starts the check of a handover of execute.
-func (m *membership) watchExecution(now clock.Now) {
+func (m *liveDecision) watchExecution(now clock.Now) {
 	m.executedAt, m.hasHandedOver, m.ageCheck.verifiedAt = now.Mono, true, 0
 	m.setTimeUnverified(now, true)
 	m.armExecutionCheck(now.Mono + pauseCheckTime)
 }
 
 // watchUnrecordedExecution is watchExecution for a handover that an earlier process may have made, at any time in the window.
-func (m *membership) watchUnrecordedExecution(now clock.Now) {
+func (m *liveDecision) watchUnrecordedExecution(now clock.Now) {
 	switch {
 	case m.hasHandedOver:
 	case m.isRebooted:
@@ -33,14 +33,14 @@ func (m *membership) watchUnrecordedExecution(now clock.Now) {
 	}
 }
 
-// doubtExecution resumes the check after a sign of a pause.
-func (m *membership) doubtExecution(now clock.Now) {
+// resumeTimeVerification resumes the check after a sign of a pause.
+func (m *liveDecision) resumeTimeVerification(now clock.Now) {
 	if m.hasHandedOver && m.ageCheck.verifiedAt == 0 {
 		m.armExecutionCheck(now.Mono)
 	}
 }
 
-func (m *membership) armExecutionCheck(checkAt time.Duration) {
+func (m *liveDecision) armExecutionCheck(checkAt time.Duration) {
 	e := m.engine
 	if !slices.Contains(e.watched, m) {
 		e.watched = append(e.watched, m)
@@ -49,7 +49,7 @@ func (m *membership) armExecutionCheck(checkAt time.Duration) {
 		if nextCheckAt := m.checkExecution(now); nextCheckAt != clock.Never {
 			e.timers.Set(&m.pauseTimer, nextCheckAt)
 		} else {
-			e.watched = slices.DeleteFunc(e.watched, func(other *membership) bool { return other == m })
+			e.watched = slices.DeleteFunc(e.watched, func(other *liveDecision) bool { return other == m })
 			m.ageCheck.isActive = false
 		}
 	}
@@ -57,7 +57,7 @@ func (m *membership) armExecutionCheck(checkAt time.Duration) {
 }
 
 // checkExecution returns the time of the next check, or clock.Never.
-func (m *membership) checkExecution(now clock.Now) time.Duration {
+func (m *liveDecision) checkExecution(now clock.Now) time.Duration {
 	check, elapsed := &m.ageCheck, now.Mono-m.executedAt
 	m.removeLag(now)
 	var isSettled bool
@@ -71,16 +71,16 @@ func (m *membership) checkExecution(now clock.Now) time.Duration {
 		return now.Mono + maxPauseCheckInterval
 	case check.hasGivenUp:
 		isSettled = true
-	case m.executedAt > m.getExecuteNotAfter(), elapsed > maxAgeCheckTime, check.giveUpAt != 0 && now.Mono >= check.giveUpAt:
+	case m.executedAt > m.getExecuteNotAfter(), elapsed > maxAgeCheckTime, check.timeoutAt != 0 && now.Mono >= check.timeoutAt:
 		check.hasGivenUp = m.saveExecutionTime(now, true, decision.SavedTimers{})
 	case m.verifyExecutionTime(now):
-		isSettled, check.verifiedAt = m.saveUnheardMembers(now) && m.setTimeUnverified(now, false), now.Mono
+		isSettled, check.verifiedAt = m.saveUnverifiedTimerMembers(now) && m.setTimeUnverified(now, false), now.Mono
 		if isSettled {
 			check.provisional = 0
 		}
 	case m.setTimeUnverified(now, true):
 		return now.FindNextTime(now.Mono+min(max(elapsed, pauseCheckTime), maxPauseCheckInterval),
-			check.giveUpAt, m.remoteResultAt+pauseCheckTime, m.executedAt+routeResultTime, m.getOverdueAt())
+			check.timeoutAt, m.remoteResultAt+pauseCheckTime, m.executedAt+routeResultTime, m.getOverdueAt())
 	}
 	if isSettled {
 		return clock.Never
@@ -89,7 +89,7 @@ func (m *membership) checkExecution(now clock.Now) time.Duration {
 }
 
 // verifyExecutionTime reports whether the timers provably lacked no pause at the execution. If not, it asks for what is missing.
-func (m *membership) verifyExecutionTime(now clock.Now) bool {
+func (m *liveDecision) verifyExecutionTime(now clock.Now) bool {
 	e, check := m.engine, &m.ageCheck
 	if !check.isActive && check.checkedAt >= m.executedAt {
 		return true
@@ -115,40 +115,40 @@ func (m *membership) verifyExecutionTime(now clock.Now) bool {
 	return false
 }
 
-// getUnheardMembers returns those that may have kept running while all that verified the execution were paused.
-func (m *membership) getUnheardMembers() protocol.MemberSet {
+// getUnverifiedTimerMembers returns those that may have kept running while all that verified the execution were paused.
+func (m *liveDecision) getUnverifiedTimerMembers() protocol.MemberSet {
 	return m.record.GetUnreported() & m.getOtherMembers() &^ m.ageCheck.heard
 }
 
 // isVerificationFinal reports whether a pause that shows from now on is one after the execution.
-func (m *membership) isVerificationFinal(now clock.Now) bool {
-	return m.ageCheck.verifiedAt != 0 && now.Mono >= m.ageCheck.verifiedAt+pauseCheckTime && m.getUnheardMembers() == 0
+func (m *liveDecision) isVerificationFinal(now clock.Now) bool {
+	return m.ageCheck.verifiedAt != 0 && now.Mono >= m.ageCheck.verifiedAt+pauseCheckTime && m.getUnverifiedTimerMembers() == 0
 }
 
-func (m *membership) withdrawVerification(now clock.Now) {
+func (m *liveDecision) withdrawVerification(now clock.Now) {
 	check := &m.ageCheck
 	check.isReopened, check.verifiedAt = check.isReopened || check.verifiedAt != 0 && now.Mono >= check.verifiedAt+pauseCheckTime, 0
 }
 
 // noteResults takes the members whose results have just arrived.
-func (m *membership) noteResults(reported protocol.MemberSet) {
+func (m *liveDecision) noteResults(reported protocol.MemberSet) {
 	switch check := &m.ageCheck; {
 	case m.engine.now.Mono <= m.getExecuteNotAfter()+2*m.engine.settings.MaxClockError:
 		check.timely |= reported
 	case !check.wasCutOff || reported == 0:
 	case check.verifiedAt != 0:
 		required, optional := m.selectLateMembers()
-		m.record.UnheardMembers |= reported & (required | optional)
+		m.record.UnverifiedTimerMembers |= reported & (required | optional)
 	default:
-		check.provisional |= reported &^ m.record.UnheardMembers
-		m.record.UnheardMembers |= reported
+		check.provisional |= reported &^ m.record.UnverifiedTimerMembers
+		m.record.UnverifiedTimerMembers |= reported
 	}
 	// No report of a pause would follow them after an earlier one, or after a restart of this station or its relay.
 	if reported != 0 && !m.isRebooted && (m.ageCheck.hasReportedPause || !m.engine.network.CanProvePause(m.getCommitAt(), 0)) {
-		m.record.UnheardMembers |= reported
+		m.record.UnverifiedTimerMembers |= reported
 		m.ageCheck.provisional &^= reported
 	}
-	if check := &m.ageCheck; check.verifiedAt != 0 && reported&m.getUnheardMembers() != 0 {
+	if check := &m.ageCheck; check.verifiedAt != 0 && reported&m.getUnverifiedTimerMembers() != 0 {
 		check.verifiedAt = m.engine.now.Mono + pauseCheckTime
 	}
 	if m.hasHandedOver && m.remoteResultAt < m.executedAt && reported&m.getRemoteMembers() != 0 {
@@ -174,13 +174,13 @@ func (e *Engine) expediteExecutionChecks(now clock.Now) {
 
 // isVerifyingExecution reports whether a drain should wait, because a reboot or a pause would now raise an alarm.
 func (e *Engine) isVerifyingExecution() bool {
-	return slices.ContainsFunc(e.watched, func(m *membership) bool { return e.now.Mono < m.getOverdueAt() }) ||
+	return slices.ContainsFunc(e.watched, func(m *liveDecision) bool { return e.now.Mono < m.getOverdueAt() }) ||
 		e.reconciler.IsAwaitingAge(e.now) ||
 		e.writer.isOutstanding && !e.writer.isFaulty(e.now) && e.now.Mono < e.verdictWriteTimeoutAt
 }
 
 // setTimeUnverified saves Record.IsTimeUnverified. It returns false if it must be repeated.
-func (m *membership) setTimeUnverified(now clock.Now, isUnverified bool) bool {
+func (m *liveDecision) setTimeUnverified(now clock.Now, isUnverified bool) bool {
 	timers, saved := m.buildSavedTimers(), m.record.Timers
 	// Drift moves both times, and needs no write.
 	if timers.ClockID == saved.ClockID && timers.ExecutedAt-timers.CreatedAt == saved.ExecutedAt-saved.CreatedAt {
@@ -189,7 +189,7 @@ func (m *membership) setTimeUnverified(now clock.Now, isUnverified bool) bool {
 	return m.saveExecutionTime(now, isUnverified, timers)
 }
 
-func (m *membership) saveExecutionTime(now clock.Now, isUnverified bool, timers decision.SavedTimers) bool {
+func (m *liveDecision) saveExecutionTime(now clock.Now, isUnverified bool, timers decision.SavedTimers) bool {
 	e, record := m.engine, &m.record
 	switch {
 	case record.IsTimeUnverified == isUnverified && record.Timers == timers:
@@ -205,7 +205,7 @@ func (m *membership) saveExecutionTime(now clock.Now, isUnverified bool, timers 
 }
 
 // reportLateExecution leaves the alarm to the reconciler, which tells the other members. It returns false if it must be repeated.
-func (m *membership) reportLateExecution(now clock.Now) bool {
+func (m *liveDecision) reportLateExecution(now clock.Now) bool {
 	e, id := m.engine, m.record.Spec.ID
 	if e.live[id] == m {
 		m.isHandOverRequested = true

@@ -31,15 +31,15 @@ func TestOnlyAWrittenExecuteCountsAsExecuted(t *testing.T) {
 		f.advanceToDeadline(id, time.Second)
 		f.callEngine(1, func(now clock.Now, e *engine.Engine) {
 			for range test.beginCount {
-				require.Near(t, "seconds left of the window", e.BeginHandover(now, id).Seconds(), 1, 0.01)
+				require.Near(t, "seconds left of the window", e.BeginExecuteDelivery(now, id).Seconds(), 1, 0.01)
 			}
 			for _, isWritten := range test.writeResults {
-				e.FinishHandover(now, id, isWritten)
+				e.FinishExecuteDelivery(now, id, isWritten)
 			}
 		})
 		f.advanceToDeadline(id, decision.ExecuteWindow+time.Second)
 		f.callEngine(1, func(now clock.Now, e *engine.Engine) {
-			require.Equal(t, "time left after the window", e.BeginHandover(now, id), 0)
+			require.Equal(t, "time left after the window", e.BeginExecuteDelivery(now, id), 0)
 		})
 		require.Equal(t, "execution after "+name, f.getView(1, id).Execution, test.expected)
 	}

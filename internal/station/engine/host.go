@@ -76,11 +76,11 @@ func (h *host) SendRequests(peer fleet.StationID, message []byte, answerBytes in
 
 func (h *host) Emit(event decision.Event) { h.events = append(h.events, event) }
 
-func (h *host) DateEarlierDecision(now clock.Now, spec *decision.Spec) time.Duration {
+func (h *host) EstimateCreationTime(now clock.Now, spec *decision.Spec) time.Duration {
 	if createdAt, found := (*Engine)(h).findPastCreationTime(now, spec.ID); found {
 		return createdAt
 	}
-	return (*Engine)(h).dateEarlierDecision(now, spec).createdAt
+	return (*Engine)(h).estimateCreationTime(now, spec).createdAt
 }
 
 func (h *host) IsLive(id decision.ID) bool { return h.live[id] != nil }
@@ -106,11 +106,11 @@ func (h *host) GetLiveRecord(id decision.ID) (decision.Record, bool) {
 }
 
 func (h *host) LearnLiveResults(id decision.ID, switched, failed protocol.MemberSet) {
-	(*Engine)(h).deferAdvance(id, func(m *membership) { m.mergeResults(switched, failed) })
+	(*Engine)(h).deferAdvance(id, func(m *liveDecision) { m.mergeResults(switched, failed) })
 }
 
 func (h *host) LearnLiveCancellation(id decision.ID, cancellation decision.Cancellation) (isSaved bool) {
-	(*Engine)(h).deferAdvance(id, func(m *membership) {
+	(*Engine)(h).deferAdvance(id, func(m *liveDecision) {
 		if m.record.AddCancellation(m.engine.getClockReading(h.now), cancellation) {
 			m.markRecordDirty()
 		}
@@ -122,9 +122,9 @@ func (h *host) LearnLiveCancellation(id decision.ID, cancellation decision.Cance
 func (h *host) CanJoin(spec *decision.Spec) bool { return (*Engine)(h).canJoin(h.now, spec) }
 
 func (h *host) RequestHandOver(id decision.ID) {
-	(*Engine)(h).deferAdvance(id, func(m *membership) { m.isHandOverRequested = true })
+	(*Engine)(h).deferAdvance(id, func(m *liveDecision) { m.isHandOverRequested = true })
 }
 
 func (h *host) LearnLiveFirstCutoff(id decision.ID, firstCutoff time.Duration) {
-	(*Engine)(h).deferAdvance(id, func(m *membership) { m.learnFirstCutoff(firstCutoff) })
+	(*Engine)(h).deferAdvance(id, func(m *liveDecision) { m.learnFirstCutoff(firstCutoff) })
 }

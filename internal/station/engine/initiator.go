@@ -17,9 +17,9 @@ import (
 
 // This file holds the steps of Open that come before and after planning.
 
-// draft is a request that has passed every check but planning and admission.
-type draft struct {
-	terms terms
+// validatedRequest is a request that has passed every check but planning and admission.
+type validatedRequest struct {
+	planParameters planParameters
 	// record has the fields that the request fixes. Planning adds the rest of the spec.
 	record decision.Record
 	// cancelled, unless nil, is the attempt whose cancellation covers the draft.
@@ -29,7 +29,7 @@ type draft struct {
 }
 
 // prepareDraft takes the buildDraftRecord of a request whose key has no decision.
-func (e *Engine) prepareDraft(now clock.Now, request *decision.Request, requested decision.Record) (d draft, err error) {
+func (e *Engine) prepareDraft(now clock.Now, request *decision.Request, requested decision.Record) (d validatedRequest, err error) {
 	if request.HasMismatchedNames && !request.IsLookup {
 		return d, newInvalidError("members", "the caller's fleet file gives these stations other names")
 	}
@@ -37,7 +37,7 @@ func (e *Engine) prepareDraft(now clock.Now, request *decision.Request, requeste
 		return d, decision.NewError(decision.CodeNotFound, "idempotency_key", "the station knows no decision with this key")
 	}
 	d.record = requested
-	if d.terms, err = e.validateTerms(request); err == nil {
+	if d.planParameters, err = e.validateTerms(request); err == nil {
 		err = validateProposal(request)
 	}
 	if err != nil {
@@ -46,7 +46,7 @@ func (e *Engine) prepareDraft(now clock.Now, request *decision.Request, requeste
 	if reason := e.findNotReadyReason(now); reason != "" {
 		return d, decision.NewRetryError(decision.CodeUnavailable, "the station is not ready: %s", reason)
 	}
-	if err := d.terms.resolveExecuteAt(now, request.ExecuteAt); err != nil {
+	if err := d.planParameters.resolveExecuteAt(now, request.ExecuteAt); err != nil {
 		return d, err
 	}
 	if err := e.inheritAction(now, &d.record.Spec); err != nil {
@@ -117,7 +117,7 @@ func (e *Engine) buildDraftRecord(now clock.Now, request *decision.Request, memb
 }
 
 // applyPlan completes the draft's spec with the rounds and times of planned.
-func (d *draft) applyPlan(planned decision.Spec) {
+func (d *validatedRequest) applyPlan(planned decision.Spec) {
 	fixed := &d.record.Spec
 	planned.ID, planned.Action, planned.Test, planned.KeyScope = fixed.ID, fixed.Action, fixed.Test, fixed.KeyScope
 	planned.RetryOf, planned.InheritedTag, planned.PriorBound = fixed.RetryOf, fixed.InheritedTag, fixed.PriorBound
@@ -243,8 +243,8 @@ func (e *Engine) checkOtherAttempts(spec *decision.Spec) error {
 
 // startOwnDecision makes a planned decision live. It claims nothing, and IsSaved stays false, until
 // confirmReservation, refuseReservation, or its end by a NO or a timeout.
-func (e *Engine) startOwnDecision(now clock.Now, d *draft, request *decision.Request) *membership {
-	m := e.addMembership(now, d.record, false)
+func (e *Engine) startOwnDecision(now clock.Now, d *validatedRequest, request *decision.Request) *liveDecision {
+	m := e.addLiveDecision(now, d.record, false)
 	m.isAwaitingReservation, m.retry.otherRetry = true, d.otherRetry
 	if d.cancelled != nil {
 		m.voteNoAsCancelled(now, d.cancelled)
@@ -257,7 +257,7 @@ func (e *Engine) startOwnDecision(now clock.Now, d *draft, request *decision.Req
 }
 
 // confirmReservation takes in that the route has capacity for the decision.
-func (m *membership) confirmReservation(now clock.Now) {
+func (m *liveDecision) confirmReservation(now clock.Now) {
 	if m.isAwaitingReservation {
 		m.endReservationWait()
 		m.advance(now)
@@ -265,7 +265,7 @@ func (m *membership) confirmReservation(now clock.Now) {
 	}
 }
 
-func (m *membership) endReservationWait() {
+func (m *liveDecision) endReservationWait() {
 	if m.isAwaitingReservation {
 		m.isAwaitingReservation = false
 		m.engine.counters.Opened++
@@ -274,7 +274,7 @@ func (m *membership) endReservationWait() {
 
 // refuseReservation ends the decision with this member's NO, and fails the opening call with refusal.
 // The Answer does not wait for the write, since a member that never claims a level allows no GO.
-func (m *membership) refuseReservation(now clock.Now, refusal *decision.Error) {
+func (m *liveDecision) refuseReservation(now clock.Now, refusal *decision.Error) {
 	e, id := m.engine, m.record.Spec.ID
 	if !m.isAwaitingReservation || !m.member.CanCancel() {
 		return

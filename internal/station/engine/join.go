@@ -51,7 +51,7 @@ func (e *Engine) acceptInvitation(now clock.Now, invitation *wire.Invitation) {
 		e.counters.SpecsRejected++
 		return
 	}
-	m := e.addMembership(now, decision.Record{Spec: *spec, Threshold: protocol.Level(threshold)}, false)
+	m := e.addLiveDecision(now, decision.Record{Spec: *spec, Threshold: protocol.Level(threshold)}, false)
 	if e.refusals.mayHaveRefused(spec, m.createdAt) && m.member.CanCancel() {
 		m.voteNo(decision.ReasonRefused, "the station has refused a later request with this idempotency key")
 		m.advance(now)
@@ -99,5 +99,5 @@ func (e *Engine) restore(now clock.Now, record decision.Record) {
 		e.reconciler.Track(now, record)
 		return
 	}
-	e.addMembership(now, record, true)
+	e.addLiveDecision(now, record, true)
 }

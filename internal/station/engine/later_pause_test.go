@@ -41,7 +41,7 @@ func TestRestartWithSavedResultsIgnoresALaterPauseOfAnotherTower(t *testing.T) {
 	f.requireNoTimeAlarm(trial)
 }
 
-func TestDrainWaitsForTheAnswersOfUnheardMembers(t *testing.T) {
+func TestDrainWaitsForTheAnswersOfUnverifiedTimerMembers(t *testing.T) {
 	t.Parallel()
 	f, trial := openWithoutRelays(t)
 	drained := trial.members[0]
@@ -53,7 +53,7 @@ func TestDrainWaitsForTheAnswersOfUnheardMembers(t *testing.T) {
 	f.advance(time.Minute)
 	record, _ := f.ReadRecord(drained, trial.id)
 	require.Equal(t, "saved results", f.countResults(drained, trial.id), len(trial.members))
-	require.Equal(t, "UnheardMembers at the exit", record.UnheardMembers, 0)
+	require.Equal(t, "UnheardMembers at the exit", record.UnverifiedTimerMembers, 0)
 }
 
 // One exchange for each pair across the cut would still be running at the pause.

@@ -23,7 +23,7 @@ load: {group_size: {min: 5, max: 12}, spread: 0, zipf: 0.7, no_vote: 0.03, vote_
   rate: [{at: 0s, rate: 95}, {at: 3s, rate: 509}, {at: 6.6s, rate: 95}]}`)
 }
 
-// Leases of a quarter of a second each would together exceed the queue of a 500 kbit/s link.
+// OfferCredits of a quarter of a second each would together exceed the queue of a 500 kbit/s link.
 func TestSurgeOfOffersFitsTheQueueOfASlowerRelay(t *testing.T) {
 	t.Parallel()
 	requireFewDrops(t, 20, `

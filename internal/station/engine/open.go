@@ -64,15 +64,15 @@ func (e *Engine) FindRefusedRepeat(now clock.Now, request *decision.Request, ref
 	}
 	members, unknownCount := e.listKnownMembers(request.Members)
 	requested := e.buildDraftRecord(now, request, members)
-	id, err := e.findRepeat(now, request, &requested, func(now clock.Now, draft *decision.Record) (*decision.Record, error) {
-		switch refused, _, err := e.reconciler.FindRetriedKey(draft.Spec.ListOwnTags()); {
+	id, err := e.findRepeat(now, request, &requested, func(now clock.Now, validatedRequest *decision.Record) (*decision.Record, error) {
+		switch refused, _, err := e.reconciler.FindRetriedKey(validatedRequest.Spec.ListOwnTags()); {
 		case refused != nil || errors.Is(err, decision.ErrPending):
 			return refused, err
 		// A centre knows the use of its key, and asks the members itself.
 		case isLateRequest(request, refusal) || request.KeyScope != decision.KeyScopeCentres && request.NeedsKeyQuorum(refusal):
-			return e.reconciler.FindMissedRepeat(now, draft, unknownCount)
+			return e.reconciler.FindMissedRepeat(now, validatedRequest, unknownCount)
 		case decision.GetErrorCode(refusal) == decision.CodeInvalid && unknownCount == 0:
-			return e.reconciler.FindLostRepeat(now, draft)
+			return e.reconciler.FindLostRepeat(now, validatedRequest)
 		default:
 			return nil, nil
 		}
@@ -103,7 +103,7 @@ func (e *Engine) openNewDecision(now clock.Now, request *decision.Request, reque
 	if err := e.network.CheckLoad(now, request.Priority == decision.PriorityUrgent); err != nil {
 		return decision.ID{}, err
 	}
-	plan, err := e.network.Plan(d.terms.buildPlanRequest(request))
+	plan, err := e.network.Plan(d.planParameters.buildPlanRequest(request))
 	if err != nil {
 		return decision.ID{}, err
 	}
@@ -124,7 +124,7 @@ func (e *Engine) openNewDecision(now clock.Now, request *decision.Request, reque
 	return offer.Spec.ID, nil
 }
 
-func (t *terms) buildPlanRequest(request *decision.Request) planner.Request {
+func (t *planParameters) buildPlanRequest(request *decision.Request) planner.Request {
 	return planner.Request{
 		Members: t.Members, Rounds: t.Rounds, MinRounds: t.MinRounds,
 		Deadline: t.Deadline, RideThrough: t.RideThrough, VoteTime: t.VoteTime, Action: request.Action,
@@ -136,7 +136,7 @@ func (t *terms) buildPlanRequest(request *decision.Request) planner.Request {
 // defaultCommitLead is how long before a scheduled execution a request without a risk stops being cancellable.
 const defaultCommitLead = time.Minute
 
-func (t *terms) getCancelTime(request *decision.Request) time.Duration {
+func (t *planParameters) getCancelTime(request *decision.Request) time.Duration {
 	switch {
 	case request.CancelTime != nil:
 		return *request.CancelTime

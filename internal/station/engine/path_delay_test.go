@@ -190,8 +190,8 @@ func TestGuaranteedPlansCoverPathThatSlowsWhileItsRelayIsDown(t *testing.T) {
 	}
 }
 
-// From another tower this looks like a slow path, but each level crosses the deputy's link three times.
-func TestGuaranteedPlansCoverSlowDeputyOfLostRelay(t *testing.T) {
+// From another tower this looks like a slow path, but each level crosses the secondary relay's link three times.
+func TestGuaranteedPlansCoverSlowSecondaryRelayOfLostRelay(t *testing.T) {
 	t.Parallel()
 	f, cells := startUniformFleet(t, 1, 10, 2)
 	f.Kill(cells[1][0], time.Hour, scenario.DiskKeep)

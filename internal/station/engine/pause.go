@@ -22,7 +22,7 @@ const (
 )
 
 // removeLag moves the member's timers forward by the pauses that peers have proven.
-func (m *membership) removeLag(now clock.Now) {
+func (m *liveDecision) removeLag(now clock.Now) {
 	lag := m.engine.clocks.GetLag(m.readTimerClock(now), m.pausedTime)
 	if lag > m.engine.settings.MaxClockError || now.Mono <= m.ageCheck.datingUntil {
 		m.datePause(now)
@@ -34,7 +34,7 @@ func (m *membership) removeLag(now clock.Now) {
 		// The members that verified the execution may have shared this pause, and corrected timers would agree with an unheard member's.
 		if m.ageCheck.verifiedAt != 0 && !m.isVerificationFinal(now) && m.engine.clocks.GetPauseStart() <= m.executedAt+pauseCheckTime/2 {
 			m.withdrawVerification(now)
-			m.doubtExecution(now)
+			m.resumeTimeVerification(now)
 		}
 	}
 	// Queued samples prove a pause in increments, and the last ones can sum to less than MaxClockError.
@@ -48,7 +48,7 @@ func (m *membership) removeLag(now clock.Now) {
 
 // datePause sets isReopened if the first proven pause began after the execution. The first peer to show it may have had no
 // sample since before the execution, so the other peers get until datingUntil.
-func (m *membership) datePause(now clock.Now) {
+func (m *liveDecision) datePause(now clock.Now) {
 	// A sample that is read just after the execution may have waited in the socket since before a pause.
 	check, laterSampleAt := &m.ageCheck, m.executedAt+pauseCheckTime/2
 	if !m.hasHandedOver || now.Mono <= laterSampleAt || m.hasLag && now.Mono > check.datingUntil {
@@ -59,7 +59,7 @@ func (m *membership) datePause(now clock.Now) {
 }
 
 // checkUnexplainedPause asks for the age if the monotonic and the wall clocks show different pauses, as they do once all wall clocks have stepped.
-func (m *membership) checkUnexplainedPause(now clock.Now) {
+func (m *liveDecision) checkUnexplainedPause(now clock.Now) {
 	e, check := m.engine, &m.ageCheck
 	pausedTime := e.clocks.GetPausedTime()
 	isLonger := pausedTime-max(m.pausedTime, check.comparedPausedTime) > e.settings.MaxClockError
@@ -72,19 +72,19 @@ func (m *membership) checkUnexplainedPause(now clock.Now) {
 }
 
 // hasUnexplainedWallLag reports whether the peers' wall clocks are still ahead after a pause, and no other station has agreed with the timers since.
-func (m *membership) hasUnexplainedWallLag(now clock.Now) bool {
+func (m *liveDecision) hasUnexplainedWallLag(now clock.Now) bool {
 	return m.hasLag && m.ageCheck.checkedAt < m.lagFoundAt && m.engine.clocks.GetWallLag(m.readTimerClock(now)) > m.engine.settings.MaxClockError
 }
 
 // mayHaveMoreLag is true from a pause until the next round trip: a sample that waited in the socket shows only part of the pause.
-func (m *membership) mayHaveMoreLag(now clock.Now) bool {
+func (m *liveDecision) mayHaveMoreLag(now clock.Now) bool {
 	// A peer that was first sampled after the pause shows the rest of it only by its wall clock.
 	return m.hasLag && (!m.engine.network.RefreshClockSamples(now, m.lagFoundAt) || m.hasUnexplainedWallLag(now))
 }
 
 // schedulePauseCheck asks for clock samples just before the execution. That time depends on the
 // threshold, so the group's GO must be certain.
-func (m *membership) schedulePauseCheck(now clock.Now) {
+func (m *liveDecision) schedulePauseCheck(now clock.Now) {
 	checkAt := m.getExecuteAt() - pauseCheckTime
 	switch earlyCheckAt := m.getExecuteAt() - earlyPauseCheckTime; {
 	case m.record.Group != protocol.GroupAllGo:

@@ -141,7 +141,7 @@ func TestMachinePausedInsideWindowRaisesAlarmAfterLateHandover(t *testing.T) {
 		f.applyFault(scenario.FaultSpec{Kind: scenario.FaultStationOutage, For: machinePause + 200*time.Millisecond}, 1)
 		f.advance(machinePause + 100*time.Millisecond)
 		f.callEngine(1, func(now clock.Now, e *engine.Engine) {
-			require.Equal(t, "the window is open", e.BeginHandover(now, id) > 0, true)
+			require.Equal(t, "the window is open", e.BeginExecuteDelivery(now, id) > 0, true)
 			if isReported {
 				require.NoError(t, e.ReportResult(now, id, decision.ResultSwitched))
 			}

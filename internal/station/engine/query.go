@@ -6,7 +6,7 @@ import (
 )
 
 // refreshLive runs a live decision's timers and returns it, or nil.
-func (e *Engine) refreshLive(now clock.Now, id decision.ID) *membership {
+func (e *Engine) refreshLive(now clock.Now, id decision.ID) *liveDecision {
 	e.now = now
 	if m := e.live[id]; m != nil && now.Mono >= m.getCloseAt() {
 		m.advance(now)

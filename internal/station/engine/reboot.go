@@ -13,16 +13,16 @@ import (
 // member executes only by the age that a station gives which has kept its time since before the decision.
 
 const (
-	// outsideTimeTimeout is how long a member waits for that age if the window is already over by wall clocks.
-	outsideTimeTimeout = 3 * time.Second
+	// externalTimeEstimateTimeout is how long a member waits for that age if the window is already over by wall clocks.
+	externalTimeEstimateTimeout = 3 * time.Second
 	// urgentAgeTime is how long before the execution a member that lacks that age ends its backoff.
 	urgentAgeTime = 2 * time.Second
 	// maxBootSpread is how much earlier one station of a tower may start than another, after they lost power together.
 	maxBootSpread = 5 * time.Minute
 )
 
-// outsideTime is what stations that did not reboot have shown of a decision's creation.
-type outsideTime struct {
+// externalTimeEstimate is what stations that did not reboot have shown of a decision's creation.
+type externalTimeEstimate struct {
 	creationRange
 	// isByTimers is false if the range comes from wall clocks, which can confirm the own one but not correct it.
 	isByTimers bool
@@ -38,8 +38,8 @@ func (e *Engine) hasKeptTimeSince(now clock.Now, createdAt time.Duration, reques
 	return state == clockConfirmed && e.wallSteps.steadySince < createdAt
 }
 
-// adoptOutsideTime sets the timers of a rebooted member from an answer.
-func (m *membership) adoptOutsideTime(now clock.Now, sender fleet.StationID, answer *ageMessage, observed creationRange) {
+// adoptExternalTimeEstimate sets the timers of a rebooted member from an answer.
+func (m *liveDecision) adoptExternalTimeEstimate(now clock.Now, sender fleet.StationID, answer *ageMessage, observed creationRange) {
 	e, check, maxError := m.engine, &m.ageCheck, m.engine.settings.MaxClockError
 	_, isMember := m.record.Spec.FindMember(sender)
 	isByTimers := isMember && answer.isByTimers
@@ -49,7 +49,7 @@ func (m *membership) adoptOutsideTime(now clock.Now, sender fleet.StationID, ans
 	case !isByTimers && (known.isByTimers || !answer.isSteady || !fitsWallClock):
 		return
 	case m.isUnconfirmed || isByTimers && !known.isByTimers || observed.latest < known.earliest:
-		*known, m.pausedTime = outsideTime{observed, isByTimers}, e.clocks.GetPausedTime()
+		*known, m.pausedTime = externalTimeEstimate{observed, isByTimers}, e.clocks.GetPausedTime()
 	case observed.earliest <= known.latest:
 		known.earliest, known.latest = max(known.earliest, observed.earliest), min(known.latest, observed.latest)
 	case observed.earliest > known.latest+2*maxError:
@@ -65,20 +65,20 @@ func (m *membership) adoptOutsideTime(now clock.Now, sender fleet.StationID, ans
 	}
 }
 
-// isAwaitingOutsideTime reports whether an answer may still open the execution window of a rebooted member.
-func (m *membership) isAwaitingOutsideTime(now clock.Now) bool {
+// isAwaitingExternalTimeEstimate reports whether an answer may still open the execution window of a rebooted member.
+func (m *liveDecision) isAwaitingExternalTimeEstimate(now clock.Now) bool {
 	latestEnd := m.getExecuteAt() + decision.ExecuteWindow
 	if m.isUnconfirmed {
-		return now.Mono <= max(latestEnd, m.ageCheck.startedAt+outsideTimeTimeout)
+		return now.Mono <= max(latestEnd, m.ageCheck.startedAt+externalTimeEstimateTimeout)
 	}
 	return m.ageCheck.isActive && now.Mono > m.getExecuteNotAfter() && now.Mono <= latestEnd
 }
 
-func (m *membership) lacksUsableTime() bool {
+func (m *liveDecision) lacksUsableTime() bool {
 	return !m.hasHandedOver && (m.isUnconfirmed || m.margin > pauseCheckTime)
 }
 
-func (m *membership) isAgeUrgent(now clock.Now) bool {
+func (m *liveDecision) isAgeUrgent(now clock.Now) bool {
 	if !m.hasHandedOver && now.Mono < m.ageCheck.urgentUntil {
 		return true // If the budget dropped these requests, the member would execute late by the length of the pause.
 	}
@@ -86,23 +86,23 @@ func (m *membership) isAgeUrgent(now clock.Now) bool {
 }
 
 // getNextUrgentRequest returns the time of the next round that ignores the backoff, or clock.Never.
-func (m *membership) getNextUrgentRequest(now clock.Now) time.Duration {
+func (m *liveDecision) getNextUrgentRequest(now clock.Now) time.Duration {
 	if !m.lacksUsableTime() || now.Mono > m.getExecuteAt()+decision.ExecuteWindow {
 		return clock.Never
 	}
 	return max(m.getExecuteAt()-urgentAgeTime, now.Mono+2*minAgeRequestInterval)
 }
 
-// witnessCache holds the result of listWitnesses for one fleet.
-type witnessCache struct {
+// clockReferenceCache holds the result of listClockReferences for one fleet.
+type clockReferenceCache struct {
 	fleet *fleet.Fleet
 	lists [2][]fleet.StationID
 }
 
-// listWitnesses returns the stations to ask besides the members: the neighbours, and those of other towers. In the second
+// listClockReferences returns the stations to ask besides the members: the neighbours, and those of other towers. In the second
 // list the towers alternate, since a whole tower may have rebooted.
-func (e *Engine) listWitnesses() [2][]fleet.StationID {
-	if cache := &e.witnesses; cache.fleet != e.fleet {
+func (e *Engine) listClockReferences() [2][]fleet.StationID {
+	if cache := &e.clockReferences; cache.fleet != e.fleet {
 		var remote []fleet.StationID
 		countByTower, indexInTower := map[fleet.Tower]int{}, map[fleet.StationID]int{}
 		for _, id := range e.network.ListNeighbors(len(e.fleet.Stations())) {
@@ -112,7 +112,7 @@ func (e *Engine) listWitnesses() [2][]fleet.StationID {
 			}
 		}
 		slices.SortStableFunc(remote, func(a, b fleet.StationID) int { return indexInTower[a] - indexInTower[b] })
-		*cache = witnessCache{e.fleet, [2][]fleet.StationID{e.network.ListNeighbors(neighborCount), remote}}
+		*cache = clockReferenceCache{e.fleet, [2][]fleet.StationID{e.network.ListNeighbors(neighborCount), remote}}
 	}
-	return e.witnesses.lists
+	return e.clockReferences.lists
 }

@@ -18,13 +18,13 @@ func newLossFault(loss float64, duration time.Duration) scenario.Fault {
 	return scenario.Fault{FaultSpec: scenario.FaultSpec{Kind: scenario.FaultLoss, For: duration, Loss: loss}}
 }
 
-// listRelayAndMemberOfEachTower returns members that are neither a relay nor a deputy.
+// listRelayAndMemberOfEachTower returns members that are neither a relay nor a secondary relay.
 func (f *testFleet) listRelayAndMemberOfEachTower() (relays, members []int) {
 	f.waitUntilReady(listIndexes(len(f.world.Stations))...)
 	p := placement.Get(f.GetFleet())
 	for index, station := range f.GetFleet().Stations() {
 		cell := p.FindAreaCell(station.ID)
-		if relay := scenario.ToIndex(cell.Relay.ID); index != relay && station.ID != cell.Deputy.ID && !slices.Contains(relays, relay) {
+		if relay := scenario.ToIndex(cell.Relay.ID); index != relay && station.ID != cell.SecondaryRelay.ID && !slices.Contains(relays, relay) {
 			relays, members = append(relays, relay), append(members, index)
 		}
 	}

@@ -123,16 +123,16 @@ func (e *Engine) logRefusal(now clock.Now, spec decision.Spec) {
 }
 
 // listLiveRepeats returns the other live decisions of m's key that may still switch.
-func (m *membership) listLiveRepeats() []*membership {
+func (m *liveDecision) listLiveRepeats() []*liveDecision {
 	spec := &m.record.Spec
-	return slices.DeleteFunc(m.engine.listLiveAttempts(spec), func(other *membership) bool {
+	return slices.DeleteFunc(m.engine.listLiveAttempts(spec), func(other *liveDecision) bool {
 		return other == m || other.isAllNoGo() || !other.record.Spec.SharesKey(spec)
 	})
 }
 
 // settleRepeats runs when the member closes. Another decision of the key that already has this member's YES
 // ends with a cancellation, if it still can, and otherwise makes this one its duplicate.
-func (m *membership) settleRepeats(now clock.Now) {
+func (m *liveDecision) settleRepeats(now clock.Now) {
 	if !m.isAllNoGo() {
 		return
 	}

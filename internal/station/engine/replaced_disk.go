@@ -59,9 +59,9 @@ func (e *Engine) requestRemoteClocks(now clock.Now) {
 	if !e.needsRemoteClock(now) {
 		return
 	}
-	check, remote := &e.remoteClock, e.listWitnesses()[1]
+	check, remote := &e.remoteClock, e.listClockReferences()[1]
 	if len(remote) == 0 {
-		remote = e.listWitnesses()[0]
+		remote = e.listClockReferences()[0]
 	}
 	for index := range min(agePeerCount, len(remote)) {
 		e.sendAgeMessage(now, remote[(check.roundCount*agePeerCount+index)%len(remote)], ageMessage{id: check.id, sentAt: now.Mono, clockTag: uint16(e.clockID), isUrgent: true})
@@ -73,8 +73,8 @@ func (e *Engine) requestRemoteClocks(now clock.Now) {
 // takeRemoteClock accepts an answer that is quick, and does not prove the own clock slow.
 func (e *Engine) takeRemoteClock(now clock.Now, sender fleet.StationID, answer *ageMessage) {
 	provenLag := answer.age - e.correctClock(now).Wall.Sub(answer.id.CreatedAt())
-	isRemote := e.isInOtherTower(sender) || len(e.listWitnesses()[1]) == 0
-	if isRemote && answer.isSteady && provenLag <= 2*e.settings.MaxClockError && now.Mono-answer.sentAt <= outsideTimeTimeout {
+	isRemote := e.isInOtherTower(sender) || len(e.listClockReferences()[1]) == 0
+	if isRemote && answer.isSteady && provenLag <= 2*e.settings.MaxClockError && now.Mono-answer.sentAt <= externalTimeEstimateTimeout {
 		e.remoteClock.hasAgreed = true
 	}
 }

@@ -27,9 +27,9 @@ func toRounds(risk float64) int {
 	return int(math.Ceil(min(1/risk, 2*protocol.MaxRounds) * (1 - 1e-12)))
 }
 
-// terms is the part of a valid request that planning uses. Its durations are whole milliseconds.
+// planParameters is the part of a valid request that planning uses. Its durations are whole milliseconds.
 // After resolveExecuteAt, at least one of Rounds and Deadline is set.
-type terms struct {
+type planParameters struct {
 	// Members is in order of ID.
 	Members []*fleet.Station
 	// MinRounds follows from the station's risk ceiling.
@@ -38,9 +38,9 @@ type terms struct {
 }
 
 // validateTerms checks every field that planning uses, except for the range of ExecuteAt.
-func (e *Engine) validateTerms(request *decision.Request) (terms, error) {
+func (e *Engine) validateTerms(request *decision.Request) (planParameters, error) {
 	members, err := e.resolveMembers(request.Members)
-	result := terms{
+	result := planParameters{
 		Members: members, Rounds: request.Rounds, MinRounds: toRounds(e.settings.RiskCeiling),
 		Deadline: request.Deadline.Truncate(time.Millisecond), RideThrough: request.RideThrough.Truncate(time.Millisecond),
 		VoteTime: (cmp.Or(request.VoteTime, decision.DefaultVoteTime) + time.Millisecond - 1).Truncate(time.Millisecond),
@@ -91,7 +91,7 @@ func validateOptions(request *decision.Request) error {
 }
 
 // resolveExecuteAt turns executeAt, unless it is zero, into the deadline of a decision created at now.
-func (t *terms) resolveExecuteAt(now clock.Now, executeAt time.Time) error {
+func (t *planParameters) resolveExecuteAt(now clock.Now, executeAt time.Time) error {
 	if executeAt.IsZero() {
 		return nil
 	}

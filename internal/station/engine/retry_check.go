@@ -18,7 +18,7 @@ import (
 // no further level once it knows that another attempt has switched. It still adopts levels, so it looks like a member
 // whose uplink is cut. Neither condition depends on the decision's own threshold.
 
-// retryState is a membership's relation to the other attempts of its action.
+// retryState is a live decision's relation to the other attempts of its action.
 type retryState struct {
 	// check is nil unless the decision is a retry that this process has joined or opened.
 	check *retry.Check
@@ -76,14 +76,14 @@ func (e *Engine) newRetryConflictError(conflict *retry.Conflict) error {
 }
 
 // advanceRetryCheck runs before each claim.
-func (m *membership) advanceRetryCheck(now clock.Now) {
+func (m *liveDecision) advanceRetryCheck(now clock.Now) {
 	spec, state := &m.record.Spec, &m.retry
 	if state.check == nil && isCheckedRetry(spec) && !m.isRestored && !m.member.IsClosed() {
 		state.check = m.engine.retries.NewCheck(spec)
 	}
 	if check := state.check; check != nil {
 		if m.isSpecSaved && !m.isAwaitingReservation && !m.member.IsClosed() {
-			check.Start(now, max(m.getVoteBy(), m.getCommitAt()), m.createdAt+spec.Deadline, func() { m.engine.deferAdvance(spec.ID, func(*membership) {}) })
+			check.Start(now, max(m.getVoteBy(), m.getCommitAt()), m.createdAt+spec.Deadline, func() { m.engine.deferAdvance(spec.ID, func(*liveDecision) {}) })
 		}
 		switch conflict := check.GetConflict(); {
 		case conflict == nil || !state.stoppedBy.IsZero():
@@ -111,11 +111,11 @@ func (m *membership) advanceRetryCheck(now clock.Now) {
 
 // isRetryWithheld reports whether the other attempts keep the member from claiming a level. A member that waits
 // for votes claims none anyway, and claimIfAllowed must be able to end that wait.
-func (m *membership) isRetryWithheld() bool {
+func (m *liveDecision) isRetryWithheld() bool {
 	return (!m.retry.stoppedBy.IsZero() || m.retry.check != nil && !m.retry.check.IsCleared()) && !m.isWaitingToStart()
 }
 
-func (m *membership) closeRetryCheck() {
+func (m *liveDecision) closeRetryCheck() {
 	if m.retry.check != nil {
 		m.retry.check.Close()
 		m.retry.check = nil
@@ -133,7 +133,7 @@ func (e *Engine) stopOtherAttempts(now clock.Now, switched *decision.Spec) {
 	for _, tag := range attempt.Tags {
 		for _, m := range e.liveByTag[tag] {
 			if spec := &m.record.Spec; !spec.Test && spec.ID != switched.ID && m.retry.stoppedBy.IsZero() {
-				e.deferAdvance(spec.ID, func(m *membership) { m.retry.stoppedBy = switched.ID })
+				e.deferAdvance(spec.ID, func(m *liveDecision) { m.retry.stoppedBy = switched.ID })
 			}
 		}
 	}

@@ -12,7 +12,7 @@ import (
 	"github.com/pelham-grid/gonogo/internal/overlay/network"
 )
 
-// routeState is the network's part of a membership.
+// routeState is the network's part of a live decision.
 type routeState struct {
 	member *dissemination.Member
 	// unsentOffer waits for the initiator's first sync. Members rely on the initiator's disk to know
@@ -23,11 +23,11 @@ type routeState struct {
 	wait     network.RouteWait
 }
 
-func (m *membership) openRoute(now clock.Now) {
+func (m *liveDecision) openRoute(now clock.Now) {
 	m.route.member = m.engine.network.AddMember(now, &m.record.Spec, m.createdAt, m)
 }
 
-func (m *membership) handleSpecSaved(now clock.Now) {
+func (m *liveDecision) handleSpecSaved(now clock.Now) {
 	if offer := m.route.unsentOffer; offer != nil {
 		m.route.unsentOffer = nil
 		m.route.syncTime = now.Mono - m.createdAt
@@ -36,7 +36,7 @@ func (m *membership) handleSpecSaved(now clock.Now) {
 }
 
 // newRouteRefusal returns the error of an opening call whose route has not accepted it.
-func (m *membership) newRouteRefusal(now clock.Now) *decision.Error {
+func (m *liveDecision) newRouteRefusal(now clock.Now) *decision.Error {
 	if m.route.wait.IsSyncLate {
 		return decision.NewRetryError(decision.CodeUnavailable, "the station's disk took %v to save the decision, and the route did not accept it after that", m.route.syncTime.Round(time.Millisecond))
 	}
@@ -46,7 +46,7 @@ func (m *membership) newRouteRefusal(now clock.Now) *decision.Error {
 	return decision.NewRetryError(decision.CodeBusy, "a relay of the group has no capacity for another decision now")
 }
 
-func (m *membership) closeRoute(now clock.Now) {
+func (m *liveDecision) closeRoute(now clock.Now) {
 	if offer := m.route.unsentOffer; offer != nil {
 		m.route.unsentOffer = nil
 		m.engine.network.Withdraw(now, offer)
@@ -55,7 +55,7 @@ func (m *membership) closeRoute(now clock.Now) {
 }
 
 // publishClaim sends the member's claim to each of its relays.
-func (m *membership) publishClaim(now clock.Now) {
+func (m *liveDecision) publishClaim(now clock.Now) {
 	var value wire.Value
 	self, route := protocol.OnlyMember(m.selfIndex), m.route.member
 	switch claim := m.getClaim(); {
@@ -78,7 +78,7 @@ func (m *membership) publishClaim(now clock.Now) {
 }
 
 // takeValue takes what a relay knows of the group.
-func (m *membership) takeValue(now clock.Now, value wire.Value) {
+func (m *liveDecision) takeValue(now clock.Now, value wire.Value) {
 	all := protocol.AllMembers(len(m.record.Spec.Members))
 	switch value.Kind {
 	case wire.KindVoted:
@@ -120,7 +120,7 @@ func (e *Engine) handleNotice(now clock.Now, notice *dissemination.Notice) {
 			e.join(now, notice.Invitation)
 		}
 	case dissemination.NoticeValue:
-		if m, isLive := notice.Member.Owner.(*membership); isLive {
+		if m, isLive := notice.Member.Owner.(*liveDecision); isLive {
 			m.takeValue(now, notice.Value)
 		}
 	case dissemination.NoticeAnswer:

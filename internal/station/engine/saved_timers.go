@@ -21,7 +21,7 @@ const (
 	maxPastCreationCount = maxLiveDecisions
 )
 
-// pastCreation is the creation time of a decision whose membership is gone, with the time and the paused time at that moment.
+// pastCreation is the creation time of a decision whose live decision is gone, with the time and the paused time at that moment.
 type pastCreation struct {
 	createdAt, storedAt, pausedTime time.Duration
 	// savedTimers is Record.Timers, which a finished record lacks.
@@ -51,7 +51,7 @@ func (p *pastCreations) addCreation(id decision.ID, creation pastCreation) {
 }
 
 // rememberCreationTime keeps the timers for members that ask for the age, and for the reconciler.
-func (m *membership) rememberCreationTime(now clock.Now) {
+func (m *liveDecision) rememberCreationTime(now clock.Now) {
 	if e, record := m.engine, &m.record; !m.isRebooted && (record.Outcome == protocol.OutcomeNone || record.Outcome == protocol.OutcomeGo && !record.Spec.Test) {
 		e.pastCreations.addCreation(record.Spec.ID, pastCreation{m.createdAt, now.Mono, e.sumPossiblePauses(), record.Timers, m.ageCheck.timely})
 	}
@@ -84,8 +84,8 @@ func (e *Engine) readSavedTimers(now clock.Now, record *decision.Record) (timers
 	return timers, true
 }
 
-// startTimers sets the timers of a new membership.
-func (m *membership) startTimers(now clock.Now) {
+// startTimers sets the timers of a new live decision.
+func (m *liveDecision) startTimers(now clock.Now) {
 	e, spec := m.engine, &m.record.Spec
 	m.startDriftCorrection(now)
 	m.ageCheck.suspectedCreatedAt = clock.Never
@@ -99,7 +99,7 @@ func (m *membership) startTimers(now clock.Now) {
 	m.record.IsTimeUnverified, m.ageCheck.checkedAt = false, math.MinInt64
 	timers, isSameBoot := e.readSavedTimers(now, &m.record)
 	if !isSameBoot {
-		m.timing = e.dateEarlierDecision(now, spec)
+		m.timing = e.estimateCreationTime(now, spec)
 		m.startAgeCheck(now, 0)
 		return
 	}
@@ -127,7 +127,7 @@ func (e *Engine) restorePastTimers(now clock.Now, record *decision.Record) {
 	if !record.IsTimeUnverified {
 		return
 	}
-	m := &membership{
+	m := &liveDecision{
 		engine: e, record: *record, isRestored: true, timing: timing{createdAt: timers.CreatedAt}, ageCheck: ageCheck{checkedAt: math.MinInt64, timely: timely},
 		member: protocol.RestoreMember(record.Threshold, record.GetSchedule(), record.Durable), hasHandedOver: true,
 	}
@@ -137,14 +137,14 @@ func (e *Engine) restorePastTimers(now clock.Now, record *decision.Record) {
 	m.armExecutionCheck(now.Mono)
 }
 
-func (m *membership) buildSavedTimers() decision.SavedTimers {
+func (m *liveDecision) buildSavedTimers() decision.SavedTimers {
 	return decision.SavedTimers{ClockID: m.engine.clockID, CreatedAt: m.createdAt - m.margin, ExecutedAt: m.executedAt}
 }
 
 // saveMovedTimers saves the correction of a pause. Whether there is one does not depend on the threshold.
-func (m *membership) saveMovedTimers(now clock.Now) {
+func (m *liveDecision) saveMovedTimers(now clock.Now) {
 	if timers := m.buildSavedTimers(); m.hasHandedOver {
-		m.doubtExecution(now)
+		m.resumeTimeVerification(now)
 	} else if !m.isRebooted && timers != m.record.Timers {
 		m.record.Timers = timers
 		m.markRecordDirty()

@@ -103,7 +103,7 @@ func TestRestartBeforeVerificationAsksEveryMember(t *testing.T) {
 	f.restartStations(time.Second, restarted)
 	f.advance(20 * time.Second)
 	record, _ = f.ReadRecord(restarted, trial.id)
-	require.Equal(t, "UnheardMembers has the cut-off member", slices.Contains(toIndexes(record.Spec.ListMembers(record.UnheardMembers)), silent), true)
+	require.Equal(t, "UnheardMembers has the cut-off member", slices.Contains(toIndexes(record.Spec.ListMembers(record.UnverifiedTimerMembers)), silent), true)
 	f.hooks.OnSend = nil
 	f.advance(2 * time.Minute)
 	f.requireNoTimeAlarm(trial)

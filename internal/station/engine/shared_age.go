@@ -12,12 +12,12 @@ import (
 // the execution window. So a lag that one member's answer proves also counts for the other decisions that wait for one.
 
 // getTimerEpoch returns the monotonic time of the Unix epoch by the member's timers.
-func (m *membership) getTimerEpoch() time.Duration {
+func (m *liveDecision) getTimerEpoch() time.Duration {
 	return m.createdAt - time.Duration(m.record.Spec.ID.CreatedAt().UnixNano())
 }
 
 // shareAge applies an answer about m, before m takes it, to the decisions in the ageQueue. None of that depends on a threshold.
-func (m *membership) shareAge(now clock.Now, sender fleet.StationID, answer *ageMessage) {
+func (m *liveDecision) shareAge(now clock.Now, sender fleet.StationID, answer *ageMessage) {
 	e, id := m.engine, m.record.Spec.ID
 	_, isMember := m.record.Spec.FindMember(sender)
 	// Level 1 needs the sender's claim, and so a clock check of its timers.
@@ -56,7 +56,7 @@ func (m *membership) shareAge(now clock.Now, sender fleet.StationID, answer *age
 
 // confirmMovedTimers lets the decision execute by its moved timers. It ends no check: another member may be further ahead,
 // or hold a result of this one.
-func (m *membership) confirmMovedTimers(now clock.Now, sender fleet.StationID, answer *ageMessage) {
+func (m *liveDecision) confirmMovedTimers(now clock.Now, sender fleet.StationID, answer *ageMessage) {
 	check := &m.ageCheck
 	needsUrgentRequests := check.needsUrgentRequests
 	if m.compareTimers(now, sender, answer, creationRange{answer.sentAt - answer.age, now.Mono - answer.age}); !check.isActive {
@@ -76,21 +76,21 @@ func (e *Engine) listTowers(stations []fleet.StationID) (towers []fleet.Tower) {
 }
 
 // spansTowers reports whether the decision has a member in each of towers.
-func (m *membership) spansTowers(towers []fleet.Tower) bool {
+func (m *liveDecision) spansTowers(towers []fleet.Tower) bool {
 	own := m.engine.listTowers(m.record.Spec.Members)
 	return !slices.ContainsFunc(towers, func(tower fleet.Tower) bool { return !slices.Contains(own, tower) })
 }
 
 // hasTimeSourceOf reports whether all members can learn the lag that source has shown. Inside one tower it comes from a member
 // of source, such as the relay.
-func (m *membership) hasTimeSourceOf(source *membership) bool {
+func (m *liveDecision) hasTimeSourceOf(source *liveDecision) bool {
 	members := m.record.Spec.Members
 	return slices.ContainsFunc(members, m.engine.isInOtherTower) ||
 		!slices.ContainsFunc(source.record.Spec.Members, func(id fleet.StationID) bool { return !slices.Contains(members, id) })
 }
 
 // isLateByOtherDecision reports whether the pause that another decision has proven would put execute after the window.
-func (m *membership) isLateByOtherDecision(now clock.Now) bool {
+func (m *liveDecision) isLateByOtherDecision(now clock.Now) bool {
 	lag := m.createdAt - min(m.createdAt, m.ageCheck.suspectedCreatedAt)
 	return lag > 2*m.engine.settings.MaxClockError && now.Mono+lag > m.getExecuteNotAfter()
 }

@@ -13,32 +13,32 @@ import (
 
 // mayStart reports whether the member may claim level 0. A claim outlives a member that is lost, and
 // ends its right to cancel, so every member waits for all votes. The initiator also waits for unreachable members.
-func (m *membership) mayStart() bool {
+func (m *liveDecision) mayStart() bool {
 	return m.getMissingVotes() == 0 && (m.start == nil || m.unreachable == 0)
 }
 
 // isWaitingToStart reports whether the member waits for other members, or is an initiator that waits for its controller.
-func (m *membership) isWaitingToStart() bool {
+func (m *liveDecision) isWaitingToStart() bool {
 	hasVoted := m.member.GetLatest().Vote != protocol.VoteNone
 	return !m.isAwaitingReservation && m.member.CanCancel() && (hasVoted && !m.mayStart() || !hasVoted && m.start != nil)
 }
 
-// getGiveUpAt returns when a member that may not start ends the decision. The others leave that to the initiator
+// getTimeoutAt returns when a member that may not start ends the decision. The others leave that to the initiator
 // for as long as level 1 can be created.
-func (m *membership) getGiveUpAt() time.Duration {
+func (m *liveDecision) getTimeoutAt() time.Duration {
 	if m.start == nil {
 		return m.createdAt + m.record.Spec.SettleAt
 	}
-	return max(m.createdAt+m.start.GiveUpAt, m.getCommitAt())
+	return max(m.createdAt+m.start.TimeoutAt, m.getCommitAt())
 }
 
 // hasMissedGiveUp reports whether a paused process is about to close without the NO that would have ended its wait.
-func (m *membership) hasMissedGiveUp(now clock.Now) bool {
-	return m.member.CanCancel() && now.Mono >= max(m.getCloseAt(), m.getGiveUpAt()) && (m.isAwaitingReservation || m.isWaitingToStart())
+func (m *liveDecision) hasMissedGiveUp(now clock.Now) bool {
+	return m.member.CanCancel() && now.Mono >= max(m.getCloseAt(), m.getTimeoutAt()) && (m.isAwaitingReservation || m.isWaitingToStart())
 }
 
 // giveUp cancels the decision in the name of the members that held it up.
-func (m *membership) giveUp() {
+func (m *liveDecision) giveUp() {
 	reason, heldUpBy := decision.ReasonVotesMissing, m.getMissingVotes()
 	switch {
 	case m.member.GetLatest().Vote == protocol.VoteNone:
@@ -53,7 +53,7 @@ func (m *membership) giveUp() {
 }
 
 // startSchedule chooses the first cutoff, once, with the initiator's claim of level 0.
-func (m *membership) startSchedule(now clock.Now) {
+func (m *liveDecision) startSchedule(now clock.Now) {
 	if spec := &m.record.Spec; m.start != nil && spec.CutoffSpan > 0 {
 		// The wire and the disk hold whole milliseconds, and zero stands for no first cutoff.
 		firstCutoff := m.start.GetFirstCutoff(now.Mono - m.createdAt).Truncate(time.Millisecond)

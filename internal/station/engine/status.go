@@ -55,7 +55,7 @@ func (e *Engine) GetStatus(now clock.Now) Status {
 	return status
 }
 
-func (m *membership) countAlarms(counts *decision.AlarmCounts) {
+func (m *liveDecision) countAlarms(counts *decision.AlarmCounts) {
 	switch m.record.Confirmation {
 	case decision.ConfirmationUnconfirmed:
 		counts.Unconfirmed++

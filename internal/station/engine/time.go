@@ -80,12 +80,12 @@ func (e *Engine) checkStartTime(now clock.Now) {
 }
 
 // readTimerClock returns now with the wall time that the member's timers imply.
-func (m *membership) readTimerClock(now clock.Now) clock.Now {
+func (m *liveDecision) readTimerClock(now clock.Now) clock.Now {
 	return clock.Now{Mono: now.Mono, Wall: m.record.Spec.ID.CreatedAt().Add(now.Mono - m.createdAt)}
 }
 
 // checkClock returns the worse state of the station's clock and of the clock that set the member's timers.
-func (m *membership) checkClock(now clock.Now) clockState {
+func (m *liveDecision) checkClock(now clock.Now) clockState {
 	clockResult, _ := m.engine.classifyClock(now)
 	timerResult, _ := m.engine.classifyClock(m.readTimerClock(now))
 	return max(clockResult, timerResult)

@@ -216,7 +216,7 @@ func TestClockStepAfterGoMovesNoExecution(t *testing.T) {
 			f.advanceToDeadline(id, time.Millisecond)
 			f.requireExecuted(id, 0, 1, 2)
 			f.callEngine(1, func(now clock.Now, e *engine.Engine) {
-				if left := e.BeginHandover(now, id); (decision.ExecuteWindow - left).Abs() > 10*time.Millisecond {
+				if left := e.BeginExecuteDelivery(now, id); (decision.ExecuteWindow - left).Abs() > 10*time.Millisecond {
 					t.Errorf("%v of the window is left, expected about %v", left, decision.ExecuteWindow)
 				}
 			})

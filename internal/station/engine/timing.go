@@ -31,9 +31,9 @@ func (e *Engine) dateDecision(now clock.Now, spec *decision.Spec) timing {
 	return timing{createdAt: e.toMono(now, spec.ID.CreatedAt()), pausedTime: e.clocks.GetPausedTime()}
 }
 
-// dateEarlierDecision is dateDecision for a decision whose timers are lost. It trusts the wall clock only as far
+// estimateCreationTime is dateDecision for a decision whose timers are lost. It trusts the wall clock only as far
 // as peers confirm it: timers that are early by more than the settle period reveal a live threshold.
-func (e *Engine) dateEarlierDecision(now clock.Now, spec *decision.Spec) timing {
+func (e *Engine) estimateCreationTime(now clock.Now, spec *decision.Spec) timing {
 	state, offset := e.classifyClock(e.correctClock(now))
 	// A single peer may share the error, so a quorum gets a moment to answer first.
 	if state != clockConfirmed || !e.isStartDated && now.Mono < e.joinAfterMono {
@@ -63,10 +63,10 @@ func (e *Engine) retimeDecisions(now clock.Now) {
 	}
 }
 
-func (m *membership) updateTiming(now clock.Now) {
+func (m *liveDecision) updateTiming(now clock.Now) {
 	before, execution := m.timing, m.record.Execution
 	if m.isProvisional && (execution == decision.ExecutionNone || execution == decision.ExecutionScheduled) {
-		m.timing = m.engine.dateEarlierDecision(now, &m.record.Spec)
+		m.timing = m.engine.estimateCreationTime(now, &m.record.Spec)
 		if !m.isUndated && before.isUndated {
 			m.startAgeCheck(now, 0) // The station has a peer again, which ends the backoff.
 		}

@@ -15,12 +15,12 @@ func TestGuaranteedPlansCoverUnusualTowerOrRelay(t *testing.T) {
 		// members holds pairs of a cell's index and a station's index in it. The fault is in cell 0.
 		members [][2]int
 	}{
-		"one fast sample must not clear the relay":  {linkFault{jitter: 100 * time.Millisecond}, 8, 4, false, false, [][2]int{{1, 2}, {1, 3}, {0, 0}}},
-		"one fast sample must not clear the deputy": {linkFault{jitter: 100 * time.Millisecond}, 5, 4, false, true, [][2]int{{1, 2}, {0, 2}, {0, 3}}},
-		"a jittery deputy must not replace a relay": {linkFault{jitter: 100 * time.Millisecond}, 1, 4, false, false, [][2]int{{1, 2}, {0, 2}, {0, 3}}},
-		"jitter on an idle cell is no congestion":   {linkFault{jitter: 250 * time.Millisecond}, 6, 4, false, false, [][2]int{{1, 2}, {0, 2}, {0, 3}}},
-		"only the relay is slow":                    {linkFault{delay: 60 * time.Millisecond}, 39, 4, true, true, [][2]int{{1, 2}, {1, 3}, {0, 0}}},
-		"jitter raises the pooled class":            {linkFault{jitter: 100 * time.Millisecond}, 38, 12, true, false, [][2]int{{1, 2}, {0, 2}, {0, 3}}},
+		"one fast sample must not clear the relay":           {linkFault{jitter: 100 * time.Millisecond}, 8, 4, false, false, [][2]int{{1, 2}, {1, 3}, {0, 0}}},
+		"one fast sample must not clear the secondary relay": {linkFault{jitter: 100 * time.Millisecond}, 5, 4, false, true, [][2]int{{1, 2}, {0, 2}, {0, 3}}},
+		"a jittery secondary relay must not replace a relay": {linkFault{jitter: 100 * time.Millisecond}, 1, 4, false, false, [][2]int{{1, 2}, {0, 2}, {0, 3}}},
+		"jitter on an idle cell is no congestion":            {linkFault{jitter: 250 * time.Millisecond}, 6, 4, false, false, [][2]int{{1, 2}, {0, 2}, {0, 3}}},
+		"only the relay is slow":                             {linkFault{delay: 60 * time.Millisecond}, 39, 4, true, true, [][2]int{{1, 2}, {1, 3}, {0, 0}}},
+		"jitter raises the pooled class":                     {linkFault{jitter: 100 * time.Millisecond}, 38, 12, true, false, [][2]int{{1, 2}, {0, 2}, {0, 3}}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

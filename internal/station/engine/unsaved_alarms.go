@@ -74,7 +74,7 @@ func (e *Engine) addUnsavedAlarm(event *decision.Event) {
 		return
 	}
 	id := event.View.Spec.ID
-	alarm, shown := e.unsavedAlarms.byID[id], e.reconciler.GetShownRecord(id)
+	alarm, shown := e.unsavedAlarms.byID[id], e.reconciler.GetPublishedRecord(id)
 	if m := e.live[id]; m != nil {
 		shown = &m.record
 	}

@@ -63,7 +63,7 @@ type noticeDelivery struct {
 }
 
 // startVetoNotice follows the member's NO.
-func (m *membership) startVetoNotice(now clock.Now) {
+func (m *liveDecision) startVetoNotice(now clock.Now) {
 	if record := &m.record; record.Note != "" || record.IsCancelled() {
 		cancelledAt := m.engine.getNoticeTime(now, decision.Cancellation{At: record.CancelledAt})
 		m.engine.startNotice(now, &record.Spec, vetoNotice{isNo: true, veto: record.GetVeto(), cancelledAt: cancelledAt})

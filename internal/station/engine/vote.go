@@ -62,7 +62,7 @@ func (e *Engine) CastVote(now clock.Now, id decision.ID, vote protocol.Vote, not
 	return nil
 }
 
-func (m *membership) getVoteBy() time.Duration { return m.createdAt + m.record.Spec.VoteBy }
+func (m *liveDecision) getVoteBy() time.Duration { return m.createdAt + m.record.Spec.VoteBy }
 
 func (e *Engine) canVoteYes(now clock.Now) bool {
 	return e.reconciler.IsCaughtUp() && e.getClockError(now) == 0
@@ -73,17 +73,17 @@ func newClosedError(field string) error {
 }
 
 // loadVote returns the station's latest vote, saved or not, and the decision if it is live.
-func (e *Engine) loadVote(now clock.Now, id decision.ID) (*membership, protocol.Vote, error) {
+func (e *Engine) loadVote(now clock.Now, id decision.ID) (*liveDecision, protocol.Vote, error) {
 	if m := e.refreshLive(now, id); m != nil {
 		latest := m.buildRecord()
-		return m, latest.GetShownVote(), nil
+		return m, latest.GetPublishedVote(), nil
 	}
 	view, err := e.Get(now, id)
 	return nil, view.Vote, err
 }
 
 // castVote takes the first vote of an open member's controller.
-func (m *membership) castVote(now clock.Now, vote protocol.Vote, note string) {
+func (m *liveDecision) castVote(now clock.Now, vote protocol.Vote, note string) {
 	m.record.VotedAt = now.Wall.Truncate(time.Millisecond).UTC()
 	if vote == protocol.VoteNo {
 		m.voteNo(decision.ReasonVetoed, note)
@@ -95,13 +95,13 @@ func (m *membership) castVote(now clock.Now, vote protocol.Vote, note string) {
 }
 
 // voteNo votes NO, in place of a YES if there is one. It requires CanCancel, and an advance after it.
-func (m *membership) voteNo(reason decision.Reason, note string) {
+func (m *liveDecision) voteNo(reason decision.Reason, note string) {
 	m.record.Reason, m.record.Note, m.record.HeldUpBy = reason, note, protocol.OnlyMember(m.selfIndex)
 	m.member.Cancel()
 }
 
 // voteNoForStation is voteNo for one of stationVetoNotes.
-func (m *membership) voteNoForStation(reason decision.Reason) {
+func (m *liveDecision) voteNoForStation(reason decision.Reason) {
 	m.voteNo(reason, stationVetoNotes[reason])
 }
 

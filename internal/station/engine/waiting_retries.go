@@ -29,7 +29,7 @@ func (h *host) LogActionAnswer(now clock.Now, spec *decision.Spec) {
 func (h centreHost) LogActionAnswer(now clock.Now, spec *decision.Spec) { h.logActionAnswer(now, spec) }
 
 // checkActionAnswers refuses a caller's retry if this process, or an earlier one, may have answered for its action since receivedAt.
-func (e *Engine) checkActionAnswers(now clock.Now, d *draft, receivedAt time.Time) error {
+func (e *Engine) checkActionAnswers(now clock.Now, d *validatedRequest, receivedAt time.Time) error {
 	spec := &d.record.Spec
 	if !isCheckedRetry(spec) || spec.IsAutomaticRetry() || d.cancelled != nil || receivedAt.IsZero() {
 		return nil

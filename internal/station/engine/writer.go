@@ -18,7 +18,7 @@ const (
 
 // writer gathers every change of the station into one batch, so that one sync covers them all.
 type writer struct {
-	queue   []*membership
+	queue   []*liveDecision
 	batch   decision.Batch
 	writing []write
 	// drainMark is the change that is not yet on disk.
@@ -32,18 +32,18 @@ type writer struct {
 	retryTimer clock.Timer
 }
 
-// write is one membership's part of the outstanding batch.
+// write is one live decision's part of the outstanding batch.
 type write struct {
-	membership  *membership
-	state       protocol.Durable
-	isRecord    bool
-	facts       groupFacts
-	result      timedResult
-	cancelledAt time.Time
-	hasConflict bool
+	liveDecision *liveDecision
+	state        protocol.Durable
+	isRecord     bool
+	facts        groupFacts
+	result       timedResult
+	cancelledAt  time.Time
+	hasConflict  bool
 }
 
-func (w *writer) enqueue(m *membership) {
+func (w *writer) enqueue(m *liveDecision) {
 	if !m.isQueued {
 		m.isQueued = true
 		w.queue = append(w.queue, m)
@@ -72,7 +72,7 @@ func (e *Engine) takeBatch(now clock.Now) *decision.Batch {
 		} else {
 			w.batch.Levels = append(w.batch.Levels, decision.LevelUpdate{ID: m.record.Spec.ID, Level: state.Level})
 		}
-		w.writing = append(w.writing, write{membership: m, state: state, isRecord: isRecord, facts: getGroupFacts(&m.record), result: m.unsavedResult, cancelledAt: m.record.CancelledAt, hasConflict: m.hasUnsavedConflict})
+		w.writing = append(w.writing, write{liveDecision: m, state: state, isRecord: isRecord, facts: getGroupFacts(&m.record), result: m.unsavedResult, cancelledAt: m.record.CancelledAt, hasConflict: m.hasUnsavedConflict})
 		m.isQueued, m.isRecordDirty, m.isWriting = false, false, true
 	}
 	clear(w.queue)
@@ -102,7 +102,7 @@ func (e *Engine) CompleteSync(now clock.Now, err error) {
 	}
 	e.reconciler.CompleteSync(e.correctClock(now), err)
 	for _, write := range w.writing {
-		m := write.membership
+		m := write.liveDecision
 		m.isWriting = false
 		if err == nil {
 			m.confirmWrite(now, write)
@@ -116,7 +116,7 @@ func (e *Engine) CompleteSync(now clock.Now, err error) {
 	e.answerSaved()
 }
 
-func (m *membership) confirmWrite(now clock.Now, write write) {
+func (m *liveDecision) confirmWrite(now clock.Now, write write) {
 	m.member.ConfirmSaved(write.state)
 	m.facts.saved = write.facts
 	m.savedCancelledAt = write.cancelledAt

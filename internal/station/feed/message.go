@@ -18,7 +18,7 @@ const (
 	kindAcknowledgement
 	kindCall
 	kindReply
-	kindGreeting
+	kindStartupNotification
 	kindNameRequest
 )
 
@@ -46,7 +46,7 @@ type Envelope struct {
 	NeedsProbe bool
 }
 
-// Message is a *Report, *Acknowledgement, *Call, *Reply, *Greeting or *NameRequest.
+// Message is a *Report, *Acknowledgement, *Call, *Reply, *StartupNotification or *NameRequest.
 type Message interface {
 	getKind() byte
 	codeFields(c *codec.Coder)
@@ -73,8 +73,8 @@ func Decode(encoded []byte) (message Message, err error) {
 		message = new(Call)
 	case kindReply:
 		message = new(Reply)
-	case kindGreeting:
-		message = new(Greeting)
+	case kindStartupNotification:
+		message = new(StartupNotification)
 	case kindNameRequest:
 		message = new(NameRequest)
 	default:
@@ -195,12 +195,12 @@ func (a *Acknowledgement) codeFields(c *codec.Coder) {
 	}
 }
 
-// Greeting tells a station that a centre has started, so that it need not wait for its next heartbeat.
-type Greeting struct{}
+// StartupNotification tells a station that a centre has started, so that it need not wait for its next heartbeat.
+type StartupNotification struct{}
 
-func (*Greeting) getKind() byte { return kindGreeting }
+func (*StartupNotification) getKind() byte { return kindStartupNotification }
 
-func (*Greeting) codeFields(*codec.Coder) {}
+func (*StartupNotification) codeFields(*codec.Coder) {}
 
 // Operation is what a Call asks for.
 type Operation uint8

@@ -165,7 +165,7 @@ func (s *Station) Advance(now clock.Now) []Envelope {
 		switch message, _ := Decode(received.Payload); message := message.(type) {
 		case *Acknowledgement:
 			sender.receiveAcknowledgement(now, message)
-		case *Greeting:
+		case *StartupNotification:
 			sender.endOutage()
 			sender.isRetryDue = true
 			sender.wake(now)

@@ -46,7 +46,7 @@ func (r *Reconciler) isAwaitingCentres(now clock.Now, e *entry) bool {
 }
 
 // addAbstentions adds the outcomes in record that rest only on what a restart or a search found on a disk.
-func (t *tally) addAbstentions(record *decision.Record, self fleet.StationID) {
+func (t *memberStateSets) addAbstentions(record *decision.Record, self fleet.StationID) {
 	if record.Group == protocol.GroupAllNoGo {
 		return
 	}
@@ -69,7 +69,7 @@ func (t *tally) addAbstentions(record *decision.Record, self fleet.StationID) {
 }
 
 // provesAllNoGo counts abstentions only if a GO would need every member's disk to have lost writes.
-func (t *tally) provesAllNoGo(all protocol.MemberSet) bool {
+func (t *memberStateSets) provesAllNoGo(all protocol.MemberSet) bool {
 	return t.savedNoGo.Covers(all) && (t.abstained == 0 || t.farBelowThreshold.Covers(all))
 }
 
@@ -81,7 +81,7 @@ func (r *Reconciler) hasStartedBeforeClose(now clock.Now, record *decision.Recor
 		return false
 	}
 	// A pause of the machine can stop either clock, so the earliest date counts.
-	createdAt, closeTime := min(record.Timers.CreatedAt, r.host.DateEarlierDecision(now, spec)), spec.CloseAt-record.GetLead()
+	createdAt, closeTime := min(record.Timers.CreatedAt, r.host.EstimateCreationTime(now, spec)), spec.CloseAt-record.GetLead()
 	return r.startedAt+2*r.config.MaxClockError < createdAt+closeTime && r.config.JoinAfter.Before(spec.ID.CreatedAt().Add(closeTime))
 }
 
@@ -95,7 +95,7 @@ func (r *Reconciler) getUnheardAbstainers(now clock.Now, e *entry) protocol.Memb
 	if record.Group != protocol.GroupUncertain || e.isRetired || now.Mono >= e.askUntil || !r.hasProvenAbstention(now, record) {
 		return 0
 	}
-	return buildTally(record, r.config.Self).abstained & e.others &^ e.final
+	return buildMemberStateSets(record, r.config.Self).abstained & e.others &^ e.final
 }
 
 // proveOwnAbstention settles a group in which this station and every other member that has abstained started before the
@@ -105,7 +105,7 @@ func (r *Reconciler) proveOwnAbstention(now clock.Now, e *entry) {
 	if record.Outcome != protocol.OutcomeAbstained || record.Group != protocol.GroupUncertain {
 		return
 	}
-	t := buildTally(record, r.config.Self)
+	t := buildMemberStateSets(record, r.config.Self)
 	if t.abstained &^= e.self | e.provenAbstainers; t.provesAllNoGo(e.others|e.self) && r.hasStartedBeforeClose(now, record) {
 		record.Group, e.lackGroup = protocol.GroupAllNoGo, e.others
 	}
@@ -113,5 +113,5 @@ func (r *Reconciler) proveOwnAbstention(now clock.Now, e *entry) {
 
 // needsResolution reports whether every member has saved an outcome without GO, and the group is still uncertain.
 func needsResolution(record *decision.Record, self fleet.StationID) bool {
-	return record.Group == protocol.GroupUncertain && !record.Spec.Test && buildTally(record, self).savedNoGo.Covers(protocol.AllMembers(len(record.Spec.Members)))
+	return record.Group == protocol.GroupUncertain && !record.Spec.Test && buildMemberStateSets(record, self).savedNoGo.Covers(protocol.AllMembers(len(record.Spec.Members)))
 }

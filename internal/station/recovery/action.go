@@ -340,7 +340,7 @@ func (r *Reconciler) AddVetoedRecord(now clock.Now, record decision.Record) erro
 func (r *Reconciler) addEndedRecord(now clock.Now, record decision.Record) error {
 	record.Outcome, record.Group, record.Finished = protocol.OutcomeNoGo, protocol.GroupAllNoGo, true
 	e := r.newEntry(now, record)
-	if e.saved, e.shown, e.isDirty = nil, nil, true; !r.retainEntry(now, e) {
+	if e.saved, e.published, e.isDirty = nil, nil, true; !r.retainEntry(now, e) {
 		return newBusyError("reconciled or inspected", maxEntries)
 	}
 	r.queueWrite(e)

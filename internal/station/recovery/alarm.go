@@ -75,24 +75,24 @@ func (r *Reconciler) getOpenAlarms(now clock.Now, e *entry) (open alarmSet) {
 	return open
 }
 
-// setDormant keeps r.dormant in order of age.
-func (r *Reconciler) setDormant(e *entry, isDormant bool) {
+// setAlarmOnly keeps r.alarm-only in order of age.
+func (r *Reconciler) setAlarmOnly(e *entry, isAlarmOnly bool) {
 	switch {
-	case isDormant == (e.dormant != nil):
-	case !isDormant:
-		r.dormant.Remove(e.dormant)
-		e.dormant = nil
+	case isAlarmOnly == (e.alarmOnlyEntries != nil):
+	case !isAlarmOnly:
+		r.alarmOnlyEntries.Remove(e.alarmOnlyEntries)
+		e.alarmOnlyEntries = nil
 	default:
-		e.dormant = r.dormant.PushBack(e)
+		e.alarmOnlyEntries = r.alarmOnlyEntries.PushBack(e)
 	}
 }
 
 // CountAlarms returns the open alarms of the decisions that are not live. An alarm counts even if
 // the disk cannot save it.
 func (r *Reconciler) CountAlarms(now clock.Now) (counts decision.AlarmCounts) {
-	for _, parked := range r.parked {
-		addAlarmCounts(&counts, parked.open)
-		counts.Uncertain += encodeFlag(parked.open&alarmUncertain != 0, 1)
+	for _, evicted := range r.evicted {
+		addAlarmCounts(&counts, evicted.open)
+		counts.Uncertain += encodeFlag(evicted.open&alarmUncertain != 0, 1)
 	}
 	for _, e := range r.entries {
 		addAlarmCounts(&counts, r.getOpenAlarms(now, e))

@@ -57,8 +57,8 @@ func (r *Reconciler) listAlarmedSpecs(member fleet.StationID, from decision.ID) 
 			addSpec(id, e.latest.Spec.Members)
 		}
 	}
-	for id, parked := range r.parked {
-		addSpec(id, parked.members)
+	for id, evicted := range r.evicted {
+		addSpec(id, evicted.members)
 	}
 	slices.SortFunc(specs, func(a, b *decision.Spec) int { return decision.CompareIDs(a.ID, b.ID) })
 	return specs

@@ -302,26 +302,26 @@ func TestUnconfirmedClosesWhenTheMemberLeavesTheFleet(t *testing.T) {
 func TestAlarmsBeyondTheEntryLimitStayCounted(t *testing.T) {
 	c := newTestCluster(t, 2, 1)
 	s := c.stations[0]
-	for range maxDormantEntries + 10 {
+	for range maxAlarmOnlyEntries + 10 {
 		c.executeDecision(switched, noResult)
 	}
 	c.runFor(time.Minute)
 	c.executeDecision(switched, failed)
 	c.runFor(time.Minute)
-	s.assertAlarms(decision.AlarmCounts{Unconfirmed: maxDormantEntries + 10, Failed: 1})
-	if count := len(s.reconciler.entries); count != maxDormantEntries || s.reconciler.CountUnresolved() != 0 {
-		t.Errorf("%d entries and %d unresolved, expected %d and 0", count, s.reconciler.CountUnresolved(), maxDormantEntries)
+	s.assertAlarms(decision.AlarmCounts{Unconfirmed: maxAlarmOnlyEntries + 10, Failed: 1})
+	if count := len(s.reconciler.entries); count != maxAlarmOnlyEntries || s.reconciler.CountUnresolved() != 0 {
+		t.Errorf("%d entries and %d unresolved, expected %d and 0", count, s.reconciler.CountUnresolved(), maxAlarmOnlyEntries)
 	}
 	s.start()
 	c.runFor(25 * time.Hour)
-	s.assertAlarms(decision.AlarmCounts{Unconfirmed: maxDormantEntries + 10})
-	for _, id := range slices.SortedFunc(maps.Keys(s.reconciler.parked), decision.CompareIDs) {
+	s.assertAlarms(decision.AlarmCounts{Unconfirmed: maxAlarmOnlyEntries + 10})
+	for _, id := range slices.SortedFunc(maps.Keys(s.reconciler.evicted), decision.CompareIDs) {
 		if err := c.stations[1].reportResult(id, switched); err != nil {
 			t.Fatal(err)
 		}
 	}
 	c.runFor(time.Minute)
-	s.assertAlarms(decision.AlarmCounts{Unconfirmed: maxDormantEntries})
+	s.assertAlarms(decision.AlarmCounts{Unconfirmed: maxAlarmOnlyEntries})
 }
 
 func TestResultIsRefusedWithoutExecutableGo(t *testing.T) {

@@ -115,7 +115,7 @@ func buildCentreState(view *decision.View, threshold protocol.Level, station fle
 	spec.SettleAt, spec.CloseAt = spec.Deadline, spec.Deadline
 	state := memberState{spec: &spec, threshold: threshold, firstCutoff: findFirstCutoff(&spec, threshold, view.Lead)}
 	for index, member := range view.Members {
-		only, t := protocol.OnlyMember(index), &state.tally
+		only, t := protocol.OnlyMember(index), &state.memberStateSets
 		if member.Status == decision.StatusGo {
 			t.savedGo |= only
 			t.switched |= encodeFlag(member.Result == decision.ResultSwitched, only)
@@ -132,7 +132,7 @@ func buildCentreState(view *decision.View, threshold protocol.Level, station fle
 			t.farBelowThreshold |= encodeFlag(member.WasLate, only) // See Record.AddLateMembers.
 		}
 	}
-	if spec.CutoffSpan > 0 && view.Lead == 0 && state.tally.savedGo == 0 && state.echo == nil {
+	if spec.CutoffSpan > 0 && view.Lead == 0 && state.memberStateSets.savedGo == 0 && state.echo == nil {
 		// The members that have reported may lack the first cutoff. Without a threshold, station asks a member for both.
 		state.threshold, state.firstCutoff = 0, 0
 	}
@@ -204,7 +204,7 @@ func (r *Reconciler) receiveCentreAnswer(now clock.Now, answer *item) {
 		return
 	}
 	record, state := &e.latest, &answer.state
-	for _, set := range state.tally.listSets() {
+	for _, set := range state.memberStateSets.listSets() {
 		*set &= e.others | e.self
 	}
 	if !r.predatesLoss(answer.id) {
@@ -220,7 +220,7 @@ func (r *Reconciler) receiveCentreAnswer(now clock.Now, answer *item) {
 	}
 	r.learnFirstCutoff(now, e, state.getFirstCutoff(&record.Spec))
 	isRestored := state.echo != nil && restoreFromEcho(record, state.echo)
-	if mergeTally(record, &state.tally) || isRestored {
+	if mergeMemberStateSets(record, &state.memberStateSets) || isRestored {
 		e.isDirty = true
 		e.reopenRecord(now)
 		e.lackOutcome |= encodeFlag(isRestored, e.others)

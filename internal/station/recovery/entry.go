@@ -16,8 +16,8 @@ type entry struct {
 	// leaves the station. saved is nil for a record that was fetched from a peer and not yet synced.
 	latest decision.Record
 	saved  *decision.Record
-	// shown is what the controller has been told.
-	shown *decision.Record
+	// published is what the controller has been told.
+	published *decision.Record
 	// isDirty means that latest is in no batch yet; isQueued that the entry is in writeQueue.queued.
 	isDirty, isQueued, isWriting bool
 	// isFetched means that this process got the record from a peer.
@@ -38,8 +38,8 @@ type entry struct {
 	showAlarmAt time.Duration
 	// isRetired means that the record was finished, or is to be: only a new alarm or result reopens it.
 	isRetired bool
-	// dormant is the position in Reconciler.dormant of an entry that only keeps an alarm open.
-	dormant *list.Element
+	// alarmOnlyEntries is the position in Reconciler.alarm-only of an entry that only keeps an alarm open.
+	alarmOnlyEntries *list.Element
 
 	timer clock.Timer
 	// dueAt is the later of Record.EndAt and the time of loading. Nothing is written before it, and
@@ -55,7 +55,7 @@ type entry struct {
 // newEntry wraps record without adding it to r.entries.
 func (r *Reconciler) newEntry(now clock.Now, record decision.Record) *entry {
 	spec := &record.Spec
-	e := &entry{latest: record, saved: &record, shown: &record, self: getMember(spec, r.config.Self), isRetired: record.Finished}
+	e := &entry{latest: record, saved: &record, published: &record, self: getMember(spec, r.config.Self), isRetired: record.Finished}
 	e.others = protocol.AllMembers(len(spec.Members)) &^ e.self
 	if record.Finished {
 		e.alarms = getAlarms(&record, r.config.Self)
@@ -81,7 +81,7 @@ func (r *Reconciler) setEntryTimes(now clock.Now, e *entry) {
 	record, spec := &e.latest, &e.latest.Spec
 	createdAt := now.ToMono(spec.ID.CreatedAt())
 	if r.isOpenSinceBeforeStart(record) {
-		createdAt = r.host.DateEarlierDecision(now, spec)
+		createdAt = r.host.EstimateCreationTime(now, spec)
 	}
 	// The decision exists, so it is not in the future, even if the wall clock is years behind.
 	e.deadlineAt = min(createdAt, now.Mono+2*r.config.MaxClockError) + spec.Deadline
@@ -133,7 +133,7 @@ func (r *Reconciler) isOpenSinceBeforeStart(record *decision.Record) bool {
 	return record.Outcome == protocol.OutcomeNone && !record.Finished && r.predatesStart(record.Spec.ID)
 }
 
-// RetimeOpenRecords applies a change in the results of Host.DateEarlierDecision.
+// RetimeOpenRecords applies a change in the results of Host.EstimateCreationTime.
 func (r *Reconciler) RetimeOpenRecords(now clock.Now) {
 	var waiting []*entry
 	for _, e := range r.entries {
@@ -185,7 +185,7 @@ func (r *Reconciler) advanceEntry(now clock.Now, e *entry) {
 		recheckAt = now.Mono + minAlarmLifetime
 	}
 	r.timers.Set(&e.timer, now.FindNextTime(e.askAt, e.askUntil, e.inspectUntil,
-		e.getAbstainAt(), e.centreTimeoutAt, e.unsavedAt, e.overdueAt, e.showAlarmAt, e.alarmUntil, recheckAt, r.askUnheardMembers(now, e)))
+		e.getAbstainAt(), e.centreTimeoutAt, e.unsavedAt, e.overdueAt, e.showAlarmAt, e.alarmUntil, recheckAt, r.askUnverifiedTimerMembers(now, e)))
 }
 
 // isUnsaved is false after a disk loss, because unsaved would deny an outcome that was once saved.
@@ -213,12 +213,12 @@ func (r *Reconciler) settleRecord(now clock.Now, e *entry) {
 	if record.Outcome == protocol.OutcomeGo && !record.Spec.Test {
 		r.settleExecution(now, e)
 	}
-	r.settleUnheardMembers(now, e)
+	r.settleUnverifiedTimerMembers(now, e)
 	r.raiseAlarms(now, e)
 	isIdle := r.getAwaitedMembers(now, e) == 0 && record.Confirmation != decision.ConfirmationPending && !r.isVerifyingTime(record) &&
-		record.UnheardMembers == 0 && (record.Outcome != protocol.OutcomeNone || r.predatesLoss(e.getID()))
+		record.UnverifiedTimerMembers == 0 && (record.Outcome != protocol.OutcomeNone || r.predatesLoss(e.getID()))
 	record.Finished = isIdle && r.getOpenAlarms(now, e) == 0
-	r.setDormant(e, isIdle && !record.Finished)
+	r.setAlarmOnly(e, isIdle && !record.Finished)
 	if record.Finished {
 		record.Timers = decision.SavedTimers{}
 	}
@@ -233,7 +233,7 @@ func (r *Reconciler) settleRecord(now clock.Now, e *entry) {
 
 func (r *Reconciler) settleOutcome(now clock.Now, e *entry) {
 	record := &e.latest
-	group, t := inferGroup(record, r.config.Self), buildTally(record, r.config.Self)
+	group, t := inferGroup(record, r.config.Self), buildMemberStateSets(record, r.config.Self)
 	switch {
 	case getOutcome(record) == protocol.OutcomeGo:
 		record.Outcome, record.Reason = protocol.OutcomeGo, decision.ReasonThresholdReached

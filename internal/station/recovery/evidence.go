@@ -16,7 +16,7 @@ import (
 func IsResolved(record *decision.Record) bool {
 	return record.Outcome != protocol.OutcomeNone && isUnanimous(record.Group) && !record.HasConflictingResult &&
 		(record.Confirmation == decision.ConfirmationNone || record.Confirmation == decision.ConfirmationCompleted) &&
-		record.Execution != decision.ExecutionMissed && !record.IsTimeUnverified && record.UnheardMembers == 0 &&
+		record.Execution != decision.ExecutionMissed && !record.IsTimeUnverified && record.UnverifiedTimerMembers == 0 &&
 		!lacksExecution(&record.Spec, record.Outcome, record.Execution)
 }
 
@@ -109,7 +109,7 @@ func inferGroup(record *decision.Record, self fleet.StationID) protocol.Group {
 	for i := range record.Reports {
 		addClaims(record.Reports[i].Group, record.Reports[i].Durable)
 	}
-	switch t, all := buildTally(record, self), protocol.AllMembers(len(record.Spec.Members)); {
+	switch t, all := buildMemberStateSets(record, self), protocol.AllMembers(len(record.Spec.Members)); {
 	case split || (allGo || t.savedGo != 0) && (allNoGo || t.savedNoGo != 0):
 		return protocol.GroupSplit
 	case allGo || t.savedGo.Covers(all):
@@ -129,11 +129,11 @@ func provesDiskBehind(record *decision.Record, self fleet.StationID, state *memb
 		return true
 	case state.report.Level > 0 && own.Vote != protocol.VoteYes, state.report.Level > own.Level+1:
 		return true
-	case (state.report.Group == protocol.GroupAllGo || state.tally.savedGo&member != 0) && own.Outcome != protocol.OutcomeGo:
+	case (state.report.Group == protocol.GroupAllGo || state.memberStateSets.savedGo&member != 0) && own.Outcome != protocol.OutcomeGo:
 		return true
-	case state.tally.savedNoGo&member != 0 && own.Outcome == protocol.OutcomeNone:
+	case state.memberStateSets.savedNoGo&member != 0 && own.Outcome == protocol.OutcomeNone:
 		return true
-	case (state.tally.switched|state.tally.failed)&member != 0 && own.Result == decision.ResultNone:
+	case (state.memberStateSets.switched|state.memberStateSets.failed)&member != 0 && own.Result == decision.ResultNone:
 		return true
 	case state.echo == nil:
 		return false

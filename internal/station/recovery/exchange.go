@@ -34,19 +34,19 @@ func (r *Reconciler) buildStateItem(now clock.Now, e *entry, receiver fleet.Stat
 		return item{id: id, kind: itemLater}
 	}
 	state := memberState{
-		report: buildOwnReport(saved, 0), echo: findReport(saved, receiver), tally: buildTally(saved, r.config.Self),
+		report: buildOwnReport(saved, 0), echo: findReport(saved, receiver), memberStateSets: buildMemberStateSets(saved, r.config.Self),
 		isLost: r.predatesLoss(id), hasTimes: request.needsTimes, firstCutoff: saved.FirstCutoff,
 		hasAllVotes:           saved.Reason == decision.ReasonBelowThreshold,
 		hasStartedBeforeClose: r.hasProvenAbstention(now, saved),
 	}
 	hasOutcome := state.report.Outcome != protocol.OutcomeNone
-	isUnknown := !hasOutcome && (saved.Finished || e.dormant != nil)
+	isUnknown := !hasOutcome && (saved.Finished || e.alarmOnlyEntries != nil)
 	isSilent := hasOutcome && e.latest.Result == decision.ResultNone && now.Mono >= e.overdueAt && !r.host.IsLive(id)
-	state.isFinal, state.tally.progress = hasOutcome || isUnknown, e.progress
-	state.tally.mergeProgress(progress{
+	state.isFinal, state.memberStateSets.progress = hasOutcome || isUnknown, e.progress
+	state.memberStateSets.mergeProgress(progress{
 		unknown:  encodeFlag(isUnknown, e.self),
 		silent:   encodeFlag(isSilent && saved.Outcome == protocol.OutcomeGo, e.self),
-		informed: encodeFlag(state.tally.savedGo != 0 && state.tally.getAccounted().Covers(e.others|e.self), e.self),
+		informed: encodeFlag(state.memberStateSets.savedGo != 0 && state.memberStateSets.getAccounted().Covers(e.others|e.self), e.self),
 	})
 	if request.needsSpec {
 		state.spec, state.threshold = &saved.Spec, saved.Threshold
@@ -164,7 +164,7 @@ func (r *Reconciler) receiveState(now clock.Now, e *entry, from fleet.StationID,
 	if member == 0 {
 		return
 	}
-	for _, set := range state.tally.listSets() {
+	for _, set := range state.memberStateSets.listSets() {
 		*set &= e.others | e.self
 	}
 	if record.Threshold == 0 && state.threshold > 0 && int(state.threshold) <= record.Spec.Rounds {
@@ -188,17 +188,17 @@ func (r *Reconciler) receiveState(now clock.Now, e *entry, from fleet.StationID,
 	report := state.report
 	report.Station = from
 	e.reported |= member
-	e.lackOutcome &^= encodeFlag((state.tally.savedGo|state.tally.savedNoGo)&e.self != 0 || isGroupKnown(state.report.Group), member)
+	e.lackOutcome &^= encodeFlag((state.memberStateSets.savedGo|state.memberStateSets.savedNoGo)&e.self != 0 || isGroupKnown(state.report.Group), member)
 	e.lackGroup &^= encodeFlag(isGroupKnown(state.report.Group), member)
 	e.provenAbstainers |= encodeFlag(state.hasStartedBeforeClose, member)
-	e.warned |= encodeFlag(state.tally.conflicting != 0, member)
+	e.warned |= encodeFlag(state.memberStateSets.conflicting != 0, member)
 	e.lost |= encodeFlag(state.isLost, member)
 	e.final |= encodeFlag(state.isFinal, member)
 	e.acknowledged |= encodeFlag(e.isAcknowledgedBy(state), member)
 	e.inspected |= encodeFlag(state.hasTimes && state.isFinal && !lacksExecution(&record.Spec, report.Outcome, report.Execution), member)
-	e.progress.mergeProgress(state.tally.progress)
-	r.addUnheardMembers(e, record.GetUnreported()&(state.tally.switched|state.tally.failed))
-	if mergeTally(record, &state.tally) {
+	e.progress.mergeProgress(state.memberStateSets.progress)
+	r.addUnverifiedTimerMembers(e, record.GetUnreported()&(state.memberStateSets.switched|state.memberStateSets.failed))
+	if mergeMemberStateSets(record, &state.memberStateSets) {
 		// The group is in motion, so the rest may be known by now.
 		e.isDirty = true
 		e.restartRounds(now, r.addJitter(e.getRoundDelay()))

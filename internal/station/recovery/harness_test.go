@@ -413,12 +413,12 @@ func (s *testStation) checkStateIsSaved(peer fleet.StationID, message []byte) {
 		if !it.state.hasTimes {
 			saved.VotedAt, saved.ResultAt = time.Time{}, time.Time{}
 		}
-		savedTally := buildTally(&record, s.id)
+		savedMemberStateSets := buildMemberStateSets(&record, s.id)
 		if s.live[it.id] {
 			// The request that this answers may have added results.
-			savedTally.savedGo, savedTally.switched = savedTally.savedGo&it.state.tally.savedGo, savedTally.switched&it.state.tally.switched
+			savedMemberStateSets.savedGo, savedMemberStateSets.switched = savedMemberStateSets.savedGo&it.state.memberStateSets.savedGo, savedMemberStateSets.switched&it.state.memberStateSets.switched
 		}
-		if savedTally.progress = it.state.tally.progress; it.state.report != saved || it.state.tally != savedTally {
+		if savedMemberStateSets.progress = it.state.memberStateSets.progress; it.state.report != saved || it.state.memberStateSets != savedMemberStateSets {
 			s.cluster.t.Errorf("station %d sent %+v, but the disk has %+v", s.id, it.state.report, record)
 		}
 		if echo := it.state.echo; echo != nil {
@@ -459,7 +459,7 @@ func (*testStation) ListLiveTagged(decision.Tag) []*decision.Record { return nil
 
 func (s *testStation) RequestAge(fleet.StationID, decision.ID) {}
 
-func (s *testStation) DateEarlierDecision(now clock.Now, spec *decision.Spec) time.Duration {
+func (s *testStation) EstimateCreationTime(now clock.Now, spec *decision.Spec) time.Duration {
 	return now.ToMono(spec.ID.CreatedAt())
 }
 

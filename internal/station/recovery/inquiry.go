@@ -65,8 +65,8 @@ type inquiry struct {
 	isUrgent    bool
 	// unasked is in random order, and asked holds the members that have not answered.
 	unasked, asked []fleet.StationID
-	// outsiders has the stations beside the members that may hold the decision of a key, and have not answered. Their denial proves nothing.
-	outsiders []fleet.StationID
+	// nonMembers has the stations beside the members that may hold the decision of a key, and have not answered. Their denial proves nothing.
+	nonMembers []fleet.StationID
 	// isIntact has each station that has answered, with false if it has lost its disk since the decision.
 	isIntact map[fleet.StationID]bool
 	// responders, unless nil, has the stations that answered the first round, in order of ID. The second round is then running.
@@ -168,7 +168,7 @@ func (r *Reconciler) checkDenial(now clock.Now, q *inquiry) error {
 	}
 	isIntact := func(station fleet.StationID) bool { return q.isIntact[station] }
 	switch {
-	case q.found.id.IsZero() && q.kind == inquiryKeyQuorum && len(q.outsiders) > 0 && !slices.ContainsFunc(q.spec.Members, isIntact):
+	case q.found.id.IsZero() && q.kind == inquiryKeyQuorum && len(q.nonMembers) > 0 && !slices.ContainsFunc(q.spec.Members, isIntact):
 		return decision.NewError(decision.CodeTimeout, "", "no known member answers from an intact disk, and a silent station may be a renamed member with an earlier decision of its key")
 	case !q.found.id.IsZero() || len(q.asked)+len(q.unasked) == 0:
 		return nil
@@ -235,9 +235,9 @@ func (r *Reconciler) startInquiry(now clock.Now, q *inquiry) {
 		q.isIntact[r.config.Self] = !r.mayLackAttempts(now) && !q.hasRetry
 	}
 	if q.kind == inquiryKey {
-		q.outsiders = slices.Clone(r.config.Centres)
+		q.nonMembers = slices.Clone(r.config.Centres)
 	} else if q.kind == inquiryKeyQuorum && countUnknownMembers(q.spec) > 0 {
-		q.outsiders = r.listRenamingCandidates(q.spec)
+		q.nonMembers = r.listRenamingCandidates(q.spec)
 	}
 	r.addInquiryTargets(q, q.spec.Members)
 	for _, attempt := range q.attempts {
@@ -260,14 +260,14 @@ func (r *Reconciler) listRenamingCandidates(question *decision.Spec) []fleet.Sta
 	return stations[:min(len(stations), protocol.MaxMembers)]
 }
 
-// awaitsOutsiders reports whether the answer of an outsider can still change the result of q.
-func (q *inquiry) awaitsOutsiders() bool {
-	return len(q.outsiders) > 0 && (q.kind != inquiryKey || q.denialCount == 0)
+// awaitsNonMembers reports whether the answer of an outsider can still change the result of q.
+func (q *inquiry) awaitsNonMembers() bool {
+	return len(q.nonMembers) > 0 && (q.kind != inquiryKey || q.denialCount == 0)
 }
 
-// askOutsiders asks a centre about the group as it is, and any other station about the group with itself as an unknown member.
-func (r *Reconciler) askOutsiders(q *inquiry) {
-	for _, station := range q.outsiders {
+// askNonMembers asks a centre about the group as it is, and any other station about the group with itself as an unknown member.
+func (r *Reconciler) askNonMembers(q *inquiry) {
+	for _, station := range q.nonMembers {
 		spec := *q.spec
 		if q.kind == inquiryKeyQuorum {
 			spec.Members, spec.Rounds = slices.Sorted(slices.Values(append(slices.Clone(spec.Members), station))), spec.Rounds-1
@@ -278,13 +278,13 @@ func (r *Reconciler) askOutsiders(q *inquiry) {
 
 // receiveOutsiderAnswer takes a centre's spec only for the comparison with the request. A read of the decision fetches it.
 func (r *Reconciler) receiveOutsiderAnswer(now clock.Now, from fleet.StationID, q *inquiry, answer keyMessage) {
-	q.outsiders = slices.DeleteFunc(q.outsiders, func(station fleet.StationID) bool { return station == from })
+	q.nonMembers = slices.DeleteFunc(q.nonMembers, func(station fleet.StationID) bool { return station == from })
 	if answer.spec != nil && (answer.id.Initiator() != r.config.Self || r.predatesStart(answer.id)) {
 		if q.found = answer; !r.isCentre(from) {
 			r.recoverKeyOwner(now, from, answer.spec)
 		}
 	}
-	if !q.found.id.IsZero() || len(q.asked)+len(q.unasked) == 0 && !q.awaitsOutsiders() {
+	if !q.found.id.IsZero() || len(q.asked)+len(q.unasked) == 0 && !q.awaitsNonMembers() {
 		r.finishInquiry(now, q)
 	}
 }
@@ -314,7 +314,7 @@ func (r *Reconciler) advanceInquiry(now clock.Now, q *inquiry) {
 		r.reads.isRetryDue = r.reads.isRetryDue || q.hasLaterCall
 	case now.Mono >= doneAt && q.kind == inquiryAction && q.responders == nil && len(q.asked)+len(q.unasked) > 0 && r.checkDenial(now, q) == nil:
 		r.startDenialRound(now, q)
-	case now.Mono >= doneAt, q.kind == inquiryKeyQuorum && len(q.unasked) == 0 && !q.awaitsOutsiders() && r.checkDenial(now, q) == nil:
+	case now.Mono >= doneAt, q.kind == inquiryKeyQuorum && len(q.unasked) == 0 && !q.awaitsNonMembers() && r.checkDenial(now, q) == nil:
 		// A refusal waits one round for the members beyond a quorum, whose disks may all be new.
 		r.finishInquiry(now, q)
 	default:
@@ -327,8 +327,8 @@ func (r *Reconciler) advanceInquiry(now clock.Now, q *inquiry) {
 			// A centre may hold the only reachable evidence of a switch that a disk has lost unnoticed.
 			r.sendKeyRequests(q, r.config.Centres)
 		}
-		if q.awaitsOutsiders() {
-			r.askOutsiders(q)
+		if q.awaitsNonMembers() {
+			r.askNonMembers(q)
 		}
 		r.timers.Set(&q.timer, min(now.Mono+minRetryDelay, doneAt))
 	}
@@ -494,7 +494,7 @@ func (r *Reconciler) receiveKeyAnswer(now clock.Now, from fleet.StationID, answe
 		q.found = answer
 		r.finishInquiry(now, q)
 		return
-	case slices.Contains(q.outsiders, from):
+	case slices.Contains(q.nonMembers, from):
 		r.receiveOutsiderAnswer(now, from, q, answer)
 		return
 	case !slices.Contains(q.asked, from):
@@ -552,7 +552,7 @@ func (r *Reconciler) receiveKeyAnswer(now clock.Now, from fleet.StationID, answe
 		return
 	}
 	needsOnlyQuorum := q.wasOpen && q.spec.RetryOf.IsZero() || q.responders != nil
-	if !answer.id.IsZero() || q.kind == inquiryKey && q.denialCount >= targetCount || len(q.asked)+len(q.unasked) == 0 && !q.awaitsOutsiders() || needsOnlyQuorum && r.checkDenial(now, q) == nil {
+	if !answer.id.IsZero() || q.kind == inquiryKey && q.denialCount >= targetCount || len(q.asked)+len(q.unasked) == 0 && !q.awaitsNonMembers() || needsOnlyQuorum && r.checkDenial(now, q) == nil {
 		r.finishInquiry(now, q)
 	}
 }

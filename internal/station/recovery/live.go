@@ -46,7 +46,7 @@ func (r *Reconciler) buildLiveRequest(now clock.Now, member fleet.StationID, id 
 // passToEngine gives a live decision the results in a member's state. Other alarms are for the
 // Reconciler to raise, so it asks for the decision, and then hears of them again.
 func (r *Reconciler) passToEngine(id decision.ID, state *memberState) {
-	t := &state.tally
+	t := &state.memberStateSets
 	r.host.LearnLiveResults(id, t.switched, t.failed)
 	if t.missed|t.timeUnverified|t.savedNoGo|t.conflicting != 0 || state.report.Group == protocol.GroupSplit {
 		r.host.RequestHandOver(id)

@@ -263,7 +263,7 @@ func (r *Reconciler) addFetchedSpec(now clock.Now, from fleet.StationID, state *
 		// By this station's clock the engine can still join it.
 		return false
 	}
-	e.saved, e.shown, e.isDirty, e.isFetched = nil, nil, true, true
+	e.saved, e.published, e.isDirty, e.isFetched = nil, nil, true, true
 	r.noteEarlierDisk(r.predatesLoss(id))
 	r.noteFetchedID(id)
 	return r.retainEntry(now, e)

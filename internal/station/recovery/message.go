@@ -113,8 +113,8 @@ type memberState struct {
 	// hasStartedBeforeClose means that the sender has abstained, and that no earlier process of it can have had GO.
 	hasStartedBeforeClose bool
 	// hasTimes means that report includes its times.
-	hasTimes bool
-	tally    tally
+	hasTimes        bool
+	memberStateSets memberStateSets
 	// echo is the sender's saved copy of the receiver's report. It restores that report after a disk loss.
 	echo      *decision.MemberReport
 	spec      *decision.Spec
@@ -197,7 +197,7 @@ func appendItem(out []byte, it *item) []byte {
 }
 
 func appendState(out []byte, state *memberState) []byte {
-	sets := state.tally.listSets()
+	sets := state.memberStateSets.listSets()
 	hasRareSets := slices.ContainsFunc(sets[len(sets)-rareSetCount:], func(set *protocol.MemberSet) bool { return *set != 0 })
 	if !hasRareSets {
 		sets = sets[:len(sets)-rareSetCount]
@@ -366,7 +366,7 @@ func readState(reader *codec.Reader, id decision.ID) memberState {
 		report: readReport(reader), isFinal: flags&flagFinal != 0, isLost: flags&flagLost != 0,
 		hasTimes: flags&flagTimes != 0, hasAllVotes: flags&flagAllVotes != 0,
 	}
-	sets := state.tally.listSets()
+	sets := state.memberStateSets.listSets()
 	if flags&flagRareSets == 0 {
 		sets = sets[:len(sets)-rareSetCount]
 	}

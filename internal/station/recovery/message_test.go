@@ -44,7 +44,7 @@ func buildSampleMessages(id decision.ID) []message {
 	}
 	fullest := memberState{report: report, isFinal: true, hasTimes: true, echo: &report, spec: &spec, threshold: protocol.MaxRounds, firstCutoff: time.Hour}
 	fullest.report.VotedAt, fullest.report.ResultAt = testEpoch, testEpoch.Add(time.Minute)
-	for index, set := range fullest.tally.listSets() {
+	for index, set := range fullest.memberStateSets.listSets() {
 		*set = ^protocol.OnlyMember(index)
 	}
 	return []message{

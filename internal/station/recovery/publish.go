@@ -12,7 +12,7 @@ import (
 // e.shown is e.saved, with one exception: a faulty disk must not silence an alarm. What the group did is
 // on the other members' disks, so it is shown once its write is late.
 func (r *Reconciler) publishRecord(now clock.Now, e *entry) {
-	before, record, self := e.shown, e.saved, r.config.Self
+	before, record, self := e.published, e.saved, r.config.Self
 	if record == nil {
 		return
 	}
@@ -29,7 +29,7 @@ func (r *Reconciler) publishRecord(now clock.Now, e *entry) {
 		early.TimeUnverifiedBy = latest.TimeUnverifiedBy
 		record = &early
 	}
-	if e.shown = record; record == before {
+	if e.published = record; record == before {
 		return
 	}
 	if before == nil {

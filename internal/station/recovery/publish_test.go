@@ -18,8 +18,8 @@ func TestAlarmOnAFaultyDiskShowsNoUnsavedUnanimousGroup(t *testing.T) {
 	other.release(other.closeWithResult(newOpenRecord(spec, k+1), decision.ResultFailed))
 	c.runFor(10 * time.Second)
 	s.assertEventCount(spec.ID, decision.EventFailed, 1)
-	shown := s.formatAnswer(spec.ID)
+	published := s.formatAnswer(spec.ID)
 	s.isDark = true
 	s.start()
-	require.Equal(t, "answer after a restart", s.formatAnswer(spec.ID), shown)
+	require.Equal(t, "answer after a restart", s.formatAnswer(spec.ID), published)
 }

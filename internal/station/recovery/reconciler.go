@@ -33,9 +33,9 @@ type Host interface {
 	// SendRequests is Send without the drop. The budget is also charged answerBytes, which paces long answers.
 	SendRequests(peer fleet.StationID, message []byte, answerBytes int)
 	Emit(event decision.Event)
-	// DateEarlierDecision returns the monotonic creation time of a decision from before the start. Until peers
+	// EstimateCreationTime returns the monotonic creation time of a decision from before the start. Until peers
 	// have confirmed the clock, that is the latest possible one.
-	DateEarlierDecision(now clock.Now, spec *decision.Spec) time.Duration
+	EstimateCreationTime(now clock.Now, spec *decision.Spec) time.Duration
 	// IsLive reports whether the engine holds the decision in memory.
 	IsLive(id decision.ID) bool
 	// DenyRetries withdraws the station from each retry of the action of spec that a station outside responders has opened, and that has yet to arrive.
@@ -118,12 +118,12 @@ type Reconciler struct {
 	peerLosses map[fleet.StationID]time.Time
 
 	entries map[decision.ID]*entry
-	// dormant holds the entries that only keep an alarm open, oldest first.
-	dormant  list.List
-	parked   map[decision.ID]*parkedAlarm
-	overflow overflowScan
-	recent   recentIndex
-	lookups  map[decision.ID]*lookup
+	// alarmOnlyEntries holds the entries that only keep an alarm open, oldest first.
+	alarmOnlyEntries list.List
+	evicted          map[decision.ID]*evictedAlarm
+	overflow         overflowScan
+	recent           recentIndex
+	lookups          map[decision.ID]*lookup
 	// confirmedLookupCount is the number of lookups that a peer started.
 	confirmedLookupCount int
 	// stations holds Host.ListStations, from the first search of the fleet.
@@ -142,7 +142,7 @@ type Reconciler struct {
 func New(now clock.Now, config Config, host Host) *Reconciler {
 	r := &Reconciler{
 		config: config, host: host, startedAt: now.Mono, lostBefore: config.Recovered.LostBefore, peerLosses: map[fleet.StationID]time.Time{},
-		entries: map[decision.ID]*entry{}, parked: map[decision.ID]*parkedAlarm{}, lookups: map[decision.ID]*lookup{}, inquiries: map[decision.Tag]*inquiry{},
+		entries: map[decision.ID]*entry{}, evicted: map[decision.ID]*evictedAlarm{}, lookups: map[decision.ID]*lookup{}, inquiries: map[decision.Tag]*inquiry{},
 		reads: readQueue{jobs: map[query]*readJob{}}, peers: map[fleet.StationID]*peer{},
 	}
 	r.config.Recovered.Unfinished = nil
@@ -172,7 +172,7 @@ func (r *Reconciler) Advance(now clock.Now) {
 	}
 	r.noteHistorySuspicion(now)
 	r.timers.FireDue(now)
-	r.parkDormantEntries(now)
+	r.evictAlarmOnlyEntries(now)
 }
 
 // GetWakeTime returns the monotonic time of the next Advance, or clock.Never.

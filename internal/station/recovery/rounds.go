@@ -43,7 +43,7 @@ type rounds struct {
 func (r *Reconciler) getMissingMembers(now clock.Now, e *entry) (missing protocol.MemberSet) {
 	record := &e.latest
 	isActive := !e.isRetired && now.Mono < e.askUntil
-	t := buildTally(record, r.config.Self)
+	t := buildMemberStateSets(record, r.config.Self)
 	switch {
 	case !isActive && (record.Outcome != protocol.OutcomeNone || r.predatesLoss(e.getID()) || r.isExpired(now, e.getID())):
 	case record.Outcome == protocol.OutcomeNone:
@@ -94,7 +94,7 @@ func (e *entry) getUnwarnedMembers(now clock.Now) protocol.MemberSet {
 
 // isAcknowledgedBy reports whether state shows the news of getUnnotifiedMembers.
 func (e *entry) isAcknowledgedBy(state *memberState) bool {
-	t := &state.tally
+	t := &state.memberStateSets
 	hasResult := (t.switched|t.failed)&e.self != 0
 	switch {
 	case e.latest.Outcome == protocol.OutcomeAbstained:

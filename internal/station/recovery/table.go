@@ -64,9 +64,9 @@ func (r *Reconciler) addEntry(now clock.Now, e *entry) {
 	if l := r.lookups[e.getID()]; l != nil {
 		r.removeLookup(l)
 	}
-	if parked := r.parked[e.getID()]; parked != nil {
-		e.alarms, e.alarmUntil = parked.alarms, parked.alarmUntil
-		r.removeParkedAlarm(e.getID())
+	if evicted := r.evicted[e.getID()]; evicted != nil {
+		e.alarms, e.alarmUntil = evicted.alarms, evicted.alarmUntil
+		r.removeEvictedAlarm(e.getID())
 	}
 	r.entries[e.getID()] = e
 	r.timers.Set(&e.timer, now.Mono)
@@ -75,7 +75,7 @@ func (r *Reconciler) addEntry(now clock.Now, e *entry) {
 // CountUnresolved returns the number of decisions in memory that are being reconciled or recovered.
 func (r *Reconciler) CountUnresolved() (count int) {
 	for _, e := range r.entries {
-		if e.saved == nil || !e.saved.Finished && (e.dormant == nil || e.isDirty || e.isWriting) {
+		if e.saved == nil || !e.saved.Finished && (e.alarmOnlyEntries == nil || e.isDirty || e.isWriting) {
 			count++
 		}
 	}
@@ -100,7 +100,7 @@ func (r *Reconciler) scanOverflow(now clock.Now) {
 	page, err := loadResult(r, query{kind: queryUnfinished, id: o.from}, scan.fetchPage)
 	isComplete := err == nil
 	for _, id := range page.ids {
-		if r.entries[id] != nil || r.parked[id] != nil || r.host.IsLive(id) {
+		if r.entries[id] != nil || r.evicted[id] != nil || r.host.IsLive(id) {
 			continue
 		}
 		record, err := r.loadRecord(id)

@@ -101,8 +101,8 @@ const (
 	maxTrackedEntries = 2048
 	// maxEntries leaves room for the records that a client or a peer needs now, or that may soon raise an alarm.
 	maxEntries = maxTrackedEntries + 256
-	// maxDormantEntries leaves half of the table to the decisions that have work to do.
-	maxDormantEntries = maxTrackedEntries / 2
+	// maxAlarmOnlyEntries leaves half of the table to the decisions that have work to do.
+	maxAlarmOnlyEntries = maxTrackedEntries / 2
 	// Clients and peers have separate limits, so that neither can exclude the other.
 	maxClientLookups = 256
 	maxPeerLookups   = 1024

@@ -2,10 +2,10 @@ package recovery
 
 import "github.com/pelham-grid/gonogo/internal/domain/decision"
 
-// GetShownRecord returns what the controller has been told of a tracked decision, or nil. The caller must not change it.
-func (r *Reconciler) GetShownRecord(id decision.ID) *decision.Record {
+// GetPublishedRecord returns what the controller has been told of a tracked decision, or nil. The caller must not change it.
+func (r *Reconciler) GetPublishedRecord(id decision.ID) *decision.Record {
 	if e := r.entries[id]; e != nil {
-		return e.shown
+		return e.published
 	}
 	return nil
 }

@@ -18,7 +18,7 @@ func (r *Reconciler) Get(now clock.Now, id decision.ID) (decision.View, error) {
 		return decision.View{}, err
 	case e == nil:
 		return r.describeMissing(now, id)
-	case !e.latest.Finished && r.entries[id] == nil && r.parked[id] == nil:
+	case !e.latest.Finished && r.entries[id] == nil && r.evicted[id] == nil:
 		r.retainEntry(now, e)
 	}
 	return r.describeEntry(now, e), nil
@@ -67,8 +67,8 @@ func (r *Reconciler) Inspect(now clock.Now, id decision.ID) (decision.Inspection
 
 func (r *Reconciler) describeEntry(now clock.Now, e *entry) decision.View {
 	record := decision.Record{Spec: e.latest.Spec}
-	if e.shown != nil {
-		record = *e.shown
+	if e.published != nil {
+		record = *e.published
 	}
 	// Before the deadline an open record looks the same at every level up to K.
 	isReleased := now.Mono >= e.dueAt || record.Level > record.Threshold

@@ -63,7 +63,7 @@ func makeFullRecord(index int) decision.Record {
 	record := makeFullFormat3Record(index)
 	record.WasUncertain, record.AlarmedAt = true, testEpoch.Add(time.Hour)
 	record.TimeUnverifiedBy, record.Timers = 0b11, decision.SavedTimers{ClockID: 1<<64 - 1, CreatedAt: -time.Nanosecond, ExecutedAt: 9000 * time.Hour}
-	record.CancelledAt, record.UnheardMembers = testEpoch.Add(time.Minute), 0b110
+	record.CancelledAt, record.UnverifiedTimerMembers = testEpoch.Add(time.Minute), 0b110
 	record.Conflicting, record.Abstained, record.FarBelowThreshold = 0b10, 0b11000, 0b10000
 	record.Retries = []decision.Attempt{decision.NewAttempt(&record.Spec)}
 	record.Retries[0].Rounds = 50

@@ -63,9 +63,9 @@ func (c fieldCodec) codeRecord(record *decision.Record) {
 // codeFormat4Fields codes the fields that are zero in a record of an earlier format.
 func (c fieldCodec) codeFormat4Fields(record *decision.Record) {
 	c.codeMemberSet(&record.TimeUnverifiedBy)
-	hasUnheardMembers := record.UnheardMembers != 0
-	if c.Flags(&record.WasUncertain, &hasUnheardMembers); hasUnheardMembers {
-		c.codeMemberSet(&record.UnheardMembers)
+	hasUnverifiedTimerMembers := record.UnverifiedTimerMembers != 0
+	if c.Flags(&record.WasUncertain, &hasUnverifiedTimerMembers); hasUnverifiedTimerMembers {
+		c.codeMemberSet(&record.UnverifiedTimerMembers)
 	}
 	c.codeOptionalTime(&record.AlarmedAt, record.Spec.ID.CreatedAt())
 	if timers := &record.Timers; c.codePresence(*timers != decision.SavedTimers{}) {

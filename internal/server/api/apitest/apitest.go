@@ -45,7 +45,7 @@ type Script struct {
 	Reports  []decision.MemberReport
 	// WindowEnd, unless zero, is the end of every execution window.
 	WindowEnd time.Time
-	// Requests and Confirmed record the calls of Open and Plan, and the successful ones of HandOverExecute.
+	// Requests and Confirmed record the calls of Open and Plan, and the successful ones of DeliverExecute.
 	Requests  []decision.Request
 	Confirmed []decision.ID
 	// CheckHistory and CheckHistoryGap, unless nil, give the results of those of api.Config.
@@ -290,8 +290,8 @@ func (s *Station) Plan(_ context.Context, request decision.Request) (decision.Pl
 // ApproveVote implements api.Executor. The scripted station runs no levels, so there is nothing to release.
 func (*Station) ApproveVote(context.Context, decision.ID) error { return nil }
 
-// HandOverExecute implements api.Executor. The window is open while the stored execution is due.
-func (s *Station) HandOverExecute(ctx context.Context, id decision.ID, write func(expiresAt time.Time) error) error {
+// DeliverExecute implements api.Executor. The window is open while the stored execution is due.
+func (s *Station) DeliverExecute(ctx context.Context, id decision.ID, write func(expiresAt time.Time) error) error {
 	view, err := s.Get(ctx, id)
 	if err != nil || view.Execution != decision.ExecutionDue {
 		return err

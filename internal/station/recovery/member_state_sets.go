@@ -6,9 +6,9 @@ import (
 	"github.com/pelham-grid/gonogo/internal/domain/protocol"
 )
 
-// tally is what is known of every member's disk. Its facts stay true and merge by union, so any member
+// memberStateSets is what is known of every member's disk. Its facts stay true and merge by union, so any member
 // can pass them on, and no member has to hear from each of the others.
-type tally struct {
+type memberStateSets struct {
 	// These sets are those of decision.Record.
 	savedGo, savedNoGo, missed, switched, failed, conflicting, timeUnverified protocol.MemberSet
 	abstained, farBelowThreshold                                              protocol.MemberSet
@@ -30,7 +30,7 @@ func (p *progress) mergeProgress(other progress) {
 }
 
 // listSets returns the sets in the order of the wire format.
-func (t *tally) listSets() []*protocol.MemberSet {
+func (t *memberStateSets) listSets() []*protocol.MemberSet {
 	return []*protocol.MemberSet{&t.savedGo, &t.savedNoGo, &t.missed, &t.switched, &t.failed, &t.unknown, &t.silent, &t.informed, &t.timeUnverified, &t.conflicting,
 		&t.abstained, &t.farBelowThreshold}
 }
@@ -42,9 +42,9 @@ func getMember(spec *decision.Spec, station fleet.StationID) protocol.MemberSet 
 	return 0
 }
 
-// buildTally sums everything that record shows, the state of the station self included.
-func buildTally(record *decision.Record, self fleet.StationID) tally {
-	t := tally{savedGo: record.SavedGo, savedNoGo: record.SavedNoGo, missed: record.GetMissed(self), switched: record.Switched, failed: record.Failed}
+// buildMemberStateSets sums everything that record shows, the state of the station self included.
+func buildMemberStateSets(record *decision.Record, self fleet.StationID) memberStateSets {
+	t := memberStateSets{savedGo: record.SavedGo, savedNoGo: record.SavedNoGo, missed: record.GetMissed(self), switched: record.Switched, failed: record.Failed}
 	t.conflicting = record.Conflicting | encodeFlag(record.HasConflictingResult, getMember(&record.Spec, self))
 	t.timeUnverified = record.TimeUnverifiedBy
 	t.savedGo |= t.missed | t.switched | t.failed
@@ -64,13 +64,13 @@ func buildTally(record *decision.Record, self fleet.StationID) tally {
 }
 
 // getAccounted returns the members that are known to have switched or not to have.
-func (t *tally) getAccounted() protocol.MemberSet {
+func (t *memberStateSets) getAccounted() protocol.MemberSet {
 	return t.switched | t.failed | t.missed | t.savedNoGo
 }
 
-// mergeTally adds a member's tally to record, and returns whether record changed. It leaves out the
+// mergeMemberStateSets adds a member's tally to record, and returns whether record changed. It leaves out the
 // outcomes that only confirm a unanimous group, which saves a write.
-func mergeTally(record *decision.Record, t *tally) (changed bool) {
+func mergeMemberStateSets(record *decision.Record, t *memberStateSets) (changed bool) {
 	addMembers := func(set *protocol.MemberSet, added protocol.MemberSet) {
 		changed = changed || !set.Covers(added)
 		*set |= added

@@ -24,7 +24,7 @@ func TestGuaranteedPlansCoverDelayThatStartsWhileTheOwnRelayIsDown(t *testing.T)
 		"a path between other towers": func(f *testFleet, cells [][]int) { f.delayTowerPairs(delay, cells, [2]int{1, 2}) },
 		"an own member":               func(f *testFleet, cells [][]int) { f.setLinkFault(linkFault{delay: delay}, cells[0][3]) },
 		"a member of another tower":   func(f *testFleet, cells [][]int) { f.setLinkFault(linkFault{delay: delay}, cells[1][3]) },
-		"the deputy":                  func(f *testFleet, cells [][]int) { f.setLinkFault(linkFault{delay: delay}, cells[0][1]) },
+		"the secondary relay":         func(f *testFleet, cells [][]int) { f.setLinkFault(linkFault{delay: delay}, cells[0][1]) },
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -86,7 +86,7 @@ func TestHealedPathOfALostRelayLeavesThePlans(t *testing.T) {
 	}
 }
 
-func TestReturnedRelayReplacesTheAdvertOfItsDeputy(t *testing.T) {
+func TestReturnedRelayReplacesTheAdvertOfItsSecondaryRelay(t *testing.T) {
 	t.Parallel()
 	f, cells := startUniformFleet(t, 1, 12, 3)
 	request := f.buildShortestRequest(cells[0][2], cells[1][2], cells[2][2])
@@ -116,8 +116,8 @@ func TestFirstAdvertOfARestartedRelayHasItsAnomalies(t *testing.T) {
 	}
 }
 
-// The deputy's busy link has too few undisturbed samples to show the jitter.
-func TestDeputyKeepsAJitteryPathUntilItHasMeasuredIt(t *testing.T) {
+// The secondary relay's busy link has too few undisturbed samples to show the jitter.
+func TestSecondaryRelayKeepsAJitteryPathUntilItHasMeasuredIt(t *testing.T) {
 	t.Parallel()
 	for seed := 1; seed <= 3; seed++ {
 		f, cells := startUniformFleet(t, seed, 12, 3)
@@ -143,8 +143,8 @@ func TestDeputyKeepsAJitteryPathUntilItHasMeasuredIt(t *testing.T) {
 	}
 }
 
-// A relay of an earlier version sends a deputy no advert, and neither does one that is cut off from it.
-func TestDeputyKeepsTheSlowMembersOfACellThatItDoesNotHear(t *testing.T) {
+// A relay of an earlier version sends a secondary relay no advert, and neither does one that is cut off from it.
+func TestSecondaryRelayKeepsTheSlowMembersOfACellThatItDoesNotHear(t *testing.T) {
 	t.Parallel()
 	f, cells := startUniformFleet(t, 1, 8, 2)
 	f.setLinkFault(linkFault{delay: 100 * time.Millisecond}, cells[1][3])

@@ -11,10 +11,10 @@ func (h *host) RequestAge(member fleet.StationID, id decision.ID) {
 	(*Engine)(h).sendAgeMessage(h.now, member, ageMessage{id: id, sentAt: h.now.Mono, clockTag: uint16(h.clockID), isByTimers: true})
 }
 
-// saveUnheardMembers has the reconciler ask every member that has not agreed with the timers since a reported pause,
+// saveUnverifiedTimerMembers has the reconciler ask every member that has not agreed with the timers since a reported pause,
 // because a single one may have kept running. After a cut this one may be it, and a restart loses both signs, so then
 // all are asked. It returns false if it must be repeated.
-func (m *membership) saveUnheardMembers(now clock.Now) bool {
+func (m *liveDecision) saveUnverifiedTimerMembers(now clock.Now) bool {
 	e, record, check := m.engine, &m.record, &m.ageCheck
 	var members, optional protocol.MemberSet
 	if check.hasReportedPause {
@@ -31,17 +31,17 @@ func (m *membership) saveUnheardMembers(now clock.Now) bool {
 		return true
 	}
 	if e.live[record.Spec.ID] != m {
-		return e.reconciler.UpdateUnheardMembers(e.correctClock(now), record.Spec.ID, members, optional, check.provisional)
+		return e.reconciler.UpdateUnverifiedTimerMembers(e.correctClock(now), record.Spec.ID, members, optional, check.provisional)
 	}
-	if unheard := record.UnheardMembers&^check.provisional | (members|optional)&^record.GetUnreported(); unheard != record.UnheardMembers {
-		record.UnheardMembers = unheard
+	if unheard := record.UnverifiedTimerMembers&^check.provisional | (members|optional)&^record.GetUnreported(); unheard != record.UnverifiedTimerMembers {
+		record.UnverifiedTimerMembers = unheard
 		m.markRecordDirty()
 	}
 	return true
 }
 
 // selectLateMembers returns the members to ask after a cut. Another's answer can cover those in optional.
-func (m *membership) selectLateMembers() (required, optional protocol.MemberSet) {
+func (m *liveDecision) selectLateMembers() (required, optional protocol.MemberSet) {
 	check, spec := &m.ageCheck, &m.record.Spec
 	late := m.getOtherMembers() &^ check.timely &^ check.current
 	if check.wasIsolated {
@@ -65,9 +65,9 @@ func (e *Engine) getCoveredMembers(spec *decision.Spec, current fleet.StationID)
 	return covered
 }
 
-// getSavedTimelyMembers is ageCheck.timely for a restarted process. A late result after a cut is saved with Record.UnheardMembers.
+// getSavedTimelyMembers is ageCheck.timely for a restarted process. A late result after a cut is saved with Record.UnverifiedTimerMembers.
 func getSavedTimelyMembers(record *decision.Record) protocol.MemberSet {
-	return (record.Switched | record.Failed) &^ record.UnheardMembers
+	return (record.Switched | record.Failed) &^ record.UnverifiedTimerMembers
 }
 
 // hasTimelyResult reports whether member's result arrived inside the window, so that any lag of its timers is harmless.
@@ -80,8 +80,8 @@ func (e *Engine) hasTimelyResult(spec *decision.Spec, member fleet.StationID) bo
 	return isMember && timely.Has(index)
 }
 
-// addUnheardMember asks a member that has found the timers behind its own. After the execution the reconciler does that.
-func (e *Engine) addUnheardMember(now clock.Now, id decision.ID, member fleet.StationID) {
+// addUnverifiedTimerMember asks a member that has found the timers behind its own. After the execution the reconciler does that.
+func (e *Engine) addUnverifiedTimerMember(now clock.Now, id decision.ID, member fleet.StationID) {
 	for _, m := range e.watched {
 		if m.record.Spec.ID == id {
 			m.ageCheck.provisional = 0
@@ -93,8 +93,8 @@ func (e *Engine) addUnheardMember(now clock.Now, id decision.ID, member fleet.St
 		case !m.hasHandedOver:
 			// The member repeats its request until the timers agree.
 			e.sendAgeMessage(now, member, ageMessage{id: id, sentAt: now.Mono, clockTag: uint16(e.clockID)})
-		case !m.record.UnheardMembers.Has(index):
-			m.record.UnheardMembers |= protocol.OnlyMember(index)
+		case !m.record.UnverifiedTimerMembers.Has(index):
+			m.record.UnverifiedTimerMembers |= protocol.OnlyMember(index)
 			m.markRecordDirty()
 		}
 		return
@@ -103,14 +103,14 @@ func (e *Engine) addUnheardMember(now clock.Now, id decision.ID, member fleet.St
 	if m := e.retired[id]; m != nil {
 		past.savedTimers, found = m.record.Timers, true
 	}
-	if found && !e.reconciler.RestoreUnheardMember(e.correctClock(now), id, member, past.savedTimers) {
-		e.timers.Set(&clock.Timer{Fire: func(now clock.Now) { e.addUnheardMember(now, id, member) }}, now.Mono+writeRetryDelay)
+	if found && !e.reconciler.RestoreUnverifiedTimerMember(e.correctClock(now), id, member, past.savedTimers) {
+		e.timers.Set(&clock.Timer{Fire: func(now clock.Now) { e.addUnverifiedTimerMember(now, id, member) }}, now.Mono+writeRetryDelay)
 	}
 }
 
-// compareUnheardMember dates a verified execution by the answer of one of Record.UnheardMembers. It tells a member whose
+// compareUnverifiedTimerMember dates a verified execution by the answer of one of Record.UnverifiedTimerMembers. It tells a member whose
 // timers are behind, since only that one knows when it executed.
-func (e *Engine) compareUnheardMember(now clock.Now, sender fleet.StationID, answer *ageMessage) {
+func (e *Engine) compareUnverifiedTimerMember(now clock.Now, sender fleet.StationID, answer *ageMessage) {
 	var isSenderUnaware bool
 	e.reconciler.TakeAge(e.correctClock(now), answer.id, sender, answer.sentAt, func(record *decision.Record) (isConclusive, isLate bool, covered protocol.MemberSet) {
 		timers, _ := e.readSavedTimers(now, record)

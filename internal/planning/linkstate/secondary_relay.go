@@ -12,68 +12,68 @@ import (
 	"github.com/pelham-grid/gonogo/internal/planning/placement"
 )
 
-// While a cell's relay is unreachable, its deputy measures the delays to the members and to other towers, and
+// While a cell's relay is unreachable, its secondary relay measures the delays to the members and to other towers, and
 // publishes their anomalies in the relay's place. Classes, loss and load stay those of the relay's last advert.
 
-// takeover is the state of a deputy whose relay is unreachable.
+// takeover is the state of a secondary relay whose relay is unreachable.
 type takeover struct {
 	lostAt time.Duration
-	// startAt is when the deputy opens its links. It is clock.Never until a peer has answered since lostAt, which rules out a dark tower.
+	// startAt is when the secondary relay opens its links. It is clock.Never until a peer has answered since lostAt, which rules out a dark tower.
 	startAt time.Duration
 	// isStarted means that the links are open, and measuredAt is when their first measurement ends.
 	isStarted  bool
 	measuredAt time.Duration
-	// inherited holds the anomalies that the deputy knew at lostAt, and has yet to replace.
+	// inherited holds the anomalies that the secondary relay knew at lostAt, and has yet to replace.
 	inherited []wire.Anomaly
 }
 
-func (s *Survey) isActingDeputy() bool { return s.takeover != nil && s.takeover.isStarted }
+func (s *Monitor) isActingSecondaryRelay() bool { return s.takeover != nil && s.takeover.isStarted }
 
-// getMeasuredCell returns the cell of a relay or of an acting deputy.
-func (s *Survey) getMeasuredCell() *placement.Cell { return cmp.Or(s.cell, s.home) }
+// getMeasuredCell returns the cell of a relay or of an acting secondary relay.
+func (s *Monitor) getMeasuredCell() *placement.Cell { return cmp.Or(s.cell, s.home) }
 
-// findDeputyCell returns the cell whose deputy is station, or nil.
-func (s *Survey) findDeputyCell(station fleet.StationID) *placement.Cell {
-	if cell := s.conditions.Placement.FindAreaCell(station); cell != nil && cell.Deputy != nil && cell.Deputy.ID == station {
+// findSecondaryRelayCell returns the cell whose secondary relay is station, or nil.
+func (s *Monitor) findSecondaryRelayCell(station fleet.StationID) *placement.Cell {
+	if cell := s.conditions.Placement.FindAreaCell(station); cell != nil && cell.SecondaryRelay != nil && cell.SecondaryRelay.ID == station {
 		return cell
 	}
 	return nil
 }
 
-// findDeputyReport returns the deputy of cell if its advert supersedes that of the relay, or nil. That lasts until the
+// findSecondaryRelayReport returns the secondary relay of cell if its advert supersedes that of the relay, or nil. That lasts until the
 // relay's next measured advert.
-func (s *Survey) findDeputyReport(cell *placement.Cell) *peer {
-	if cell.Deputy == nil {
+func (s *Monitor) findSecondaryRelayReport(cell *placement.Cell) *peer {
+	if cell.SecondaryRelay == nil {
 		return nil
 	}
-	relay, deputy := s.ensurePeer(cell.Relay.ID), s.peers[cell.Deputy.ID]
-	if deputy == nil || len(deputy.advert.Classes) == 0 {
+	relay, secondaryRelay := s.ensurePeer(cell.Relay.ID), s.peers[cell.SecondaryRelay.ID]
+	if secondaryRelay == nil || len(secondaryRelay.advert.Classes) == 0 {
 		return nil
 	}
-	relay.isSuperseded = relay.isSuperseded || deputy.heardAt > relay.heardAt && !s.config.Transport.FindLink(cell.Relay.ID).IsReachable()
+	relay.isSuperseded = relay.isSuperseded || secondaryRelay.heardAt > relay.heardAt && !s.config.Transport.FindLink(cell.Relay.ID).IsReachable()
 	if !relay.isSuperseded {
 		return nil
 	}
-	return deputy
+	return secondaryRelay
 }
 
-// needsDeputyLink reports whether the link to the deputy of another cell must be open even if no decision uses that cell.
-func (s *Survey) needsDeputyLink(now time.Duration, cell *placement.Cell) bool {
-	if cell.Deputy == nil || s.config.Transport.FindLink(cell.Relay.ID).IsReachable() {
+// needsSecondaryRelayLink reports whether the link to the secondary relay of another cell must be open even if no decision uses that cell.
+func (s *Monitor) needsSecondaryRelayLink(now time.Duration, cell *placement.Cell) bool {
+	if cell.SecondaryRelay == nil || s.config.Transport.FindLink(cell.Relay.ID).IsReachable() {
 		return false
 	}
-	// Two acting deputies first contact each other's relay, so neither hears the other.
-	deputy := s.peers[cell.Deputy.ID]
-	return s.isActingDeputy() || deputy != nil && deputy.heardAt > 0 && now-deputy.heardAt < advertLifetime
+	// Two acting secondary relays first contact each other's relay, so neither hears the other.
+	secondaryRelay := s.peers[cell.SecondaryRelay.ID]
+	return s.isActingSecondaryRelay() || secondaryRelay != nil && secondaryRelay.heardAt > 0 && now-secondaryRelay.heardAt < advertLifetime
 }
 
-// updateTakeover starts, continues and ends the survey of a deputy.
-func (s *Survey) updateTakeover(now clock.Now) {
+// updateTakeover starts, continues and ends the monitor of a secondary relay.
+func (s *Monitor) updateTakeover(now clock.Now) {
 	if s.config.Transport.EnsureLink(s.home.Relay.ID).IsReachable() {
-		if s.isActingDeputy() {
+		if s.isActingSecondaryRelay() {
 			s.SetFleet(now, s.self, s.conditions.Placement) // This closes the links of the takeover.
 		}
-		s.takeover, s.deputyReport, s.forMembers.encoded = nil, nil, nil
+		s.takeover, s.secondaryRelayReport, s.forMembers.encoded = nil, nil, nil
 		return
 	}
 	if s.takeover == nil {
@@ -87,13 +87,13 @@ func (s *Survey) updateTakeover(now clock.Now) {
 		return
 	}
 	if !t.isStarted {
-		t.isStarted, t.measuredAt = true, now.Mono+s.openDeputyLinks(now)+s.getMeasurementTimeout()
+		t.isStarted, t.measuredAt = true, now.Mono+s.openSecondaryRelayLinks(now)+s.getMeasurementTimeout()
 	}
-	s.updateActingDeputy(now)
+	s.updateActingSecondaryRelay(now)
 }
 
-// openDeputyLinks returns the longest delay of a first handshake.
-func (s *Survey) openDeputyLinks(now clock.Now) (maxDelay time.Duration) {
+// openSecondaryRelayLinks returns the longest delay of a first handshake.
+func (s *Monitor) openSecondaryRelayLinks(now clock.Now) (maxDelay time.Duration) {
 	role := getCellRole(s.home)
 	memberRole := role
 	memberRole.Keepalive = getPassiveKeepalive(role)
@@ -110,7 +110,7 @@ func (s *Survey) openDeputyLinks(now clock.Now) (maxDelay time.Duration) {
 	return maxDelay
 }
 
-func (s *Survey) updateActingDeputy(now clock.Now) {
+func (s *Monitor) updateActingSecondaryRelay(now clock.Now) {
 	advert := s.conditions.Advert
 	if !advert.IsMeasured {
 		advert = s.borrowAdvert()
@@ -128,16 +128,16 @@ func (s *Survey) updateActingDeputy(now clock.Now) {
 	self.advert, self.heardAt = advert, now.Mono
 	s.publish(now, &s.forMembers, &advert)
 	// Classes without samples take no part in the receivers' pools.
-	s.deputyReport = &wire.Advert{
+	s.secondaryRelayReport = &wire.Advert{
 		IsMeasured: true, Sync: s.sync.mean, HasDiskFault: s.sync.isFaulty, Loss: advert.Loss, Fade: advert.Fade, Classes: make([]wire.ClassDelay, len(advert.Classes)),
 		Anomalies: s.limitAnomalies(append(own, listReportedPaths(ownPaths)...)),
 	}
-	s.publish(now, &s.forPeers, s.deputyReport)
+	s.publish(now, &s.forPeers, s.secondaryRelayReport)
 }
 
-// borrowAdvert returns the classes and loss of the nearest relay that has measured them, for a deputy that has never heard
+// borrowAdvert returns the classes and loss of the nearest relay that has measured them, for a secondary relay that has never heard
 // its own. Without one the result is not IsMeasured.
-func (s *Survey) borrowAdvert() wire.Advert {
+func (s *Monitor) borrowAdvert() wire.Advert {
 	for _, relay := range s.measuredPeers {
 		if advert := &s.ensurePeer(relay.ID).advert; advert.IsMeasured {
 			return wire.Advert{IsMeasured: true, Loss: advert.Loss, Fade: advert.Fade, Classes: advert.Classes, Slowdown: 1}
@@ -146,8 +146,8 @@ func (s *Survey) borrowAdvert() wire.Advert {
 	return wire.Advert{}
 }
 
-// listSlowMembers uses only the links' histories, since a deputy does not estimate its cell's queue.
-func (s *Survey) listSlowMembers() (anomalies []wire.Anomaly) {
+// listSlowMembers uses only the links' histories, since a secondary relay does not estimate its cell's queue.
+func (s *Monitor) listSlowMembers() (anomalies []wire.Anomaly) {
 	for _, member := range s.home.Members {
 		if member.ID == s.self.ID || member.ID == s.home.Relay.ID {
 			continue

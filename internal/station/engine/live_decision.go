@@ -16,16 +16,16 @@ import (
 // closeSlack is the lateness of the close timer that does not postpone an unsaved event.
 const closeSlack = 20 * time.Millisecond
 
-// membership is one live decision at one member, from its offer until the group's results are known
+// liveDecision is one live decision at one member, from its offer until the group's results are known
 // or overdue. claim.go is its interface to the network.
-type membership struct {
+type liveDecision struct {
 	engine *Engine
 	member protocol.Member
 	// record is what the next batch writes, apart from the member's durable state and unsavedResult.
 	record    decision.Record
 	selfIndex int
 	timing
-	// pauseTimer outlasts the membership if no peer answers.
+	// pauseTimer outlasts the live decision if no peer answers.
 	pauseTimer clock.Timer
 	ageCheck   ageCheck
 	drift      driftCorrection
@@ -82,12 +82,12 @@ type membership struct {
 	hasHandedOver, isIsolated bool
 }
 
-func (e *Engine) addMembership(now clock.Now, record decision.Record, isRestored bool) *membership {
-	m := &membership{engine: e, record: record, isRestored: isRestored}
+func (e *Engine) addLiveDecision(now clock.Now, record decision.Record, isRestored bool) *liveDecision {
+	m := &liveDecision{engine: e, record: record, isRestored: isRestored}
 	m.selfIndex, _ = record.Spec.FindMember(e.self.ID)
 	m.timer.Fire, m.savedCancelledAt = m.advance, record.CancelledAt
 	e.live[record.Spec.ID] = m
-	e.liveByTag.addMembership(m)
+	e.liveByTag.addLiveDecision(m)
 	if isRestored {
 		m.member = protocol.RestoreMember(record.Threshold, record.GetSchedule(), record.Durable)
 		m.isSpecSaved, m.hasProposed = true, true
@@ -104,24 +104,24 @@ func (e *Engine) addMembership(now clock.Now, record decision.Record, isRestored
 }
 
 // listLive returns the live decisions in order of ID, which keeps runs deterministic.
-func (e *Engine) listLive() []*membership {
-	return slices.SortedFunc(maps.Values(e.live), func(a, b *membership) int {
+func (e *Engine) listLive() []*liveDecision {
+	return slices.SortedFunc(maps.Values(e.live), func(a, b *liveDecision) int {
 		return decision.CompareIDs(a.record.Spec.ID, b.record.Spec.ID)
 	})
 }
 
 // getExecuteAt returns the time of execution with GO, and else when the decision is over for this member.
-func (m *membership) getExecuteAt() time.Duration {
+func (m *liveDecision) getExecuteAt() time.Duration {
 	return m.createdAt + m.member.GetCloseTime() + m.getCloseMargin()
 }
 
 // getCloseMargin returns the planned time for the sync of the outcome.
-func (m *membership) getCloseMargin() time.Duration {
+func (m *liveDecision) getCloseMargin() time.Duration {
 	return m.record.Spec.Deadline - m.record.Spec.CloseAt
 }
 
 // getCloseDelay makes a restarted member wait for getExecuteAt, since closing shows whether it is below the threshold.
-func (m *membership) getCloseDelay() time.Duration {
+func (m *liveDecision) getCloseDelay() time.Duration {
 	if m.isRestored {
 		return m.getCloseMargin()
 	}
@@ -129,18 +129,18 @@ func (m *membership) getCloseDelay() time.Duration {
 }
 
 // getCloseAt returns when the member fixes its outcome.
-func (m *membership) getCloseAt() time.Duration {
+func (m *liveDecision) getCloseAt() time.Duration {
 	return m.createdAt + m.member.GetCloseTime() + m.getCloseDelay()
 }
 
 // getUnsavedAt returns when a closed member with no outcome on disk says so. One that closed late, after a
 // pause or on learning the first cutoff, still gets the planned time for the sync.
-func (m *membership) getUnsavedAt() time.Duration {
+func (m *liveDecision) getUnsavedAt() time.Duration {
 	return max(m.getExecuteAt(), m.closedAt+m.getCloseMargin()-closeSlack)
 }
 
 // closeIfDue runs before any input, because a paused process may read datagrams before its timers fire.
-func (m *membership) closeIfDue(now clock.Now) {
+func (m *liveDecision) closeIfDue(now clock.Now) {
 	if m.hasMissedGiveUp(now) {
 		m.giveUp()
 	}
@@ -151,12 +151,12 @@ func (m *membership) closeIfDue(now clock.Now) {
 
 // isAwaitingRecovery reports whether the member restarted below its threshold. The reconciler
 // decides such a member, after it has asked the group whether the disk lost writes.
-func (m *membership) isAwaitingRecovery() bool {
+func (m *liveDecision) isAwaitingRecovery() bool {
 	return m.isRestored && !m.member.IsClosed() && m.member.GetSaved().Level < m.record.Threshold
 }
 
 // advance derives every consequence of the member's state and the time.
-func (m *membership) advance(now clock.Now) {
+func (m *liveDecision) advance(now clock.Now) {
 	e := m.engine
 	m.closeIfDue(now)
 	if m.advanceRetryCheck(now); !m.isRetryWithheld() {
@@ -178,7 +178,7 @@ func (m *membership) advance(now clock.Now) {
 		e.unannounced = append(e.unannounced, m)
 		e.announceWaiting(now)
 	}
-	if outcome, group := m.getShownResult(now); outcome != protocol.OutcomeNone {
+	if outcome, group := m.getPublishedResult(now); outcome != protocol.OutcomeNone {
 		m.resolveGroup(group)
 		m.showGroup(now)
 		m.advanceExecution(now, outcome)
@@ -193,13 +193,13 @@ func (m *membership) advance(now clock.Now) {
 }
 
 // resolveGroup replaces only uncertainty: a restarted member's record may know more than its level shows.
-func (m *membership) resolveGroup(group protocol.Group) {
+func (m *liveDecision) resolveGroup(group protocol.Group) {
 	if group != protocol.GroupUncertain && m.record.Group == protocol.GroupUncertain {
 		m.record.Group, m.record.WasUncertain, m.isRecordDirty = group, true, true
 	}
 }
 
-func (m *membership) setTimerOrRetire(now clock.Now) {
+func (m *liveDecision) setTimerOrRetire(now clock.Now) {
 	wakeAt := clock.Never
 	switch {
 	case !m.member.IsClosed() && now.Mono < m.getCloseAt():
@@ -225,7 +225,7 @@ func (m *membership) setTimerOrRetire(now clock.Now) {
 }
 
 // recordOutcome fills in the record of a member that has just closed.
-func (m *membership) recordOutcome() {
+func (m *liveDecision) recordOutcome() {
 	record := &m.record
 	record.Durable, record.Group = m.member.GetLatest(), m.member.InferGroup()
 	m.isRecordDirty = true
@@ -241,7 +241,7 @@ func (m *membership) recordOutcome() {
 }
 
 // explainTimeout returns why a member that knows of no NO closed below its threshold, and who held it up.
-func (m *membership) explainTimeout() (decision.Reason, protocol.MemberSet) {
+func (m *liveDecision) explainTimeout() (decision.Reason, protocol.MemberSet) {
 	self, missingVotes := protocol.OnlyMember(m.selfIndex), m.getMissingVotes()
 	switch {
 	case m.record.Vote == protocol.VoteNone:
@@ -261,7 +261,7 @@ func (m *membership) explainTimeout() (decision.Reason, protocol.MemberSet) {
 }
 
 // getMissingVotes returns the members whose YES is not known to be on disk.
-func (m *membership) getMissingVotes() protocol.MemberSet {
+func (m *liveDecision) getMissingVotes() protocol.MemberSet {
 	if m.member.GetLatest().Level > 0 {
 		return 0
 	}
@@ -273,12 +273,12 @@ func (m *membership) getMissingVotes() protocol.MemberSet {
 }
 
 // retire frees a decision whose every change is on disk.
-func (m *membership) retire(now clock.Now) {
+func (m *liveDecision) retire(now clock.Now) {
 	e, id := m.engine, m.record.Spec.ID
 	m.closeRoute(now)
 	m.closeRetryCheck()
 	delete(e.live, id)
-	e.liveByTag.removeMembership(m)
+	e.liveByTag.removeLiveDecision(m)
 	if record := m.buildRecord(); !record.Finished {
 		e.reconciler.Track(e.correctClock(now), record)
 	}
@@ -291,13 +291,13 @@ func (m *membership) retire(now clock.Now) {
 	e.timers.Set(&m.timer, forgetAt)
 }
 
-func (m *membership) markRecordDirty() {
+func (m *liveDecision) markRecordDirty() {
 	m.isRecordDirty = true
 	m.engine.writer.enqueue(m)
 }
 
 // buildRecord returns the record as it is to be stored.
-func (m *membership) buildRecord() decision.Record {
+func (m *liveDecision) buildRecord() decision.Record {
 	record := m.record
 	record.Durable = m.member.GetLatest()
 	if record.Execution == decision.ExecutionScheduled || record.Execution == decision.ExecutionDue {
@@ -312,9 +312,9 @@ func (m *membership) buildRecord() decision.Record {
 }
 
 // buildView shows nothing but the spec and the votes until the outcome may be reported.
-func (m *membership) buildView(now clock.Now) decision.View {
-	if outcome, _ := m.getShownResult(now); outcome != protocol.OutcomeNone {
-		return m.buildShownView()
+func (m *liveDecision) buildView(now clock.Now) decision.View {
+	if outcome, _ := m.getPublishedResult(now); outcome != protocol.OutcomeNone {
+		return m.buildPublishedView()
 	}
 	view := decision.View{Spec: m.record.Spec, Vote: m.member.GetSaved().Vote, OpenedBy: m.record.OpenedBy, Status: decision.StatusUnsaved}
 	if view.Vote != protocol.VoteNone {
@@ -329,7 +329,7 @@ func (m *membership) buildView(now clock.Now) decision.View {
 	return view
 }
 
-func (m *membership) emitEvent(now clock.Now, eventType decision.EventType) {
+func (m *liveDecision) emitEvent(now clock.Now, eventType decision.EventType) {
 	e := m.engine
 	event := decision.Event{Type: eventType, View: m.buildView(now)}
 	if eventType == decision.EventMissed {

@@ -34,17 +34,17 @@ type factState struct {
 	timer        clock.Timer
 }
 
-// getShownResult is Member.GetResult, except that an early GO waits for its own write. With only level K on disk, a
+// getPublishedResult is Member.GetResult, except that an early GO waits for its own write. With only level K on disk, a
 // restarted member shows GO from the time of execution on.
-func (m *membership) getShownResult(now clock.Now) (protocol.Outcome, protocol.Group) {
+func (m *liveDecision) getPublishedResult(now clock.Now) (protocol.Outcome, protocol.Group) {
 	if saved := m.member.GetSaved(); saved.Outcome == protocol.OutcomeNone && saved.Level <= m.record.Threshold && now.Mono < m.getExecuteAt() && !m.hasDecided {
 		return protocol.OutcomeNone, protocol.GroupNone
 	}
 	return m.member.GetResult()
 }
 
-// showGroup requires an outcome from getShownResult.
-func (m *membership) showGroup(now clock.Now) {
+// showGroup requires an outcome from getPublishedResult.
+func (m *liveDecision) showGroup(now clock.Now) {
 	facts := &m.facts
 	before := facts.shown.group
 	if facts.shown.group = cmp.Or(facts.saved.group, m.member.GetSaved().InferGroup(m.record.Threshold)); m.hasDecided && facts.shown.group != before {
@@ -52,7 +52,7 @@ func (m *membership) showGroup(now clock.Now) {
 	}
 }
 
-func (m *membership) showConfirmation(now clock.Now) {
+func (m *liveDecision) showConfirmation(now clock.Now) {
 	facts, latest := &m.facts, m.record.Confirmation
 	if latest == decision.ConfirmationFailed && facts.showFailedAt == 0 {
 		facts.showFailedAt = now.Mono + failedSyncTimeout
@@ -78,7 +78,7 @@ func (m *membership) showConfirmation(now clock.Now) {
 	}
 }
 
-func (m *membership) announceFurtherFailures(now clock.Now) {
+func (m *liveDecision) announceFurtherFailures(now clock.Now) {
 	added := m.record.GetNotSwitched() &^ m.facts.announcedFailures
 	m.facts.announcedFailures |= added
 	for _, member := range m.record.Spec.ListMembers(added) {
@@ -86,7 +86,7 @@ func (m *membership) announceFurtherFailures(now clock.Now) {
 	}
 }
 
-func (m *membership) buildShownView() decision.View {
+func (m *liveDecision) buildPublishedView() decision.View {
 	record := m.record
 	record.Group = cmp.Or(m.facts.shown.group, m.facts.saved.group, protocol.GroupUncertain)
 	if record.Confirmation != decision.ConfirmationNone {

@@ -9,18 +9,18 @@ import (
 
 const testMemberCount, testOfferBytes = 20, 400
 
-func newTestLease() *Lease {
-	var l Lease
+func newTestOfferCredit() *OfferCredit {
+	var l OfferCredit
 	l.SetCapacity(testCapacity, testMemberCount, testCapacity.link)
 	return &l
 }
 
-func TestLeaseBoundsUnconfirmedOffersUntilTheyAreAccepted(t *testing.T) {
-	l, count := newTestLease(), 0
+func TestOfferCreditBoundsUnconfirmedOffersUntilTheyAreAccepted(t *testing.T) {
+	l, count := newTestOfferCredit(), 0
 	for ; l.Allow(0, 0) && count < 10_000; count++ {
 		l.Debit(testOfferBytes)
 	}
-	if seconds := float64(count*testOfferBytes) / testCapacity.link; count == 0 || seconds > leaseTime.Seconds()*1.05 {
+	if seconds := float64(count*testOfferBytes) / testCapacity.link; count == 0 || seconds > offerCreditTime.Seconds()*1.05 {
 		t.Fatalf("%d unconfirmed offers fill the relay for %g s", count, seconds)
 	}
 	require.Equal(t, "Allow an hour later, without an answer", l.Allow(time.Hour, 0), false)
@@ -28,9 +28,9 @@ func TestLeaseBoundsUnconfirmedOffersUntilTheyAreAccepted(t *testing.T) {
 	require.Equal(t, "Allow after an acceptance", l.Allow(time.Hour, 0), true)
 }
 
-func TestRefusedOffersOfACellTakeOnlyTheLeaseShare(t *testing.T) {
+func TestRefusedOffersOfACellTakeOnlyTheOfferCreditShare(t *testing.T) {
 	const duration = 20 * time.Minute
-	l, sentBytes := newTestLease(), 0.0
+	l, sentBytes := newTestOfferCredit(), 0.0
 	for now := time.Duration(0); now < duration; now += 10 * time.Millisecond {
 		if l.Allow(now, 0) {
 			l.Debit(testOfferBytes)
@@ -38,12 +38,12 @@ func TestRefusedOffersOfACellTakeOnlyTheLeaseShare(t *testing.T) {
 			sentBytes += testOfferBytes + offerOverheadBytes
 		}
 	}
-	require.Near(t, "the share of the relay", sentBytes*testMemberCount/duration.Seconds()/testCapacity.link, leaseShare, leaseShare/10)
+	require.Near(t, "the share of the relay", sentBytes*testMemberCount/duration.Seconds()/testCapacity.link, offerCreditShare, offerCreditShare/10)
 }
 
 func TestBusyShareRefusesItsShareOfRequests(t *testing.T) {
 	for _, busyShare := range []float64{0, 0.25, 0.9, 1, 2} {
-		l, allowedCount := newTestLease(), 0.0
+		l, allowedCount := newTestOfferCredit(), 0.0
 		l.credit = 0.5
 		for range 1000 {
 			if l.Allow(0, busyShare) {
@@ -54,10 +54,10 @@ func TestBusyShareRefusesItsShareOfRequests(t *testing.T) {
 	}
 }
 
-func TestUrgentRequestIgnoresTheBusyShareButNotTheLease(t *testing.T) {
-	g := Gate{lease: *newTestLease()}
+func TestUrgentRequestIgnoresTheBusyShareButNotTheOfferCredit(t *testing.T) {
+	g := Gate{offerCredit: *newTestOfferCredit()}
 	require.ErrorContains(t, g.CheckLoad(0, 1, false), "no capacity")
 	require.NoError(t, g.CheckLoad(0, 1, true))
-	g.lease.Debit(int(g.lease.limit))
+	g.offerCredit.Debit(int(g.offerCredit.limit))
 	require.ErrorContains(t, g.CheckLoad(0, 0, true), "no capacity")
 }

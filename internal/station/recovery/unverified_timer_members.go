@@ -20,7 +20,7 @@ const (
 	unheardTimeout = time.Hour
 )
 
-// ageRounds is the schedule of one entry's requests to Record.UnheardMembers.
+// ageRounds is the schedule of one entry's requests to Record.UnverifiedTimerMembers.
 type ageRounds struct {
 	// silentSince is the first request or the last answer, or zero.
 	askAt, silentSince time.Duration
@@ -30,28 +30,28 @@ type ageRounds struct {
 	optional protocol.MemberSet
 }
 
-// settleUnheardMembers drops the members whose answer could change nothing, or cannot come.
-func (r *Reconciler) settleUnheardMembers(now clock.Now, e *entry) {
+// settleUnverifiedTimerMembers drops the members whose answer could change nothing, or cannot come.
+func (r *Reconciler) settleUnverifiedTimerMembers(now clock.Now, e *entry) {
 	record := &e.latest
-	if record.UnheardMembers == 0 {
+	if record.UnverifiedTimerMembers == 0 {
 		e.ageRounds = ageRounds{}
 		return
 	}
 	isComparable := r.hasTimersOfThisBoot(record) && record.Timers.ExecutedAt != 0 && record.Execution != decision.ExecutionMissed
 	if silentSince := e.ageRounds.silentSince; !isComparable || silentSince != 0 && now.Mono >= silentSince+unheardTimeout {
-		record.UnheardMembers, e.isDirty = 0, true
+		record.UnverifiedTimerMembers, e.isDirty = 0, true
 	}
 }
 
-// askUnheardMembers starts a round if one is due, and returns the time of the next. The engine's own check comes first.
-func (r *Reconciler) askUnheardMembers(now clock.Now, e *entry) time.Duration {
+// askUnverifiedTimerMembers starts a round if one is due, and returns the time of the next. The engine's own check comes first.
+func (r *Reconciler) askUnverifiedTimerMembers(now clock.Now, e *entry) time.Duration {
 	record, rounds := &e.latest, &e.ageRounds
-	if record.UnheardMembers == 0 || record.IsTimeUnverified {
+	if record.UnverifiedTimerMembers == 0 || record.IsTimeUnverified {
 		rounds.startedAt = 0
 		return clock.Never
 	}
 	if now.Mono >= rounds.askAt {
-		for _, station := range record.Spec.ListMembers(r.drawMembers(record.UnheardMembers, unheardTargetCount)) {
+		for _, station := range record.Spec.ListMembers(r.drawMembers(record.UnverifiedTimerMembers, unheardTargetCount)) {
 			r.host.RequestAge(station, e.getID())
 		}
 		rounds.silentSince, rounds.startedAt = cmp.Or(rounds.silentSince, now.Mono), cmp.Or(rounds.startedAt, now.Mono)
@@ -60,10 +60,10 @@ func (r *Reconciler) askUnheardMembers(now clock.Now, e *entry) time.Duration {
 	return rounds.askAt
 }
 
-// IsAwaitingAge reports whether a record waits for Record.UnheardMembers, on disk too, before its confirmation timeout.
+// IsAwaitingAge reports whether a record waits for Record.UnverifiedTimerMembers, on disk too, before its confirmation timeout.
 func (r *Reconciler) IsAwaitingAge(now clock.Now) bool {
 	for _, e := range r.entries {
-		if now.Mono < e.overdueAt && (e.latest.UnheardMembers != 0 && !e.latest.IsTimeUnverified || e.saved != nil && e.saved.UnheardMembers != 0 && e.latest.UnheardMembers == 0) {
+		if now.Mono < e.overdueAt && (e.latest.UnverifiedTimerMembers != 0 && !e.latest.IsTimeUnverified || e.saved != nil && e.saved.UnverifiedTimerMembers != 0 && e.latest.UnverifiedTimerMembers == 0) {
 			return true
 		}
 	}
@@ -74,7 +74,7 @@ func (r *Reconciler) IsAwaitingAge(now clock.Now) bool {
 // enough to count, whether it puts the execution after the window, and which members it covers.
 func (r *Reconciler) TakeAge(now clock.Now, id decision.ID, sender fleet.StationID, sentAt time.Duration, judge func(*decision.Record) (isConclusive, isLate bool, covered protocol.MemberSet)) {
 	e := r.entries[id]
-	if e == nil || e.latest.IsTimeUnverified || e.latest.UnheardMembers&getMember(&e.latest.Spec, sender) == 0 {
+	if e == nil || e.latest.IsTimeUnverified || e.latest.UnverifiedTimerMembers&getMember(&e.latest.Spec, sender) == 0 {
 		return
 	}
 	record := &e.latest
@@ -83,30 +83,30 @@ func (r *Reconciler) TakeAge(now clock.Now, id decision.ID, sender fleet.Station
 		// The pause may also have followed the execution, so the alarm is time_unverified.
 		record.IsTimeUnverified, record.Timers, e.isDirty = true, decision.SavedTimers{}, true
 	case isConclusive && e.ageRounds.startedAt != 0 && sentAt >= e.ageRounds.startedAt:
-		record.UnheardMembers &^= getMember(&record.Spec, sender) | covered&e.ageRounds.optional
-		e.ageRounds.silentSince, e.isDirty = now.Mono, e.isDirty || record.UnheardMembers == 0
+		record.UnverifiedTimerMembers &^= getMember(&record.Spec, sender) | covered&e.ageRounds.optional
+		e.ageRounds.silentSince, e.isDirty = now.Mono, e.isDirty || record.UnverifiedTimerMembers == 0
 	}
 	r.retainEntry(now, e)
 }
 
-// UpdateUnheardMembers drops removed from Record.UnheardMembers, and adds those of required and optional that have a result.
+// UpdateUnverifiedTimerMembers drops removed from Record.UnverifiedTimerMembers, and adds those of required and optional that have a result.
 // Another member's answer can cover the latter. It returns false if it must be repeated.
-func (r *Reconciler) UpdateUnheardMembers(now clock.Now, id decision.ID, required, optional, removed protocol.MemberSet) bool {
+func (r *Reconciler) UpdateUnverifiedTimerMembers(now clock.Now, id decision.ID, required, optional, removed protocol.MemberSet) bool {
 	e, err := r.findEntry(now, id)
 	if e == nil {
 		return err == nil
 	}
-	e.latest.UnheardMembers &^= removed
-	onlyOptional := optional &^ required &^ e.latest.UnheardMembers
-	r.addUnheardMembers(e, (required|optional)&^e.latest.GetUnreported())
-	e.ageRounds.optional |= onlyOptional & e.latest.UnheardMembers
+	e.latest.UnverifiedTimerMembers &^= removed
+	onlyOptional := optional &^ required &^ e.latest.UnverifiedTimerMembers
+	r.addUnverifiedTimerMembers(e, (required|optional)&^e.latest.GetUnreported())
+	e.ageRounds.optional |= onlyOptional & e.latest.UnverifiedTimerMembers
 	e.isDirty = true
 	return r.retainEntry(now, e)
 }
 
-// RestoreUnheardMember adds member to Record.UnheardMembers, also of a finished record, which gets timers back. It returns
+// RestoreUnverifiedTimerMember adds member to Record.UnverifiedTimerMembers, also of a finished record, which gets timers back. It returns
 // false if it must be repeated.
-func (r *Reconciler) RestoreUnheardMember(now clock.Now, id decision.ID, member fleet.StationID, timers decision.SavedTimers) bool {
+func (r *Reconciler) RestoreUnverifiedTimerMember(now clock.Now, id decision.ID, member fleet.StationID, timers decision.SavedTimers) bool {
 	e, err := r.findEntry(now, id)
 	if e == nil {
 		return err == nil
@@ -116,15 +116,15 @@ func (r *Reconciler) RestoreUnheardMember(now clock.Now, id decision.ID, member 
 	if !r.hasTimersOfThisBoot(record) && !record.IsTimeUnverified && record.TimeUnverifiedBy&e.self == 0 {
 		record.Timers = timers
 	}
-	r.addUnheardMembers(e, getMember(&record.Spec, member))
+	r.addUnverifiedTimerMembers(e, getMember(&record.Spec, member))
 	e.isDirty = true
 	return r.retainEntry(now, e)
 }
 
-// addUnheardMembers takes the members whose results the record has just gained.
-func (r *Reconciler) addUnheardMembers(e *entry, reported protocol.MemberSet) {
+// addUnverifiedTimerMembers takes the members whose results the record has just gained.
+func (r *Reconciler) addUnverifiedTimerMembers(e *entry, reported protocol.MemberSet) {
 	if r.hasTimersOfThisBoot(&e.latest) {
-		e.latest.UnheardMembers |= reported & e.others
+		e.latest.UnverifiedTimerMembers |= reported & e.others
 		e.ageRounds.optional &^= reported
 	}
 }

@@ -19,7 +19,7 @@ import (
 	"github.com/pelham-grid/gonogo/internal/planning/prediction"
 )
 
-// Config is everything that a Survey starts from.
+// Config is everything that a Monitor starts from.
 type Config struct {
 	Transport *transport.Transport
 	Scheduler *scheduler.Scheduler
@@ -29,8 +29,8 @@ type Config struct {
 	AddLoad func(now time.Duration, advert *wire.Advert)
 }
 
-// Survey is what one station knows of its links' and its neighbours' conditions.
-type Survey struct {
+// Monitor is what one station knows of its links' and its neighbours' conditions.
+type Monitor struct {
 	config Config
 	self   *fleet.Station
 	// home is the station's area cell, and cell the one that it serves. Either may be nil.
@@ -47,9 +47,9 @@ type Survey struct {
 	poolingError         time.Duration
 	ownLoss              lossExcess
 	omittedPaths         []omittedPath
-	// takeover is nil unless the station is a deputy whose relay is unreachable. deputyReport is its advert for other relays, or nil.
-	takeover     *takeover
-	deputyReport *wire.Advert
+	// takeover is nil unless the station is a secondary relay whose relay is unreachable. secondaryRelayReport is its advert for other relays, or nil.
+	takeover             *takeover
+	secondaryRelayReport *wire.Advert
 	// sharedReorderExcess is the excess that reordering explains on two links of the cell, which may be the tower's or the relay's.
 	sharedReorderExcess float64
 
@@ -65,7 +65,7 @@ type Survey struct {
 type peer struct {
 	advert  wire.Advert
 	heardAt time.Duration
-	// isSuperseded means that the peer is a relay whose deputy has reported in its place since heardAt.
+	// isSuperseded means that the peer is a relay whose secondary relay has reported in its place since heardAt.
 	isSuperseded bool
 	// usedUntil is until when the peer counts as a relay that this one's decisions pass.
 	usedUntil time.Duration
@@ -73,19 +73,19 @@ type peer struct {
 	loss      lossExcess
 }
 
-// New returns a survey that starts with the first call of SetFleet.
-func New(now clock.Now, config Config) *Survey {
-	s := &Survey{config: config, peers: map[fleet.StationID]*peer{}, startedAt: now.Mono}
+// New returns a monitor that starts with the first call of SetFleet.
+func New(now clock.Now, config Config) *Monitor {
+	s := &Monitor{config: config, peers: map[fleet.StationID]*peer{}, startedAt: now.Mono}
 	s.timer.Fire = s.update
 	return s
 }
 
 // GetConditions returns what plans rest on. The result stays current, and must not be modified.
-func (s *Survey) GetConditions() *prediction.Conditions { return &s.conditions }
+func (s *Monitor) GetConditions() *prediction.Conditions { return &s.conditions }
 
-func (s *Survey) isAreaRelay() bool { return s.cell != nil && s.cell == s.home }
+func (s *Monitor) isAreaRelay() bool { return s.cell != nil && s.cell == s.home }
 
-func (s *Survey) ensurePeer(id fleet.StationID) *peer {
+func (s *Monitor) ensurePeer(id fleet.StationID) *peer {
 	p := s.peers[id]
 	if p == nil {
 		p = &peer{}
@@ -95,7 +95,7 @@ func (s *Survey) ensurePeer(id fleet.StationID) *peer {
 }
 
 // RecordRoute takes in that the station relays a decision with route.
-func (s *Survey) RecordRoute(now time.Duration, route wire.Route) {
+func (s *Monitor) RecordRoute(now time.Duration, route wire.Route) {
 	for _, assignment := range route {
 		if cell := s.conditions.Placement.FindAreaCell(assignment.Relay); cell != nil {
 			s.ensurePeer(cell.Relay.ID).usedUntil = now + advertLifetime
@@ -103,9 +103,9 @@ func (s *Survey) RecordRoute(now time.Duration, route wire.Route) {
 	}
 }
 
-// HasRelayResigned reports whether the station's relay answers its keepalives without an advert, as it does once
+// HasRelayStoppedAdvertising reports whether the station's relay answers its keepalives without an advert, as it does once
 // its own fleet file names another relay.
-func (s *Survey) HasRelayResigned() bool {
+func (s *Monitor) HasRelayStoppedAdvertising() bool {
 	if s.home == nil || s.isAreaRelay() {
 		return false
 	}
@@ -114,14 +114,14 @@ func (s *Survey) HasRelayResigned() bool {
 }
 
 // HandleReachability takes in that the peer of some link has been lost or has returned.
-func (s *Survey) HandleReachability(now clock.Now) {
+func (s *Monitor) HandleReachability(now clock.Now) {
 	if s.cell == nil {
 		s.config.Timers.Set(&s.timer, now.Mono)
 	}
 }
 
 // ReceiveAdvert reports whether the advert was valid.
-func (s *Survey) ReceiveAdvert(now clock.Now, l *transport.Link, encoded []byte) (isValid bool) {
+func (s *Monitor) ReceiveAdvert(now clock.Now, l *transport.Link, encoded []byte) (isValid bool) {
 	var advert wire.Advert
 	if advert.Decode(encoded) != nil {
 		return false
@@ -130,8 +130,8 @@ func (s *Survey) ReceiveAdvert(now clock.Now, l *transport.Link, encoded []byte)
 	if p := s.ensurePeer(l.Peer().ID); advert.IsMeasured || !p.advert.IsMeasured || len(advert.Classes) == 0 {
 		p.advert, p.heardAt, p.isSuperseded = advert, now.Mono, p.isSuperseded && !advert.IsMeasured
 	}
-	if cell := s.findDeputyCell(l.Peer().ID); cell != nil && cell != s.home && s.home != nil {
-		// The deputy has lost its relay, which an idle link would show late or never.
+	if cell := s.findSecondaryRelayCell(l.Peer().ID); cell != nil && cell != s.home && s.home != nil {
+		// The secondary relay has lost its relay, which an idle link would show late or never.
 		if relay := s.config.Transport.EnsureLink(cell.Relay.ID); relay.IsReachable() {
 			relay.Probe(now)
 		}
@@ -143,7 +143,7 @@ func (s *Survey) ReceiveAdvert(now clock.Now, l *transport.Link, encoded []byte)
 }
 
 // update renews the conditions: a relay's at regular intervals, and a member's on news of its relay.
-func (s *Survey) update(now clock.Now) {
+func (s *Monitor) update(now clock.Now) {
 	switch {
 	case s.cell != nil:
 		s.updateRelay(now)
@@ -152,17 +152,17 @@ func (s *Survey) update(now clock.Now) {
 	}
 }
 
-func (s *Survey) updateMember(now clock.Now) {
-	if s.findDeputyCell(s.self.ID) != nil {
+func (s *Monitor) updateMember(now clock.Now) {
+	if s.findSecondaryRelayCell(s.self.ID) != nil {
 		s.updateTakeover(now)
 	}
 	s.publishMemberAdvert()
 	advert := s.ensurePeer(s.home.Relay.ID).advert
-	var deputyAnomalies []wire.Anomaly
-	switch deputy := s.findDeputyReport(s.home); {
-	case deputy != nil:
-		advert = deputy.advert
-		advert.Anomalies, deputyAnomalies = nil, advert.Anomalies
+	var secondaryRelayAnomalies []wire.Anomaly
+	switch secondaryRelay := s.findSecondaryRelayReport(s.home); {
+	case secondaryRelay != nil:
+		advert = secondaryRelay.advert
+		advert.Anomalies, secondaryRelayAnomalies = nil, advert.Anomalies
 	case !advert.IsMeasured && s.conditions.IsMeasured:
 		// A new fleet file has changed the relay.
 		advert = s.conditions.Advert
@@ -171,14 +171,14 @@ func (s *Survey) updateMember(now clock.Now) {
 		advert.Loss = s.config.Transport.MeasureLoss(now.Mono).Probability
 	}
 	anomalies, isWatching := s.reviewRelay(now, s.home, advert.Anomalies)
-	advert.Anomalies = append(slices.Clip(anomalies), deputyAnomalies...)
+	advert.Anomalies = append(slices.Clip(anomalies), secondaryRelayAnomalies...)
 	s.setConditions(advert)
 	if isWatching {
-		s.config.Timers.Set(&s.timer, now.Mono+surveyPeriod)
+		s.config.Timers.Set(&s.timer, now.Mono+monitorPeriod)
 	}
 }
 
-func (s *Survey) updateRelay(now clock.Now) {
+func (s *Monitor) updateRelay(now clock.Now) {
 	loss := s.config.Transport.MeasureLoss(now.Mono)
 	own := wire.Advert{Sync: s.sync.mean, Loss: loss.Probability, Fade: loss.Fade, Classes: s.measureClasses(), Slowdown: s.slowdown.getRatio(now.Mono)}
 	own.IsMeasured = s.conditions.IsMeasured || s.hasMeasured(now.Mono, own.Classes)
@@ -204,13 +204,13 @@ func (s *Survey) updateRelay(now clock.Now) {
 	s.publish(now, &s.forMembers, &pooled)
 	s.publish(now, &s.forPeers, &own)
 	if pooled.IsMeasured {
-		s.config.Timers.Set(&s.timer, now.Mono+surveyPeriod)
+		s.config.Timers.Set(&s.timer, now.Mono+monitorPeriod)
 	} else {
-		s.config.Timers.Set(&s.timer, now.Mono+firstSurveyPeriod)
+		s.config.Timers.Set(&s.timer, now.Mono+firstMonitorPeriod)
 	}
 }
 
-func (s *Survey) setConditions(advert wire.Advert) {
+func (s *Monitor) setConditions(advert wire.Advert) {
 	hasLoss := func(anomaly wire.Anomaly) bool { return anomaly.Loss > 0 }
 	hadLossAnomaly := slices.ContainsFunc(s.conditions.Anomalies, hasLoss)
 	s.conditions.Advert = advert
