@@ -3,9 +3,10 @@ package main
 import (
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/pelham-grid/gonogo/client"
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
-	"github.com/pelham-grid/gonogo/internal/require"
 	"github.com/pelham-grid/gonogo/internal/server/api/apitest"
 )
 
@@ -18,15 +19,15 @@ func TestEachAttemptNamesThePreviousOne(t *testing.T) {
 		return requests
 	}
 	requests := runPropose(decision.StatusNoGo, exitCodeNoGo, "the split bounds of all attempts sum to", "3")
-	require.Equal(t, "request count and first key", []any{len(requests), requests[0].IdempotencyKey}, []any{3, "order-1"})
+	require.Equal(t, []any{3, "order-1"}, []any{len(requests), requests[0].IdempotencyKey}, "request count and first key")
 	for index, retry := range requests[1:] {
 		previous, err := station.Get(t.Context(), retry.RetryOf)
 		require.NoError(t, err)
-		require.Equal(t, "retry_of of the previous attempt", previous.Spec.RetryOf, requests[index].RetryOf)
-		require.Equal(t, "key", retry.IdempotencyKey, "retry-of-"+retry.RetryOf.String())
+		require.Equal(t, requests[index].RetryOf, previous.Spec.RetryOf, "retry_of of the previous attempt")
+		require.Equal(t, "retry-of-"+retry.RetryOf.String(), retry.IdempotencyKey, "key")
 	}
-	require.Equal(t, "request count with GO", len(runPropose(decision.StatusGo, 0, "GO", "3")), 1)
-	require.Equal(t, "request count with 0 attempts", len(runPropose(decision.StatusGo, exitCodeUsage, "--attempts is 0", "0")), 0)
+	require.Equal(t, 1, len(runPropose(decision.StatusGo, 0, "GO", "3")), "request count with GO")
+	require.Zero(t, len(runPropose(decision.StatusGo, exitCodeUsage, "--attempts is 0", "0")), "request count with 0 attempts")
 }
 
 func TestOnlyAProvenNoGoThatNobodyCancelledIsRetried(t *testing.T) {
@@ -43,6 +44,6 @@ func TestOnlyAProvenNoGoThatNobodyCancelledIsRetried(t *testing.T) {
 		{client.GroupSplit, client.ReasonBelowThreshold, false},
 	} {
 		decided := client.Decision{Outcome: client.OutcomeNoGo, Group: test.group, Reason: test.reason}
-		require.Equal(t, "isRetryable for "+string(test.group)+" and "+string(test.reason), isRetryable(decided), test.expected)
+		require.Equal(t, test.expected, isRetryable(decided), "isRetryable for "+string(test.group)+" and "+string(test.reason))
 	}
 }

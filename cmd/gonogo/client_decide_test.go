@@ -5,11 +5,12 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/pelham-grid/gonogo/client"
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
 	"github.com/pelham-grid/gonogo/internal/domain/fleet"
 	"github.com/pelham-grid/gonogo/internal/domain/protocol"
-	"github.com/pelham-grid/gonogo/internal/require"
 	"github.com/pelham-grid/gonogo/internal/server/api/apitest"
 	"github.com/pelham-grid/gonogo/internal/server/api/display"
 )
@@ -28,7 +29,7 @@ func TestProposeLeavesTheVoteToTheController(t *testing.T) {
 		"": protocol.VoteNone, "--vote yes": protocol.VoteYes, "--vote NO": protocol.VoteNo,
 		"--test": protocol.VoteYes, "--test --vote later": protocol.VoteNone,
 	} {
-		require.Equal(t, "vote with "+flags, proposeAndReadRequest(t, station, strings.Fields("-m east "+flags)...).Vote, expected)
+		require.Equal(t, expected, proposeAndReadRequest(t, station, strings.Fields("-m east "+flags)...).Vote, "vote with "+flags)
 	}
 }
 
@@ -37,8 +38,7 @@ func TestProposePassesTimesAndRetry(t *testing.T) {
 	previous := apitest.NewView(time.Now(), 1, decision.StatusNoGo).Spec.ID
 	request := proposeAndReadRequest(t, station, "-m", "east", "--vote-time", "2m", "--execute-at", "2030-01-02T04:00:00+01:00",
 		"--retry-of", previous.String(), "--vote", "no", "--note", "lockout")
-	require.Equal(t, "request", []any{request.VoteTime, request.ExecuteAt.UTC(), request.RetryOf, request.Note},
-		[]any{2 * time.Minute, time.Date(2030, 1, 2, 3, 0, 0, 0, time.UTC), previous, "lockout"})
+	require.Equal(t, []any{2 * time.Minute, time.Date(2030, 1, 2, 3, 0, 0, 0, time.UTC), previous, "lockout"}, []any{request.VoteTime, request.ExecuteAt.UTC(), request.RetryOf, request.Note}, "request")
 }
 
 func TestMemberNamesSurviveFlagsAndDisplay(t *testing.T) {
@@ -51,7 +51,7 @@ func TestMemberNamesSurviveFlagsAndDisplay(t *testing.T) {
 		{"--member", names[0], "--member", names[1], "--member", names[2]},
 		{"-m", strings.TrimSuffix(displayed, ": \n")},
 	} {
-		require.Equal(t, "members", proposeAndReadRequest(t, station, flags...).Members, names)
+		require.Equal(t, names, proposeAndReadRequest(t, station, flags...).Members, "members")
 	}
 }
 
@@ -71,7 +71,7 @@ func TestFlagsThatWouldBeIgnoredAreRefused(t *testing.T) {
 	} {
 		requireCommand(t, exitCodeUsage, expected, append([]string{"propose", "a", "-m", "east"}, flags...)...)
 	}
-	station.Update(func(script *apitest.Script) { require.Equal(t, "requests at the station", len(script.Requests), 0) })
+	station.Update(func(script *apitest.Script) { require.Zero(t, len(script.Requests), "requests at the station") })
 }
 
 func TestRepeatedProposalIsNotReportedAsOpened(t *testing.T) {
@@ -157,7 +157,7 @@ func TestProposeAndPlanPassTheirOptions(t *testing.T) {
 			requireCommand(t, 0, "", strings.Fields(command+" -m east "+flags)...)
 			station.Update(func(script *apitest.Script) {
 				request := script.Requests[len(script.Requests)-1]
-				require.Equal(t, command+" "+flags, []any{request.Timing, request.Priority, request.CancelTime, request.MinGo}, expected)
+				require.Equal(t, expected, []any{request.Timing, request.Priority, request.CancelTime, request.MinGo}, command+" "+flags)
 			})
 		}
 	}

@@ -3,8 +3,9 @@ package main
 import (
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/pelham-grid/gonogo/client"
-	"github.com/pelham-grid/gonogo/internal/require"
 )
 
 func TestManualFailureOverridesACompletedConfirmation(t *testing.T) {
@@ -13,6 +14,6 @@ func TestManualFailureOverridesACompletedConfirmation(t *testing.T) {
 			Outcome: client.OutcomeGo, Group: client.GroupAllGo, Confirmation: client.ConfirmationCompleted,
 			Resolution: &client.Resolution{Others: []client.Resolution{{ManualResults: []client.ManualResult{{Station: "east", Result: result}}}}},
 		}, true)
-		require.Equal(t, "exit code after a manual "+string(result), code, expected)
+		require.Equal(t, expected, code, "exit code after a manual "+string(result))
 	}
 }

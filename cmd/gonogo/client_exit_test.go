@@ -3,8 +3,9 @@ package main
 import (
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/pelham-grid/gonogo/client"
-	"github.com/pelham-grid/gonogo/internal/require"
 )
 
 func TestAlarmOverridesExitCodeOfOutcome(t *testing.T) {
@@ -14,6 +15,6 @@ func TestAlarmOverridesExitCodeOfOutcome(t *testing.T) {
 	switchedWithoutGo := client.Decision{Outcome: client.OutcomeNoGo, Group: client.GroupAllNoGo, ConflictingResultBy: []string{"east"}}
 	for name, decision := range map[string]client.Decision{"late": late, "conflicting": conflicting, "switched without GO": switchedWithoutGo} {
 		code, _ := classifyDecision(decision, true)
-		require.Equal(t, name, code, exitCodeNotSwitched)
+		require.Equal(t, exitCodeNotSwitched, code, name)
 	}
 }

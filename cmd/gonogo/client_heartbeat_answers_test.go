@@ -7,8 +7,10 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/pelham-grid/gonogo/client"
-	"github.com/pelham-grid/gonogo/internal/require"
+	"github.com/pelham-grid/gonogo/internal/base/testutil"
 	"github.com/pelham-grid/gonogo/internal/server/api/apitest"
 )
 
@@ -37,13 +39,13 @@ func TestFilterCannotHideTheHangOfAProgramThatAnswersHeartbeats(t *testing.T) {
 		exits <- process.Wait()
 	}()
 	waitForCount := func(description string, expected int) {
-		require.WaitUntil(t, description, func() bool { return station.Hub.CountListeners(client.RoleController) == expected })
+		testutil.WaitUntil(t, description, func() bool { return station.Hub.CountListeners(client.RoleController) == expected })
 	}
 	waitForCount("the command has connected", 1)
 	waitForCount("the hang stops the heartbeats", 0)
 	isProgramRunning.Store(true)
 	waitForCount("the program's answers count", 1)
 	require.NoError(t, answers.Close())
-	require.WaitUntil(t, "the command has exited at the end of its input", func() bool { return len(exits) > 0 })
+	testutil.WaitUntil(t, "the command has exited at the end of its input", func() bool { return len(exits) > 0 })
 	require.ErrorContains(t, <-exits, "exit status")
 }

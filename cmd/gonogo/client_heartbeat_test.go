@@ -5,10 +5,11 @@ import (
 	"os"
 	"testing"
 
+	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
 	"github.com/pelham-grid/gonogo/client"
-	"github.com/pelham-grid/gonogo/internal/require"
+	"github.com/pelham-grid/gonogo/internal/base/testutil"
 	"github.com/pelham-grid/gonogo/internal/server/api/apitest"
 )
 
@@ -34,7 +35,7 @@ func TestEventsCommandCountsAsControllerOnlyWhileItsOutputIsRead(t *testing.T) {
 			require.NoError(t, process.Start())
 			t.Cleanup(func() { _ = process.Wait() }) // The end of the test kills it.
 			waitForCount := func(description string, expected int) {
-				require.WaitUntil(t, description, func() bool { return station.Hub.CountListeners(client.RoleController) == expected })
+				testutil.WaitUntil(t, description, func() bool { return station.Hub.CountListeners(client.RoleController) == expected })
 			}
 			waitForCount("the command has connected", 1)
 			waitForCount("the unread output stops the heartbeats", 0)
@@ -56,6 +57,6 @@ func TestEventsCommandExitsOnceItsReaderHasGone(t *testing.T) {
 	require.NoError(t, reader.Close())
 	exits := make(chan error, 1)
 	go func() { exits <- process.Wait() }()
-	require.WaitUntil(t, "the command has exited", func() bool { return len(exits) > 0 })
+	testutil.WaitUntil(t, "the command has exited", func() bool { return len(exits) > 0 })
 	require.ErrorContains(t, <-exits, "exit status")
 }

@@ -6,8 +6,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
-	"github.com/pelham-grid/gonogo/internal/require"
 	"github.com/pelham-grid/gonogo/internal/server/api/apitest"
 )
 
@@ -26,5 +27,5 @@ func TestListWarnsOnceOfALossThatALaterPageFinds(t *testing.T) {
 	}
 	station.Update(func(script *apitest.Script) { script.CheckHistory = check })
 	output := requireCommand(t, 0, "", "list", "--limit", "5000")
-	require.Equal(t, "warning count", strings.Count(output, message), 1)
+	require.Equal(t, 1, strings.Count(output, message), "warning count")
 }

@@ -14,7 +14,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/pelham-grid/gonogo/internal/require"
+	"github.com/stretchr/testify/require"
+
 	"github.com/pelham-grid/gonogo/internal/server/api/apitest"
 	"github.com/pelham-grid/gonogo/internal/server/daemon"
 )

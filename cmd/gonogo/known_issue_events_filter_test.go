@@ -9,8 +9,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/pelham-grid/gonogo/client"
-	"github.com/pelham-grid/gonogo/internal/require"
+	"github.com/pelham-grid/gonogo/internal/base/testutil"
 	"github.com/pelham-grid/gonogo/internal/server/api/apitest"
 )
 
@@ -36,7 +38,7 @@ func TestKnownIssueFilterAfterEventsCommandHidesAHungConsumer(t *testing.T) {
 			_, _ = filterOutput.WriteString(lines.Text() + "\n")
 		}
 	}()
-	require.WaitUntil(t, "the consumer has left heartbeats unread for longer than their timeout", func() bool {
+	testutil.WaitUntil(t, "the consumer has left heartbeats unread for longer than their timeout", func() bool {
 		return heartbeatCount.Load() > int64(client.HeartbeatTimeout/client.HeartbeatInterval)+1
 	})
 	var violation error
@@ -45,5 +47,5 @@ func TestKnownIssueFilterAfterEventsCommandHidesAHungConsumer(t *testing.T) {
 			violation = errors.New("the station counts a controller whose consumer reads nothing")
 		}
 	}
-	require.KnownIssue(t, violation)
+	testutil.RequireKnownIssue(t, violation)
 }

@@ -14,9 +14,10 @@ import (
 	"syscall"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/pelham-grid/gonogo/internal/domain/fleet"
 	"github.com/pelham-grid/gonogo/internal/domain/fleet/fleettest"
-	"github.com/pelham-grid/gonogo/internal/require"
 	"github.com/pelham-grid/gonogo/internal/server/daemon"
 )
 
@@ -85,7 +86,7 @@ func TestUnitReloadFailsIfTheNodeRefusesAFile(t *testing.T) {
 			}
 			fleettest.Save(t, config.FleetFile, previous.Stations())
 			output, err := runUnitReload(t, path, pid)
-			require.Equal(t, "output and error with the previous fleet file", []any{output, err}, []any{"", nil})
+			require.Equal(t, []any{"", nil}, []any{output, err}, "output and error with the previous fleet file")
 		})
 	}
 }
@@ -99,7 +100,7 @@ func TestReloadOfAProcessWithNoSocketSignalsItAndFails(t *testing.T) {
 	require.NoError(t, process.Start())
 	requireCommand(t, exitCodeFailure, "only its log has the result", "node", "reload", strconv.Itoa(process.Process.Pid))
 	_ = process.Wait() // A signal has ended it.
-	require.Equal(t, "exit status", process.ProcessState.String(), "signal: "+syscall.SIGHUP.String())
+	require.Equal(t, "signal: "+syscall.SIGHUP.String(), process.ProcessState.String(), "exit status")
 	requireCommand(t, exitCodeUsage, "expected a positive whole number", "node", "reload", "word")
 }
 

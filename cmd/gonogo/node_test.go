@@ -13,8 +13,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
+	"github.com/pelham-grid/gonogo/internal/base/testutil"
 	"github.com/pelham-grid/gonogo/internal/domain/fleet/fleettest"
-	"github.com/pelham-grid/gonogo/internal/require"
 	"github.com/pelham-grid/gonogo/internal/server/daemon"
 )
 
@@ -82,12 +84,12 @@ func TestStationOutlivesItsLogReader(t *testing.T) {
 			process.Stderr = writer
 			require.NoError(t, process.Start())
 			// The station logs its start before it serves.
-			require.WaitUntil(t, "the station is ready", func() bool {
+			testutil.WaitUntil(t, "the station is ready", func() bool {
 				response, err := http.Get("http://" + config.API.ListenAddress + "/readyz")
 				return err == nil && response.Body.Close() == nil && response.StatusCode == http.StatusOK
 			})
 			require.NoError(t, process.Process.Signal(syscall.SIGTERM))
-			require.Equal(t, "exit code", waitForExitCode(t, process), 0)
+			require.Zero(t, waitForExitCode(t, process), "exit code")
 		})
 	}
 }
@@ -100,7 +102,7 @@ func TestFailedStationExitsDespiteStalledLogReader(t *testing.T) {
 	process := newMainProcess(t, "node", "--config", path)
 	_, process.Stderr = openFullPipe(t)
 	require.NoError(t, process.Start())
-	require.Equal(t, "exit code", waitForExitCode(t, process), exitCodeFailure)
+	require.Equal(t, exitCodeFailure, waitForExitCode(t, process), "exit code")
 }
 
 func TestNodeCheckUsesPermissionsOfKeyOwner(t *testing.T) {

@@ -11,9 +11,11 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/pelham-grid/gonogo/client"
+	"github.com/pelham-grid/gonogo/internal/base/testutil"
 	"github.com/pelham-grid/gonogo/internal/domain/fleet/fleettest"
-	"github.com/pelham-grid/gonogo/internal/require"
 	"github.com/pelham-grid/gonogo/internal/server/daemon"
 )
 
@@ -38,7 +40,7 @@ func startStationProcesses(t *testing.T, names ...string) (processes []*exec.Cmd
 		processes, stations = append(processes, process), append(stations, station)
 	}
 	for _, station := range stations {
-		require.WaitUntil(t, "the station is ready", func() bool { return station.CheckReady(t.Context()) == nil })
+		testutil.WaitUntil(t, "the station is ready", func() bool { return station.CheckReady(t.Context()) == nil })
 	}
 	return processes, stations
 }
@@ -55,7 +57,7 @@ func TestCancellationCoversARetryThatWaitsAtAPausedStation(t *testing.T) {
 	vetoed, err := paused.Open(t.Context(), request)
 	require.NoError(t, err)
 	for _, station := range stations {
-		require.WaitUntil(t, "the member knows of the veto", func() bool {
+		testutil.WaitUntil(t, "the member knows of the veto", func() bool {
 			shown, err := station.Get(t.Context(), vetoed.ID, 0)
 			return err == nil && shown.Group == client.GroupAllNoGo
 		})
@@ -70,9 +72,9 @@ func TestCancellationCoversARetryThatWaitsAtAPausedStation(t *testing.T) {
 	var caller sync.WaitGroup
 	trace := &httptrace.ClientTrace{WroteRequest: func(httptrace.WroteRequestInfo) { isSent.Store(true) }}
 	caller.Go(func() { retry, retryErr = paused.Open(httptrace.WithClientTrace(t.Context(), trace), request) })
-	require.WaitUntil(t, "the retry is in the station's socket", isSent.Load)
+	testutil.WaitUntil(t, "the retry is in the station's socket", isSent.Load)
 	time.Sleep(clockMargin)
-	require.WaitUntil(t, "the cancellation has a quorum", func() bool {
+	testutil.WaitUntil(t, "the cancellation has a quorum", func() bool {
 		_, err := stations[0].Cancel(t.Context(), vetoed.ID, "crew on the line")
 		return err == nil
 	})
@@ -82,12 +84,12 @@ func TestCancellationCoversARetryThatWaitsAtAPausedStation(t *testing.T) {
 	require.NoError(t, retryErr)
 
 	// A member that holds the cancellation replaces a yes by its no, unless the retry has ended before.
-	require.WaitUntil(t, "the member holds the retry", func() bool {
+	testutil.WaitUntil(t, "the member holds the retry", func() bool {
 		_, err := stations[0].Get(t.Context(), retry.ID, 0)
 		return err == nil
 	})
 	_, _ = stations[0].Vote(t.Context(), retry.ID, client.VoteYes) // The reason shows its effect.
 	retry, err = stations[0].Get(t.Context(), retry.ID, 30*time.Second)
 	require.NoError(t, err)
-	require.Equal(t, "reason of the retry", retry.Reason, client.ReasonCancelled)
+	require.Equal(t, client.ReasonCancelled, retry.Reason, "reason of the retry")
 }

@@ -8,8 +8,7 @@ import (
 	"testing"
 
 	"github.com/spf13/cobra"
-
-	"github.com/pelham-grid/gonogo/internal/require"
+	"github.com/stretchr/testify/require"
 )
 
 type exitCodeSevenError struct{ error }
@@ -67,7 +66,7 @@ func writeStationList(t *testing.T, rows ...string) string {
 func TestFleetBuildPrintsEveryErrorOnItsOwnLine(t *testing.T) {
 	list := writeStationList(t, "Mill Lane,nowhere", "Dam (Lower),192.0.2.1:1", "Mill Lane,192.0.2.1:1")
 	output := requireCommand(t, exitCodeFailure, "3 errors", "fleet", "build", list, "--out", list+".fleet")
-	require.Equal(t, "lines that name a row", strings.Count("\n"+output, "\n"+list+": line "), 3)
+	require.Equal(t, 3, strings.Count("\n"+output, "\n"+list+": line "), "lines that name a row")
 	requireCommand(t, exitCodeFailure, "no such file", "fleet", "check", list+".fleet")
 }
 

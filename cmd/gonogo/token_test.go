@@ -5,7 +5,8 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/pelham-grid/gonogo/internal/require"
+	"github.com/stretchr/testify/require"
+
 	"github.com/pelham-grid/gonogo/internal/server/access"
 )
 
@@ -16,8 +17,8 @@ func TestTokenCommandsChangeTheStationThatTheEnvironmentNames(t *testing.T) {
 	requireCommand(t, 0, "Reload", "token", "create", "night shift", "--scopes", "operate")
 	requireCommand(t, 0, "Reload", "token", "create", "prometheus", "--scopes", "observe")
 	requireCommand(t, 0, "Reload", "token", "revoke", "night shift")
-	require.Equal(t, "the revoked token is listed", strings.Contains(requireCommand(t, 0, "prometheus", "token", "list"), "night"), false)
+	require.False(t, strings.Contains(requireCommand(t, 0, "prometheus", "token", "list"), "night"), "the revoked token is listed")
 	tokens, err := access.ReadFile(filepath.Join(directory, "tokens.yaml"))
 	require.NoError(t, err)
-	require.Equal(t, "token count", len(tokens), 1)
+	require.Equal(t, 1, len(tokens), "token count")
 }

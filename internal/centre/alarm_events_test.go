@@ -5,9 +5,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/pelham-grid/gonogo/internal/centre/database"
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
-	"github.com/pelham-grid/gonogo/internal/require"
 )
 
 func TestEveryAlarmOfACentreHasAnEvent(t *testing.T) {
@@ -17,7 +18,7 @@ func TestEveryAlarmOfACentreHasAnEvent(t *testing.T) {
 	record.HasConflictingResult = true
 	d.saveRecord(record)
 	d.runFor(time.Minute)
-	require.Equal(t, "conflicting_result events", d.eventCounts[decision.EventConflictingResult], 1)
+	require.Equal(t, 1, d.eventCounts[decision.EventConflictingResult], "conflicting_result events")
 
 	before, err := d.db.FindSummary(record.Spec.ID)
 	require.NoError(t, err)
@@ -27,8 +28,8 @@ func TestEveryAlarmOfACentreHasAnEvent(t *testing.T) {
 		var eventTypes []string
 		for _, event := range listEvents(d.now.Wall, []database.Change{{Before: before, After: &after}}) {
 			eventTypes = append(eventTypes, string(event.Type))
-			require.Equal(t, "the event names the member", event.Member == partnerID, alarmType != database.AlarmUncertain)
+			require.Equal(t, alarmType != database.AlarmUncertain, event.Member == partnerID, "the event names the member")
 		}
-		require.Equal(t, "events", eventTypes, []string{alarmType.String()})
+		require.Equal(t, []string{alarmType.String()}, eventTypes, "events")
 	}
 }

@@ -8,11 +8,13 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/pelham-grid/gonogo/client"
+	"github.com/pelham-grid/gonogo/internal/base/testutil"
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
 	"github.com/pelham-grid/gonogo/internal/domain/fleet"
 	"github.com/pelham-grid/gonogo/internal/domain/protocol"
-	"github.com/pelham-grid/gonogo/internal/require"
 	"github.com/pelham-grid/gonogo/internal/station/feed"
 )
 
@@ -26,7 +28,7 @@ func (s *scriptedFleet) newIncident(confirmation decision.Confirmation) *decisio
 
 func (s *scriptedFleet) waitForAlarms(t *testing.T, expected ...string) {
 	t.Helper()
-	require.WaitUntil(t, fmt.Sprint("the open alarms about decisions are ", expected), func() bool {
+	testutil.WaitUntil(t, fmt.Sprint("the open alarms about decisions are ", expected), func() bool {
 		list, err := s.client.ListAlarms(t.Context(), 0)
 		require.NoError(t, err)
 		var actual []string
@@ -75,10 +77,10 @@ func TestLateReportIsNoAlarmIfAMemberAnswers(t *testing.T) {
 	s.setAnswerCall(func(*feed.Call, *feed.Reply) *feed.Reply { return &feed.Reply{Entry: completed} })
 	record.Confirmation = decision.ConfirmationPending
 	s.saveRecord(record, 2, 3)
-	require.WaitUntil(t, "the timer has ended", func() bool { return s.db.ListTimersBefore(time.Now()) == nil })
+	testutil.WaitUntil(t, "the timer has ended", func() bool { return s.db.ListTimersBefore(time.Now()) == nil })
 	page, err := s.client.ListDecisionAlarms(t.Context(), record.Spec.ID.String())
 	require.NoError(t, err)
-	require.Equal(t, "alarms", page.Alarms, []client.Alarm{})
+	require.Equal(t, []client.Alarm{}, page.Alarms, "alarms")
 }
 
 func TestExecutionTimeIsTheLatestUntilGo(t *testing.T) {
@@ -93,7 +95,7 @@ func TestExecutionTimeIsTheLatestUntilGo(t *testing.T) {
 		page, err := s.client.List(t.Context(), client.ListRequest{})
 		require.NoError(t, err)
 		d := page.Decisions[0]
-		require.Equal(t, "mode and time to execution", []any{d.ExecutionMode, d.ExecuteAt.Sub(d.CreatedAt)}, []any{client.ExecutionEarliest, expected})
+		require.Equal(t, []any{client.ExecutionEarliest, expected}, []any{d.ExecutionMode, d.ExecuteAt.Sub(d.CreatedAt)}, "mode and time to execution")
 	}
 }
 
@@ -104,7 +106,7 @@ func TestAcknowledgementClosesOnlyTheAlarmThatWasShown(t *testing.T) {
 	acknowledge := func(expected client.ErrorCode, numbers ...int) {
 		t.Helper()
 		_, err := s.client.AcknowledgeAlarms(t.Context(), record.Spec.ID.String(), numbers...)
-		require.Equal(t, "error code", client.GetErrorCode(err), expected)
+		require.Equal(t, expected, client.GetErrorCode(err), "error code")
 	}
 	s.saveRecord(record, 2, 3)
 	s.waitForAlarms(t, "1 unconfirmed [Station <2> Station <3>]")
@@ -144,7 +146,7 @@ func TestHistoryHasOnsetEndAndAcknowledgement(t *testing.T) {
 	report := s.newReport(9)
 	for _, report.Health.HasController = range []bool{false, true} {
 		s.saveReports(report)
-		require.WaitUntil(t, "the change is saved", func() bool { return len(s.db.GetStationAlarms()) == 0 == report.Health.HasController })
+		testutil.WaitUntil(t, "the change is saved", func() bool { return len(s.db.GetStationAlarms()) == 0 == report.Health.HasController })
 	}
 	between := time.Now()
 	record := s.newIncident(decision.ConfirmationUnconfirmed)
@@ -160,7 +162,7 @@ func TestHistoryHasOnsetEndAndAcknowledgement(t *testing.T) {
 		{About: client.AboutDecision}: all[:2], {Type: client.AlarmUnconfirmed}: all[1:2],
 		{Member: formatStationName(9)}: all[2:], {Member: formatStationName(1)}: all[:2],
 	} {
-		require.Equal(t, fmt.Sprintf("history for %+v", request), listHistory(request), expected)
+		require.Equal(t, expected, listHistory(request), fmt.Sprintf("history for %+v", request))
 	}
 
 	// The client omits a zero Until.
@@ -172,7 +174,7 @@ func TestHistoryHasOnsetEndAndAcknowledgement(t *testing.T) {
 	defer response.Body.Close()
 	var page client.AlarmPage
 	require.NoError(t, json.NewDecoder(response.Body).Decode(&page))
-	require.Equal(t, "status and alarm count before the zero time", []int{response.StatusCode, len(page.Alarms)}, []int{http.StatusOK, 0})
+	require.Equal(t, []int{http.StatusOK, 0}, []int{response.StatusCode, len(page.Alarms)}, "status and alarm count before the zero time")
 }
 
 func TestNoGoNamesTheMemberThatRestartedOrDrained(t *testing.T) {
@@ -186,6 +188,6 @@ func TestNoGoNamesTheMemberThatRestartedOrDrained(t *testing.T) {
 		s.saveRecord(&record, 1, 2)
 		d, err := s.client.Get(t.Context(), record.Spec.ID.String(), 0)
 		require.NoError(t, err)
-		require.Equal(t, "cause", []any{d.Reason, d.HeldUpBy}, []any{client.Reason(reason), []string{formatStationName(3)}})
+		require.Equal(t, []any{client.Reason(reason), []string{formatStationName(3)}}, []any{d.Reason, d.HeldUpBy}, "cause")
 	}
 }

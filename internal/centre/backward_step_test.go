@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/pelham-grid/gonogo/internal/require"
+	"github.com/stretchr/testify/require"
 )
 
 // saveStampedRecord saves a completed decision of now, with the MaxWallTime that the store gives it after the clock showed maxWallTime.
@@ -52,5 +52,5 @@ func TestRestartOfAStationRepeatsNoOldRecord(t *testing.T) {
 	d.sentBytes = 0
 	d.restartStation()
 	d.runFor(5 * time.Minute)
-	require.Equal(t, "the station sent only heartbeats", d.sentBytes < 2000, true)
+	require.True(t, d.sentBytes < 2000, "the station sent only heartbeats")
 }

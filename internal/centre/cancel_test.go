@@ -6,10 +6,11 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/pelham-grid/gonogo/internal/base/clock"
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
 	"github.com/pelham-grid/gonogo/internal/domain/protocol"
-	"github.com/pelham-grid/gonogo/internal/require"
 	"github.com/pelham-grid/gonogo/internal/station/feed"
 )
 
@@ -38,7 +39,7 @@ func TestCancellationThatTheInitiatorMissedStopsAnAutomaticRetry(t *testing.T) {
 		retry := f.openDecision(initiator, f.buildAutomaticRetry(first))
 		f.requireExecutionCount(0)
 		view := f.getView(initiator, retry)
-		require.Equal(f.t, "reason and note", []any{view.Reason, view.Note}, []any{decision.ReasonCancelled, cancellationNote})
+		require.Equal(f.t, []any{decision.ReasonCancelled, cancellationNote}, []any{view.Reason, view.Note}, "reason and note")
 	})
 }
 
@@ -131,7 +132,7 @@ func TestEveryMemberLearnsOfACancellationAfterAnOutage(t *testing.T) {
 				f.runFor(2 * test.outage)
 				for _, station := range f.stations {
 					view := f.getView(station, id)
-					require.Equal(f.t, "status and note at "+station.row.Name, []any{view.Status, view.Note}, []any{decision.StatusNoGo, cancellationNote})
+					require.Equal(f.t, []any{decision.StatusNoGo, cancellationNote}, []any{view.Status, view.Note}, "status and note at "+station.row.Name)
 				}
 			})
 		})
@@ -164,10 +165,10 @@ func TestMemberCancelsBeforeItsProposalArrives(t *testing.T) {
 		}
 		id := ids[len(ids)-1]
 		require.NoError(f.t, f.tryCancel(canceller, id))
-		require.Equal(f.t, "saved vote", canceller.disk.records[id].Vote, protocol.VoteNo)
+		require.Equal(f.t, protocol.VoteNo, canceller.disk.records[id].Vote, "saved vote")
 		f.runFor(2 * time.Second)
 		view := f.getView(f.stations[id.Initiator()-1], id)
-		require.Equal(f.t, "reason and note at the initiator", []any{view.Reason, view.Note}, []any{decision.ReasonCancelled, cancellationNote})
+		require.Equal(f.t, []any{decision.ReasonCancelled, cancellationNote}, []any{view.Reason, view.Note}, "reason and note at the initiator")
 		f.requireCode(f.tryCancel(canceller, decision.NewID(time.Now(), 1, [decision.IDRandomBytes]byte{})), decision.CodeNotFound)
 	})
 }

@@ -4,8 +4,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
-	"github.com/pelham-grid/gonogo/internal/require"
 	"github.com/pelham-grid/gonogo/internal/station/feed"
 )
 
@@ -22,7 +23,7 @@ func TestSecondCancellationWithinTheClockMarginCoversARetry(t *testing.T) {
 			initiator.cutAfterOpening = 8 * time.Second
 			go func() { _, _, _ = initiator.Open(f.t.Context(), buildExplicitRetry(first, f.stations[1:3]...)) }()
 			f.runFor(200 * time.Millisecond)
-			require.Equal(f.t, "the retry is on its initiator's disk", initiator.isCutOff(), true)
+			require.True(f.t, initiator.isCutOff(), "the retry is on its initiator's disk")
 			require.NoError(f.t, f.tryCancel(f.stations[3], first))
 			f.stations[3].stopProcess()
 			f.requireExecutionCount(0)
@@ -110,7 +111,7 @@ func TestCancellationAtACentreWithAWrongClockCoversAWaitingRetry(t *testing.T) {
 		initiator.cutAfterOpening = 12 * time.Second
 		go func() { _, _, _ = initiator.Open(f.t.Context(), buildExplicitRetry(first, f.stations[1:3]...)) }()
 		f.runFor(200 * time.Millisecond)
-		require.Equal(f.t, "the retry is on its initiator's disk", initiator.isCutOff(), true)
+		require.True(f.t, initiator.isCutOff(), "the retry is on its initiator's disk")
 		require.NoError(f.t, f.tryCancel(f.centres[0], first))
 		f.requireExecutionCount(0)
 	})
@@ -130,7 +131,7 @@ func TestCancellationCoversARetryWhoseStationIsStillFetchingThePreviousAttempt(t
 		require.NoError(f.t, f.tryCancel(f.stations[1], first))
 		id := f.openDecision(initiator, retry)
 		f.requireExecutionCount(0)
-		require.Equal(f.t, "reason", f.getView(initiator, id).Reason, decision.ReasonCancelled)
+		require.Equal(f.t, decision.ReasonCancelled, f.getView(initiator, id).Reason, "reason")
 	})
 }
 
@@ -150,7 +151,7 @@ func TestCallOfARetryIsNotDatedAfterAPossibleRestart(t *testing.T) {
 		}
 		f.openDecision(f.centres[0], buildExplicitRetry(first, f.stations...))
 		// A restarted station refuses a call that is dated less than twice max_clock_error after its start.
-		require.Equal(f.t, "the call is dated in the initiator's past", issuedAt.Before(time.Now().Add(f.stations[0].clockOffset)), true)
+		require.True(f.t, issuedAt.Before(time.Now().Add(f.stations[0].clockOffset)), "the call is dated in the initiator's past")
 	})
 }
 
@@ -167,7 +168,7 @@ func TestCancellationAtASlightlySlowCentreCoversARetryAtAFastStation(t *testing.
 		initiator.cutAfterOpening = 12 * time.Second
 		go func() { _, _, _ = initiator.Open(f.t.Context(), buildExplicitRetry(first, f.stations[1:3]...)) }()
 		f.runFor(200 * time.Millisecond)
-		require.Equal(f.t, "the retry is on its initiator's disk", initiator.isCutOff(), true)
+		require.True(f.t, initiator.isCutOff(), "the retry is on its initiator's disk")
 		require.NoError(f.t, f.tryCancel(f.centres[0], first))
 		f.requireExecutionCount(0)
 	})

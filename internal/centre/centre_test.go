@@ -6,13 +6,15 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/pelham-grid/gonogo/client"
+	"github.com/pelham-grid/gonogo/internal/base/testutil"
 	"github.com/pelham-grid/gonogo/internal/centre"
 	"github.com/pelham-grid/gonogo/internal/centre/database"
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
 	"github.com/pelham-grid/gonogo/internal/domain/fleet"
 	"github.com/pelham-grid/gonogo/internal/domain/protocol"
-	"github.com/pelham-grid/gonogo/internal/require"
 	"github.com/pelham-grid/gonogo/internal/station/feed"
 )
 
@@ -33,14 +35,14 @@ func TestLostReplyLeavesTheKeyBoundAndRefusalFreesIt(t *testing.T) {
 	s.setAnswerCall(func(*feed.Call, *feed.Reply) *feed.Reply { return nil })
 	_, err = s.client.Open(t.Context(), request)
 	_, isIndeterminate := errors.AsType[*client.IndeterminateError](err)
-	require.Equal(t, "indeterminacy after a lost reply", isIndeterminate, true)
+	require.True(t, isIndeterminate, "indeterminacy after a lost reply")
 
 	s.setAnswerCall(nil)
 	_, err = s.client.Open(t.Context(), otherGroup)
-	require.Equal(t, "error for the key with another group", client.GetErrorCode(err), client.CodeConflict)
+	require.Equal(t, client.CodeConflict, client.GetErrorCode(err), "error for the key with another group")
 	opened, err := s.client.Open(t.Context(), request)
 	require.NoError(t, err)
-	require.Equal(t, "repetition", []any{opened.Repeated, opened.Initiator, s.countOpened()}, []any{true, formatStationName(1), 1})
+	require.Equal(t, []any{true, formatStationName(1), 1}, []any{opened.Repeated, opened.Initiator, s.countOpened()}, "repetition")
 }
 
 func TestSilentGroupIsARefusalUnlessItWasAskedBefore(t *testing.T) {
@@ -53,7 +55,7 @@ func TestSilentGroupIsARefusalUnlessItWasAskedBefore(t *testing.T) {
 	}
 	s.setDownStations(1, 2)
 	require.ErrorContains(t, openRequest(), `no member answered within 3.5s; unreachable: "Station <1>" "Station <2>"`)
-	require.Equal(t, "decisions opened", s.countOpened(), 0)
+	require.Zero(t, s.countOpened(), "decisions opened")
 
 	// The refusal has freed the key for another request, whose reply is lost.
 	request.Action = "b"
@@ -66,7 +68,7 @@ func TestSilentGroupIsARefusalUnlessItWasAskedBefore(t *testing.T) {
 	s.setAnswerCall(nil)
 	view, isRepeat, err := s.centre.Open(t.Context(), request)
 	require.NoError(t, err)
-	require.Equal(t, "repetition", []any{isRepeat, view.Spec.ID.Initiator(), s.countOpened()}, []any{true, fleet.StationID(1), 1})
+	require.Equal(t, []any{true, fleet.StationID(1), 1}, []any{isRepeat, view.Spec.ID.Initiator(), s.countOpened()}, "repetition")
 }
 
 func TestInvalidRequestsNameTheirField(t *testing.T) {
@@ -84,8 +86,8 @@ func TestInvalidRequestsNameTheirField(t *testing.T) {
 		require.ErrorContains(t, err, expected)
 	}
 	_, err := s.client.Get(t.Context(), decision.NewID(time.Now(), 5, [6]byte{}).String(), 0)
-	require.Equal(t, "error for an unknown decision", client.GetErrorCode(err), client.CodeNotFound)
-	require.Equal(t, "decisions opened", s.countOpened(), 0)
+	require.Equal(t, client.CodeNotFound, client.GetErrorCode(err), "error for an unknown decision")
+	require.Zero(t, s.countOpened(), "decisions opened")
 }
 
 func TestGoShowsTheVoteOfAMemberThatHasNotReported(t *testing.T) {
@@ -95,7 +97,7 @@ func TestGoShowsTheVoteOfAMemberThatHasNotReported(t *testing.T) {
 	s.saveRecord(&record, record.Spec.Members[1])
 	actual, err := s.client.Get(t.Context(), record.Spec.ID.String(), 0)
 	require.NoError(t, err)
-	require.Equal(t, "state", actual.MemberStates[1], client.MemberState{Station: formatStationName(record.Spec.Members[1]), Vote: client.VoteYes})
+	require.Equal(t, client.MemberState{Station: formatStationName(record.Spec.Members[1]), Vote: client.VoteYes}, actual.MemberStates[1], "state")
 }
 
 func TestSpecOfLostInitiatorComesFromAnotherMember(t *testing.T) {
@@ -115,7 +117,7 @@ func TestSpecOfLostInitiatorComesFromAnotherMember(t *testing.T) {
 		}
 		return &feed.Reply{Entry: entry}
 	})
-	require.WaitUntil(t, "the listing has the action", func() bool {
+	testutil.WaitUntil(t, "the listing has the action", func() bool {
 		page, err := s.client.List(t.Context(), client.ListRequest{Filter: client.Filter{Member: formatStationName(record.Spec.Members[2])}})
 		return err == nil && len(page.Decisions) == 1 && page.Decisions[0].Action == record.Spec.Action
 	})
@@ -159,12 +161,12 @@ func TestUncertainGroupIsAnAlarmOnlyOnceItLasts(t *testing.T) {
 		_, _, err := centre.SaveReports(s.db, time.Now().Add(-age), reports)
 		require.NoError(t, err)
 	}
-	require.WaitUntil(t, "an alarm is open", func() bool { return s.db.GetAlarmCounts()[database.AlarmUncertain] > 0 })
+	testutil.WaitUntil(t, "an alarm is open", func() bool { return s.db.GetAlarmCounts()[database.AlarmUncertain] > 0 })
 	list, err := s.client.ListAlarms(t.Context(), 0)
 	require.NoError(t, err)
-	require.Equal(t, "alarms", []int{list.Counts[client.AlarmUncertain], len(list.Alarms)}, []int{1, 1})
-	require.Equal(t, "alarm", []any{list.Alarms[0].Decision.ID, list.Alarms[0].Stations}, []any{record.Spec.ID.String(), []string{formatStationName(record.Spec.Members[1])}})
+	require.Equal(t, []int{1, 1}, []int{list.Counts[client.AlarmUncertain], len(list.Alarms)}, "alarms")
+	require.Equal(t, []any{record.Spec.ID.String(), []string{formatStationName(record.Spec.Members[1])}}, []any{list.Alarms[0].Decision.ID, list.Alarms[0].Stations}, "alarm")
 	status, err := s.client.GetStatus(t.Context())
 	require.NoError(t, err)
-	require.Equal(t, "count in the status", status.OpenAlarms.Uncertain, 1)
+	require.Equal(t, 1, status.OpenAlarms.Uncertain, "count in the status")
 }

@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/pelham-grid/gonogo/internal/require"
+	"github.com/stretchr/testify/require"
 )
 
 func TestCancellationCoversAChangedAutomaticRetryOfARepeat(t *testing.T) {
@@ -29,7 +29,7 @@ func TestCancellationCoversAChangedAutomaticRetryOfARepeat(t *testing.T) {
 			}
 			f.openDecision(member, automatic)
 			f.runFor(orderDuration)
-			require.Equal(f.t, "execution count", len(f.executed), 0)
+			require.Zero(f.t, len(f.executed), "execution count")
 		})
 	}
 }

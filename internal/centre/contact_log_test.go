@@ -5,7 +5,7 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/pelham-grid/gonogo/internal/require"
+	"github.com/stretchr/testify/require"
 )
 
 func TestPauseOfTheCentreIsNoSilenceOfAStation(t *testing.T) {
@@ -18,7 +18,7 @@ func TestPauseOfTheCentreIsNoSilenceOfAStation(t *testing.T) {
 				log.isSilent(stationID)
 				time.Sleep(time.Second)
 			}
-			require.Equal(t, "silence", []bool{log.isSilent(stationID), log.isSilent(partnerID)}, expected)
+			require.Equal(t, expected, []bool{log.isSilent(stationID), log.isSilent(partnerID)}, "silence")
 		}
 		log.recordContact(partnerID)
 		requireSilenceAfter(20*time.Second, false, false)

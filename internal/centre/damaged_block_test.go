@@ -12,11 +12,12 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/pelham-grid/gonogo/client"
 	"github.com/pelham-grid/gonogo/internal/centre"
 	"github.com/pelham-grid/gonogo/internal/centre/database"
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
-	"github.com/pelham-grid/gonogo/internal/require"
 	"github.com/pelham-grid/gonogo/internal/server/api"
 	"github.com/pelham-grid/gonogo/internal/station/engine"
 	"github.com/pelham-grid/gonogo/internal/station/feed"
@@ -57,7 +58,7 @@ func serveDamagedDatabase(t *testing.T) (operator *client.Client, lastIntactID d
 	db = openDatabase()
 	t.Cleanup(func() { _ = db.Close() })
 	intactCount := slices.IndexFunc(specs, func(spec decision.Spec) bool { _, err := db.FindSummary(spec.ID); return err != nil })
-	require.Equal(t, "intact decisions precede the damage", intactCount > 1, true)
+	require.True(t, intactCount > 1, "intact decisions precede the damage")
 	logger := slog.New(slog.DiscardHandler)
 	backend := centre.New(centre.Config{Self: stationCount + 1, Node: s, Database: db, Settings: engine.DefaultSettings(), ReadClock: time.Now, Logger: logger})
 	handler, err := api.NewServer(api.Config{Backend: backend, Hub: s.hub, Guard: s.guard, Logger: logger})
@@ -75,7 +76,7 @@ func TestExportHasEveryDecisionBeforeADamagedBlock(t *testing.T) {
 	operator, lastIntactID := serveDamagedDatabase(t)
 	var exported strings.Builder
 	require.ErrorContains(t, operator.Export(t.Context(), client.Filter{}, client.FormatJSONLines, &exported), "checksum")
-	require.Equal(t, "the export has the last intact decision", strings.Contains(exported.String(), lastIntactID.String()), true)
+	require.True(t, strings.Contains(exported.String(), lastIntactID.String()), "the export has the last intact decision")
 	require.NoError(t, operator.Export(t.Context(), client.Filter{Until: lastIntactID.CreatedAt()}, client.FormatJSONLines, &exported))
 }
 
@@ -92,8 +93,8 @@ func TestExportByMemberHasEveryDecisionBeforeADamagedBlock(t *testing.T) {
 			require.ErrorContains(t, err, "checksum")
 			failureCount++
 		}
-		require.Equal(t, "the export has the last intact decision", strings.Contains(exported.String(), intact.ID), true)
+		require.True(t, strings.Contains(exported.String(), intact.ID), "the export has the last intact decision")
 		require.NoError(t, operator.Export(t.Context(), client.Filter{Member: member, Until: lastIntactID.CreatedAt()}, client.FormatJSONLines, &exported))
 	}
-	require.Equal(t, "an export reaches the damaged block", failureCount > 0, true)
+	require.True(t, failureCount > 0, "an export reaches the damaged block")
 }

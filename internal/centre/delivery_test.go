@@ -11,13 +11,13 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
 
 	"github.com/pelham-grid/gonogo/internal/base/clock"
 	"github.com/pelham-grid/gonogo/internal/centre/database"
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
 	"github.com/pelham-grid/gonogo/internal/domain/fleet"
 	"github.com/pelham-grid/gonogo/internal/domain/protocol"
-	"github.com/pelham-grid/gonogo/internal/require"
 	"github.com/pelham-grid/gonogo/internal/station/feed"
 )
 
@@ -192,10 +192,10 @@ func (d *deliveryTest) requireAllDelivered() {
 		if require.NoError(d.t, err); summary == nil {
 			d.t.Fatalf("record %d of %d is not at the centre", index, len(d.records))
 		}
-		require.Equal(d.t, "member state", summary.States[0], feed.NewRecordEntry(record, stationID).Own)
-		require.Equal(d.t, "confirmation", summary.Confirmation, record.Confirmation)
+		require.Equal(d.t, feed.NewRecordEntry(record, stationID).Own, summary.States[0], "member state")
+		require.Equal(d.t, record.Confirmation, summary.Confirmation, "confirmation")
 		if record.Spec.ID.Initiator() == stationID {
-			require.Equal(d.t, "spec", summary.Spec, &record.Spec)
+			require.Equal(d.t, &record.Spec, summary.Spec, "spec")
 		}
 	}
 }
@@ -246,12 +246,12 @@ func TestLateResultOfOldDecisionSurvivesRestart(t *testing.T) {
 	d.saveRecord(unconfirmed)
 	d.now.Wall = d.now.Wall.Add(10 * time.Hour)
 	d.runFor(time.Minute)
-	require.Equal(t, "open alarms", d.db.GetAlarmCounts()[database.AlarmUnconfirmed], 1)
+	require.Equal(t, 1, d.db.GetAlarmCounts()[database.AlarmUnconfirmed], "open alarms")
 	d.saveRecord(completed)
 	d.restartStation()
 	d.runFor(time.Minute)
 	d.requireAllDelivered()
-	require.Equal(t, "open alarms", d.db.GetAlarmCounts()[database.AlarmUnconfirmed], 0)
+	require.Zero(t, d.db.GetAlarmCounts()[database.AlarmUnconfirmed], "open alarms")
 }
 
 func TestAlarmThatEndsBeforeItsDeliveryIsStillRaised(t *testing.T) {
@@ -282,8 +282,8 @@ func TestAlarmThatEndsBeforeItsDeliveryIsStillRaised(t *testing.T) {
 func requireEndedAlarmDelivered(t *testing.T, d *deliveryTest, alarm decision.EventType) {
 	t.Helper()
 	d.requireAllDelivered()
-	require.Equal(t, string(alarm)+" events", d.eventCounts[alarm], 1)
-	require.Equal(t, "open alarms", d.db.GetAlarmCounts(), [database.AlarmTypeCount]int{})
+	require.Equal(t, 1, d.eventCounts[alarm], string(alarm)+" events")
+	require.Equal(t, [database.AlarmTypeCount]int{}, d.db.GetAlarmCounts(), "open alarms")
 }
 
 func TestAlarmThatEndsDuringAnOutageSurvivesTheStationsRestart(t *testing.T) {
@@ -313,7 +313,7 @@ func TestAlarmDoesNotWaitForTheStationsDisk(t *testing.T) {
 	record.Confirmation, record.Failed = decision.ConfirmationFailed, 0b10
 	d.station.ObserveEvent(d.now, &decision.Event{Type: decision.EventFailed, View: decision.NewView(&record, stationID)})
 	d.runFor(5 * time.Second)
-	require.Equal(t, "failed events", d.eventCounts[decision.EventFailed], 1)
+	require.Equal(t, 1, d.eventCounts[decision.EventFailed], "failed events")
 }
 
 // Repeating a report for each lost acknowledgement would cost 1/0.8 times more than for lost reports alone.
@@ -355,12 +355,12 @@ func TestAlarmOvertakesBacklogThatExceedsTheOutbox(t *testing.T) {
 		failed.Confirmation, failed.Switched, failed.Failed = decision.ConfirmationFailed, 0b01, 0b10
 		d.saveRecord(failed)
 		d.runFor(5 * time.Second)
-		require.Equal(t, "open alarms", d.db.GetAlarmCounts()[database.AlarmFailed], count)
+		require.Equal(t, count, d.db.GetAlarmCounts()[database.AlarmFailed], "open alarms")
 	}
 	// The 1,904 oldest records have left the outbox, and are read from the disk last.
 	last, err := d.db.FindSummary(d.records[1900].Spec.ID)
 	require.NoError(t, err)
-	require.Equal(t, "end of the backlog while the alarms arrived", last, nil)
+	require.Nil(t, last, "end of the backlog while the alarms arrived")
 	d.runFor(10 * time.Minute)
 	d.requireAllDelivered()
 }
@@ -382,7 +382,7 @@ func TestNearlyFullDiskTakesOnlyAlarmsAndLosesNothing(t *testing.T) {
 	d.runFor(5 * time.Second)
 	stored, err := d.db.ListAll(database.Span{Limit: 2})
 	require.NoError(t, err)
-	require.Equal(t, "decisions, alarms and controller", []any{len(stored), d.db.GetAlarmCounts()[database.AlarmFailed], d.db.ListStations()[stationID].Health.HasController}, []any{1, 1, true})
+	require.Equal(t, []any{1, 1, true}, []any{len(stored), d.db.GetAlarmCounts()[database.AlarmFailed], d.db.ListStations()[stationID].Health.HasController}, "decisions, alarms and controller")
 
 	d.now.Wall = d.now.Wall.Add(2 * time.Hour)
 	d.runFor(time.Minute)
@@ -416,7 +416,7 @@ func TestChangeOfHealthArrivesWithin5Seconds(t *testing.T) {
 		d.runFor(5 * time.Second)
 		expected := d.health
 		expected.Revision = newTestFleet(t).GetRevision()
-		require.Equal(t, "health", d.db.ListStations()[stationID].Health, expected)
+		require.Equal(t, expected, d.db.ListStations()[stationID].Health, "health")
 	}
 }
 
@@ -428,7 +428,7 @@ func TestFirstReportAfterARestartHasTheRealHealth(t *testing.T) {
 	d.restartStation()
 	message, err := feed.Decode(d.station.Advance(d.now)[0].Payload)
 	require.NoError(t, err)
-	require.Equal(t, "health", message.(*feed.Report).Health, feed.Health{IsReady: true, Revision: newTestFleet(t).GetRevision()})
+	require.Equal(t, feed.Health{IsReady: true, Revision: newTestFleet(t).GetRevision()}, message.(*feed.Report).Health, "health")
 }
 
 func TestSpecIsSentAgainWhenItsDecisionEndsWhileTheCentreIsReplaced(t *testing.T) {
@@ -467,7 +467,7 @@ func TestUndeliveredRecordsOvertakeTheReplayAfterARestart(t *testing.T) {
 		d.now.Wall = d.now.Wall.Add(downtime)
 		d.restartStation()
 		d.runFor(15 * time.Second)
-		require.Equal(t, "arrival of the two records, and of the middle of the replay", []bool{d.isStored(&newest), d.isStored(&scheduled), d.isStored(&d.records[5000])}, []bool{true, true, false})
+		require.Equal(t, []bool{true, true, false}, []bool{d.isStored(&newest), d.isStored(&scheduled), d.isStored(&d.records[5000])}, "arrival of the two records, and of the middle of the replay")
 	}
 }
 
@@ -485,5 +485,5 @@ func TestNewRecordOvertakesTheBacklogOfAnOutage(t *testing.T) {
 	newest := d.newRecord(partnerID, 0)
 	d.saveRecord(newest)
 	d.runFor(15 * time.Second)
-	require.Equal(t, "arrival of the new record, and of the middle of the backlog", []bool{d.isStored(&newest), d.isStored(&d.records[3000])}, []bool{true, false})
+	require.Equal(t, []bool{true, false}, []bool{d.isStored(&newest), d.isStored(&d.records[3000])}, "arrival of the new record, and of the middle of the backlog")
 }

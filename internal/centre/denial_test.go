@@ -5,8 +5,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
-	"github.com/pelham-grid/gonogo/internal/require"
 )
 
 func TestDenialHoldsForASmallerRetryWhoseInitiatorIsCutOffAtItsOpening(t *testing.T) {
@@ -75,5 +76,5 @@ func (f *virtualFleet) requireDenial(node operatorAPI, id decision.ID) {
 	f.t.Helper()
 	other, err := f.findSwitchingAttempt(node, id)
 	require.NoError(f.t, err)
-	require.Equal(f.t, "attempt that may switch", other, decision.ID{})
+	require.Equal(f.t, decision.ID{}, other, "attempt that may switch")
 }

@@ -4,8 +4,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
-	"github.com/pelham-grid/gonogo/internal/require"
 )
 
 // pastCatchUp is longer than a station repeats its catch-up after a restart, and than the age of the decisions that it lists.
@@ -40,7 +41,7 @@ func TestReplacedDiskIsRememberedAfterARestart(t *testing.T) {
 				f.nodes[3].cutLink(time.Hour) // A centre would answer with the first decision.
 				f.nodes[4].cutLink(time.Hour)
 				_, err := f.tryOpen(replaced, order)
-				require.Equal(f.t, "error of the rerun", decision.GetErrorCode(err), decision.CodeTimeout)
+				require.Equal(f.t, decision.CodeTimeout, decision.GetErrorCode(err), "error of the rerun")
 			})
 		})
 	}
@@ -66,7 +67,7 @@ func TestCentresWithoutTheDecisionDoNotRefuteAReplacedDisk(t *testing.T) {
 		replaced.startProcess()
 		f.runFor(5 * time.Second)
 		_, err := f.tryOpen(replaced, order)
-		require.Equal(f.t, "error of the rerun", decision.GetErrorCode(err), decision.CodeTimeout)
+		require.Equal(f.t, decision.CodeTimeout, decision.GetErrorCode(err), "error of the rerun")
 	})
 }
 
@@ -114,8 +115,8 @@ func TestLookupOfAMissedDecisionAtARestartedMemberIsNoDiskLoss(t *testing.T) {
 		order.Deadline, order.ExecuteAt = 0, time.Now().Add(25*time.Second)
 		first := f.openDecision(others[0], order)
 		f.runFor(orderDuration)
-		require.Equal(f.t, "repeat", f.openDecision(intact, order), first)
+		require.Equal(f.t, first, f.openDecision(intact, order), "repeat")
 		f.runFor(5 * time.Second)
-		require.Equal(f.t, "origin of the disk", intact.disk.diskOrigin, decision.DiskOriginFirstBoot)
+		require.Equal(f.t, decision.DiskOriginFirstBoot, intact.disk.diskOrigin, "origin of the disk")
 	})
 }

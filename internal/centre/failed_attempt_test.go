@@ -4,8 +4,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
-	"github.com/pelham-grid/gonogo/internal/require"
 )
 
 func TestCentreCancelsTheRetryOfAFailedAttemptOnceALeftOutMemberHasSavedIt(t *testing.T) {
@@ -23,7 +24,7 @@ func TestCentreCancelsTheRetryOfAFailedAttemptOnceALeftOutMemberHasSavedIt(t *te
 				f.requireCode(err, decision.CodeTimeout)
 			} else {
 				require.NoError(f.t, err)
-				require.Equal(f.t, "the left-out member has saved the cancellation", leftOut.disk.records[first].CancelledAt.IsZero(), false)
+				require.False(f.t, leftOut.disk.records[first].CancelledAt.IsZero(), "the left-out member has saved the cancellation")
 			}
 			f.requireExecutionCount(1)
 		})
@@ -52,7 +53,7 @@ func TestNoDenialWhileEveryMemberOfAnEarlierRetryIsSilent(t *testing.T) {
 			third := f.runVetoedDecision(initiator, order)
 			other, err := f.findSwitchingAttempt(asked, third)
 			require.NoError(f.t, err)
-			require.Equal(f.t, "attempt that may have moved equipment", other, failed)
+			require.Equal(f.t, failed, other, "attempt that may have moved equipment")
 
 			failing[0].stopProcess()
 			failing[1].stopProcess()

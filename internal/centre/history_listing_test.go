@@ -5,11 +5,12 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/pelham-grid/gonogo/internal/centre"
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
 	"github.com/pelham-grid/gonogo/internal/domain/fleet"
 	"github.com/pelham-grid/gonogo/internal/domain/protocol"
-	"github.com/pelham-grid/gonogo/internal/require"
 	"github.com/pelham-grid/gonogo/internal/station/feed"
 )
 
@@ -38,11 +39,11 @@ func TestCentreListsEveryDecisionThatAStationHasStored(t *testing.T) {
 	for from, isDone := (decision.ID{}), false; !isDone; isDone = from.IsZero() {
 		// A request is its kind, the cursor and the latest creation time. A page is its kind, a flag, the cursor, the next one and the IDs.
 		answers := centre.AnswerRecoveryRequest(s.db, feed.Envelope{Peer: station, Payload: slices.Concat([]byte{historyRequestKind}, from[:], []byte{0})})
-		require.Equal(t, "answer count", len(answers), 1)
+		require.Equal(t, 1, len(answers), "answer count")
 		from = decision.ID(answers[0].Payload[2+idBytes:])
 		for id := range slices.Chunk(answers[0].Payload[2+2*idBytes:], idBytes) {
 			listed = append(listed, decision.ID(id))
 		}
 	}
-	require.Equal(t, "listed IDs", listed, expected)
+	require.Equal(t, expected, listed, "listed IDs")
 }

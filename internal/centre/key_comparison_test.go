@@ -5,10 +5,11 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
 	"github.com/pelham-grid/gonogo/internal/domain/fleet"
 	"github.com/pelham-grid/gonogo/internal/domain/protocol"
-	"github.com/pelham-grid/gonogo/internal/require"
 )
 
 func TestRepeatAtAnotherNodeIsComparedInFull(t *testing.T) {
@@ -22,12 +23,12 @@ func TestRepeatAtAnotherNodeIsComparedInFull(t *testing.T) {
 			for _, node := range []operatorAPI{f.stations[0], f.stations[1], f.centres[1]} {
 				_, err := f.tryOpen(node, other)
 				f.requireCode(err, decision.CodeConflict)
-				require.Equal(f.t, "repeat", f.openDecision(node, order), first)
+				require.Equal(f.t, first, f.openDecision(node, order), "repeat")
 			}
 			order.Vote = protocol.VoteYes
-			require.Equal(f.t, "repeat with the other station's own vote", f.openDecision(f.stations[1], order), first)
+			require.Equal(f.t, first, f.openDecision(f.stations[1], order), "repeat with the other station's own vote")
 			f.stations[0].stopProcess()
-			require.Equal(f.t, "repeat without the initiator", f.openDecision(f.stations[1], order), first)
+			require.Equal(f.t, first, f.openDecision(f.stations[1], order), "repeat without the initiator")
 		})
 	}
 }
@@ -35,7 +36,7 @@ func TestRepeatAtAnotherNodeIsComparedInFull(t *testing.T) {
 func TestKeyWithTheDigestOfAnotherGetsNoOtherDecision(t *testing.T) {
 	t.Parallel()
 	const firstKey, collidingKey = "order-4770999", "order-16166905"
-	require.Equal(t, "digest", decision.DeriveIDSuffix(collidingKey, [decision.IDRandomBytes]byte{}), decision.DeriveIDSuffix(firstKey, [decision.IDRandomBytes]byte{}))
+	require.Equal(t, decision.DeriveIDSuffix(firstKey, [decision.IDRandomBytes]byte{}), decision.DeriveIDSuffix(collidingKey, [decision.IDRandomBytes]byte{}), "digest")
 	for _, isAtCentre := range []bool{true, false} {
 		runVirtualFleet(t, 3, func(f *virtualFleet) {
 			order := buildOrder(f.stations...)
@@ -82,8 +83,8 @@ func TestRerunIsNotInvalidIfOnlyARenamedMemberHoldsTheStep(t *testing.T) {
 		f.nodes[len(f.stations)].startProcess()
 		f.runFor(5 * time.Second)
 		_, err = f.tryOpen(f.centres[2], order)
-		require.Equal(f.t, "the centre refuses the rerun as invalid", decision.GetErrorCode(err) == decision.CodeInvalid, false)
-		require.Equal(f.t, "repeat", f.openDecision(f.stations[3], order), first)
+		require.False(f.t, decision.GetErrorCode(err) == decision.CodeInvalid, "the centre refuses the rerun as invalid")
+		require.Equal(f.t, first, f.openDecision(f.stations[3], order), "repeat")
 	})
 }
 
@@ -128,7 +129,7 @@ func TestRerunAfterEveryMemberHasLostItsDiskGetsTheDecisionFromACentre(t *testin
 			}
 			view, _ := f.tryOpen(pair[0], buildOrder(pair...))
 			f.requireExecutionCount(1)
-			require.Equal(f.t, "repeat", view.Spec.ID, first)
+			require.Equal(f.t, first, view.Spec.ID, "repeat")
 		})
 	}
 }

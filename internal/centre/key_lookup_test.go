@@ -4,8 +4,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
-	"github.com/pelham-grid/gonogo/internal/require"
 )
 
 func TestGetByKeyFindsTheReportedDecisionAndOpensNone(t *testing.T) {
@@ -17,8 +18,8 @@ func TestGetByKeyFindsTheReportedDecisionAndOpensNone(t *testing.T) {
 
 	view, err := s.centre.GetByKey(t.Context(), "order-7")
 	require.NoError(t, err)
-	require.Equal(t, "decision of the used key", view.Spec.ID, record.Spec.ID)
+	require.Equal(t, record.Spec.ID, view.Spec.ID, "decision of the used key")
 	_, err = s.centre.GetByKey(t.Context(), "order-8")
-	require.Equal(t, "error for an unused key", decision.GetErrorCode(err), decision.CodeNotFound)
-	require.Equal(t, "decisions opened", s.countOpened(), 0)
+	require.Equal(t, decision.CodeNotFound, decision.GetErrorCode(err), "error for an unused key")
+	require.Zero(t, s.countOpened(), "decisions opened")
 }

@@ -5,8 +5,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/pelham-grid/gonogo/internal/base/testutil"
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
-	"github.com/pelham-grid/gonogo/internal/require"
 )
 
 // Only the clocks order a retry and a denial that its initiator has not answered.
@@ -24,6 +24,6 @@ func TestKnownIssueRetryWithinTheClockMarginOfAMissedDenialIsRefused(t *testing.
 		if f.runFor(orderDuration); f.getView(initiator, id).Reason == decision.ReasonRefused {
 			violation = errors.New("a retry that was requested after the denial was refused")
 		}
-		require.KnownIssue(f.t, violation)
+		testutil.RequireKnownIssue(f.t, violation)
 	})
 }

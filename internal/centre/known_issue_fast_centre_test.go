@@ -5,8 +5,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/pelham-grid/gonogo/internal/base/testutil"
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
-	"github.com/pelham-grid/gonogo/internal/require"
 	"github.com/pelham-grid/gonogo/internal/station/feed"
 )
 
@@ -25,6 +25,6 @@ func TestKnownIssueStationThatMissedAFastCentresCancellationCannotRetry(t *testi
 		if f.runFor(orderDuration); f.getView(group[2], retry).Reason == decision.ReasonCancelled {
 			violation = errors.New("a retry that was requested 30 s after the cancellation ended as cancelled")
 		}
-		require.KnownIssue(f.t, violation)
+		testutil.RequireKnownIssue(f.t, violation)
 	})
 }

@@ -5,9 +5,11 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
+	"github.com/pelham-grid/gonogo/internal/base/testutil"
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
 	"github.com/pelham-grid/gonogo/internal/domain/fleet"
-	"github.com/pelham-grid/gonogo/internal/require"
 )
 
 func TestKnownIssueCancelledOrderCannotDropADeadMemberBeforeCommitAt(t *testing.T) {
@@ -18,7 +20,7 @@ func TestKnownIssueCancelledOrderCannotDropADeadMemberBeforeCommitAt(t *testing.
 		f.runFor(time.Second)
 		require.NoError(f.t, f.tryCancel(f.stations[2], first))
 		_, err := f.tryOpen(f.stations[2], buildExplicitRetry(first, f.stations[2:4]...))
-		require.KnownIssue(f.t, err)
+		testutil.RequireKnownIssue(f.t, err)
 		f.requireCode(err, decision.CodeConflict)
 	})
 }
@@ -30,7 +32,7 @@ func TestKnownIssueLowerIDOfAPairCannotReplaceItsDeadInitiator(t *testing.T) {
 		f.runFor(orderDuration)
 		f.stations[4].stopProcess()
 		_, err := f.tryOpen(f.stations[3], buildExplicitRetry(first, f.stations[2:4]...))
-		require.KnownIssue(f.t, err)
+		testutil.RequireKnownIssue(f.t, err)
 		f.requireCode(err, decision.CodeConflict)
 	})
 }
@@ -60,6 +62,6 @@ func TestKnownIssueRerunIsInvalidAfterAnUnnoticedDiskLossWhileARenamedMemberIsDo
 		if _, err := f.tryOpen(f.stations[3], order); decision.GetErrorCode(err) == decision.CodeInvalid {
 			violation = err
 		}
-		require.KnownIssue(f.t, violation)
+		testutil.RequireKnownIssue(f.t, violation)
 	})
 }

@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/pelham-grid/gonogo/internal/require"
+	"github.com/pelham-grid/gonogo/internal/base/testutil"
 )
 
 func TestKnownIssueRepeatAfterADiskLossNamesADecisionWithoutARecord(t *testing.T) {
@@ -29,5 +29,5 @@ func TestKnownIssueRepeatAfterADiskLossNamesADecisionWithoutARecord(t *testing.T
 			}
 		})
 	}
-	require.KnownIssue(t, violation)
+	testutil.RequireKnownIssue(t, violation)
 }

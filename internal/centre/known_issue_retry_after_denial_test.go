@@ -4,8 +4,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/pelham-grid/gonogo/internal/base/testutil"
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
-	"github.com/pelham-grid/gonogo/internal/require"
 )
 
 // The centre gives its request the earliest time that it can have had at the member.
@@ -19,7 +19,7 @@ func TestKnownIssueRetryAtASlowCentreRightAfterADenialIsRefused(t *testing.T) {
 		first := f.runVetoedDecision(f.stations[2], buildOrder(f.stations[2:]...))
 		f.requireDenial(f.centres[0], first)
 		_, err := f.tryOpen(f.centres[0], buildExplicitRetry(first, f.stations[2:]...))
-		require.KnownIssue(f.t, err)
+		testutil.RequireKnownIssue(f.t, err)
 		f.requireCode(err, decision.CodeConflict)
 	})
 }

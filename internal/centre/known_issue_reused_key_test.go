@@ -4,7 +4,7 @@ import (
 	"errors"
 	"testing"
 
-	"github.com/pelham-grid/gonogo/internal/require"
+	"github.com/pelham-grid/gonogo/internal/base/testutil"
 )
 
 func TestKnownIssueKeyReusedAtAnotherStationStopsAutomaticRetries(t *testing.T) {
@@ -22,6 +22,6 @@ func TestKnownIssueKeyReusedAtAnotherStationStopsAutomaticRetries(t *testing.T) 
 		if f.runFor(orderDuration); len(f.executed) == 0 {
 			violation = errors.New("the automatic retry of another request with an equal key has not switched")
 		}
-		require.KnownIssue(f.t, violation)
+		testutil.RequireKnownIssue(f.t, violation)
 	})
 }

@@ -4,8 +4,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
-	"github.com/pelham-grid/gonogo/internal/require"
 )
 
 func TestLeftOutMemberDoesNotConfirmACancellationBetweenAutomaticRetries(t *testing.T) {
@@ -60,7 +61,7 @@ func TestUnnoticedDiskLossDeniesNoSwitchWhileTheOtherMembersAreSilent(t *testing
 		other, err := f.findSwitchingAttempt(initiator, repeat)
 		require.NoError(f.t, err)
 		_, isExecuted := f.executed[other]
-		require.Equal(f.t, "a centre names the executed attempt", isExecuted, true)
+		require.True(f.t, isExecuted, "a centre names the executed attempt")
 		initiator.cutLink(time.Hour)
 		f.runFor(time.Second)
 		_, err = f.findSwitchingAttempt(initiator, repeat)
@@ -109,7 +110,7 @@ func TestCentreRefusesWithoutWaitingForADeadMember(t *testing.T) {
 		f.stations[2].stopProcess()
 		_, err := f.tryOpen(f.centres[0], order)
 		f.requireCode(err, decision.CodeInfeasible)
-		require.Equal(f.t, "a refusal within 200 ms", time.Since(startedAt) < 200*time.Millisecond, true)
+		require.True(f.t, time.Since(startedAt) < 200*time.Millisecond, "a refusal within 200 ms")
 	})
 }
 
@@ -144,6 +145,6 @@ func TestTowerWithEmptyDisksGetsItsDecisionFromACentreUnasked(t *testing.T) {
 		f.runFor(30 * time.Second)
 		record, _, err := f.stations[2].disk.FindRecord(id)
 		require.NoError(f.t, err)
-		require.Equal(f.t, "outcome on the new disk", string(record.Outcome), string(decision.StatusGo))
+		require.Equal(f.t, string(decision.StatusGo), string(record.Outcome), "outcome on the new disk")
 	})
 }

@@ -5,10 +5,11 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/pelham-grid/gonogo/internal/base/clock"
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
 	"github.com/pelham-grid/gonogo/internal/domain/protocol"
-	"github.com/pelham-grid/gonogo/internal/require"
 )
 
 // Each test here has two runs that the initiator of the retry cannot tell apart. The retry is a wrong switch in one of them.
@@ -30,7 +31,7 @@ func TestCancelledOrderKeepsASilentMemberUntilCommitAt(t *testing.T) {
 			}
 			f.runFor(400 * time.Millisecond)
 			silent.cutLink(time.Hour)
-			require.Equal(f.t, "the vote is missing", slices.Contains(f.getView(initiator, first).MissingVotes, silent.row.ID), true)
+			require.True(f.t, slices.Contains(f.getView(initiator, first).MissingVotes, silent.row.ID), "the vote is missing")
 			require.NoError(f.t, f.tryCancel(initiator, first))
 			_, err := f.tryOpen(initiator, buildExplicitRetry(first, f.stations[2:4]...))
 			f.requireCode(err, decision.CodeConflict)

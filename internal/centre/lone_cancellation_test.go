@@ -4,10 +4,11 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/pelham-grid/gonogo/internal/base/clock"
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
 	"github.com/pelham-grid/gonogo/internal/domain/protocol"
-	"github.com/pelham-grid/gonogo/internal/require"
 )
 
 // openAndCutOff cuts the third of four stations off once all have voted, and returns the decision and the other stations.
@@ -61,7 +62,7 @@ func TestMemberThatLacksAVoteNeedsAQuorumToCancel(t *testing.T) {
 			slow.vote = protocol.VoteYes
 			f.openDecision(f.stations[1], buildExplicitRetry(first, f.stations[0], f.stations[1], slow))
 			f.requireCode(f.tryCancel(map[bool]operatorAPI{true: f.centres[0], false: leftOut}[isAtCentre], first), decision.CodeTimeout)
-			require.Equal(f.t, "reason", f.getView(leftOut, first).Reason, decision.ReasonCancelled)
+			require.Equal(f.t, decision.ReasonCancelled, f.getView(leftOut, first).Reason, "reason")
 			f.requireExecutionCount(1)
 		})
 	}
@@ -125,7 +126,7 @@ func TestMemberCountsForACancellationOnlyOnceItHasSavedIt(t *testing.T) {
 			canceller.stopProcess()
 			asked.extraSyncTime = 0
 			asked.startProcess()
-			require.Equal(f.t, "the asked member has saved the cancellation", new(asked.disk.records[first]).IsCancelled(), false)
+			require.False(f.t, new(asked.disk.records[first]).IsCancelled(), "the asked member has saved the cancellation")
 			f.requireCode(err, decision.CodeTimeout)
 			f.requireExecutionCount(0) // A restarted member does not count in the quorum of an earlier retry.
 		})
@@ -211,7 +212,7 @@ func TestCancellationIsSavedByMembersThatMissedTheDecision(t *testing.T) {
 				for _, member := range absent {
 					member.partition, member.extraSyncTime = 0, syncTime
 				}
-				require.Equal(f.t, "records at the absent members", len(absent[0].disk.records)+len(absent[1].disk.records), 0)
+				require.Zero(f.t, len(absent[0].disk.records)+len(absent[1].disk.records), "records at the absent members")
 				err := f.tryCancel(map[bool]operatorAPI{true: f.centres[0], false: holder}[isAtCentre], first)
 				if syncTime > 0 {
 					f.requireCode(err, decision.CodeTimeout)
@@ -219,7 +220,7 @@ func TestCancellationIsSavedByMembersThatMissedTheDecision(t *testing.T) {
 				}
 				require.NoError(f.t, err)
 				isSavedTwice := !absent[0].disk.records[first].CancelledAt.IsZero() || !absent[1].disk.records[first].CancelledAt.IsZero()
-				require.Equal(f.t, "a second member has saved the cancellation", isSavedTwice, true)
+				require.True(f.t, isSavedTwice, "a second member has saved the cancellation")
 			})
 		}
 	}
@@ -303,7 +304,7 @@ func TestYesEndsASmallerRetryThatTheMemberHasNotVotedIn(t *testing.T) {
 		slow.startCall(func(now clock.Now) error { return slow.engine.CastVote(now, whole, protocol.VoteYes, "") })
 		f.runFor(time.Second)
 		view := f.getView(slow, smaller)
-		require.Equal(f.t, "reason", view.Reason, decision.ReasonDuplicate)
-		require.Equal(f.t, "note", view.Note, whole.String())
+		require.Equal(f.t, decision.ReasonDuplicate, view.Reason, "reason")
+		require.Equal(f.t, whole.String(), view.Note, "note")
 	})
 }

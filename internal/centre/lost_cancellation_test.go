@@ -4,8 +4,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
-	"github.com/pelham-grid/gonogo/internal/require"
 )
 
 // A member that has missed the centre's call learns of the cancellation from a notice, which is dated before the retry.
@@ -30,7 +31,7 @@ func TestCancellationHoldsThroughAMemberThatHasOnlyItsNotice(t *testing.T) {
 			node.startProcess() // The relay and the centre drop the calls that they hold.
 		}
 		f.runFor(12 * time.Second)
-		require.Equal(f.t, "the member has the notice", notified.disk.records[cancelled].CancelledAt.IsZero(), false)
+		require.False(f.t, notified.disk.records[cancelled].CancelledAt.IsZero(), "the member has the notice")
 		for _, station := range savers {
 			station.replaceDisk()
 		}

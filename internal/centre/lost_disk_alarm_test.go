@@ -5,8 +5,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
-	"github.com/pelham-grid/gonogo/internal/require"
 )
 
 func TestCentreReturnsAnOldOpenAlarmToAReplacedDisk(t *testing.T) {
@@ -33,7 +34,7 @@ func TestCentreReturnsAnOldOpenAlarmToAReplacedDisk(t *testing.T) {
 				replaced.disk = newVirtualDisk()
 				replaced.startProcess()
 				f.runFor(2 * time.Minute)
-				require.Equal(t, "confirmation on the new disk", replaced.disk.records[id].Confirmation, decision.ConfirmationFailed)
+				require.Equal(t, decision.ConfirmationFailed, replaced.disk.records[id].Confirmation, "confirmation on the new disk")
 			})
 		})
 	}

@@ -5,10 +5,11 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
 	"github.com/pelham-grid/gonogo/internal/domain/fleet"
 	"github.com/pelham-grid/gonogo/internal/domain/protocol"
-	"github.com/pelham-grid/gonogo/internal/require"
 	"github.com/pelham-grid/gonogo/internal/station/feed"
 )
 
@@ -38,7 +39,7 @@ func TestMemberThatLostARetryWithGoConfirmsNoCancellation(t *testing.T) {
 		retry.VoteTime, retry.CancelTime, retry.RideThrough, retry.Deadline = 0, nil, 20*time.Second, 28*time.Second
 		id := f.openDecision(f.stations[2], retry)
 		f.runFor(8 * time.Second)
-		require.Equal(f.t, "group of the retry", f.getView(f.stations[2], id).Group, protocol.GroupAllGo)
+		require.Equal(f.t, protocol.GroupAllGo, f.getView(f.stations[2], id).Group, "group of the retry")
 		f.stations[4].replaceDisk()
 		f.runFor(8 * time.Second)
 		f.requireCode(f.tryCancel(f.stations[4], first), decision.CodeTooLate)
@@ -91,7 +92,7 @@ func TestCentreDeniesASwitchOnceItHasTheReportOfEachRetry(t *testing.T) {
 			f.runFor(time.Minute)
 			other, err := f.findSwitchingAttempt(f.centres[0], first)
 			require.NoError(f.t, err)
-			require.Equal(f.t, "attempt that may switch", other, expected)
+			require.Equal(f.t, expected, other, "attempt that may switch")
 			restoreReports()
 		}
 	})
@@ -109,7 +110,7 @@ func TestCentreKeepsAVetoBesideAMemberThatWasDrained(t *testing.T) {
 		}
 		view, err := s.centre.Get(t.Context(), drained.Spec.ID)
 		require.NoError(t, err)
-		require.Equal(t, "reason and note", []any{view.Reason, view.Note}, []any{decision.ReasonVetoed, cancellationNote})
+		require.Equal(t, []any{decision.ReasonVetoed, cancellationNote}, []any{view.Reason, view.Note}, "reason and note")
 	}
 }
 
@@ -123,7 +124,7 @@ func TestRerunIsARepeatAfterAMemberHasBecomeARelay(t *testing.T) {
 		rows[2].RelayOnly = true
 		f.replaceFleet(rows, f.stations[:2])
 		for _, node := range []operatorAPI{f.stations[1], f.centres[0]} {
-			require.Equal(f.t, "decision of the rerun", f.openDecision(node, order), first)
+			require.Equal(f.t, first, f.openDecision(node, order), "decision of the rerun")
 		}
 	})
 }
@@ -142,7 +143,7 @@ func TestMemberThatLostItsOwnRetryFindsItAtTheReplacement(t *testing.T) {
 		f.runFor(6 * time.Second)
 		other, err := f.findSwitchingAttempt(initiator, first)
 		require.NoError(f.t, err)
-		require.Equal(f.t, "attempt that may switch", other, id)
+		require.Equal(f.t, id, other, "attempt that may switch")
 		replacement.cutLink(time.Hour)
 		f.runFor(time.Second)
 		_, err = f.findSwitchingAttempt(initiator, first)
@@ -169,6 +170,6 @@ func TestKeyDoesNotSwitchAgainAfterAMemberHasGotANewID(t *testing.T) {
 		f.runFor(15 * time.Second)
 		repeat := f.openDecision(f.stations[3], order)
 		f.requireExecutionCount(1)
-		require.Equal(f.t, "reason at the returned station", f.getView(f.stations[3], repeat).Reason, decision.ReasonDuplicate)
+		require.Equal(f.t, decision.ReasonDuplicate, f.getView(f.stations[3], repeat).Reason, "reason at the returned station")
 	})
 }

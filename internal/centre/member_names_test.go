@@ -6,9 +6,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
 	"github.com/pelham-grid/gonogo/internal/domain/fleet"
-	"github.com/pelham-grid/gonogo/internal/require"
 )
 
 func TestOrderIsRefusedWhileTheCentreNamesOtherStations(t *testing.T) {
@@ -44,13 +45,13 @@ func TestOrderIsRefusedWhileTheCentreNamesOtherStations(t *testing.T) {
 		require.ErrorContains(f.t, err, "other names")
 		f.runCall(func(ctx context.Context) { _, err = f.centres[0].Plan(ctx, affected) })
 		require.ErrorContains(f.t, err, "other names")
-		require.Equal(f.t, "repeat", f.openDecision(f.centres[1], earlier), earlierID)
+		require.Equal(f.t, earlierID, f.openDecision(f.centres[1], earlier), "repeat")
 		f.openDecision(f.centres[0], buildKeyedOrder("unaffected", f.stations[0], f.stations[3]))
 		f.requireExecutionCount(2)
 
 		replaceFleet(swapped)
 		id := f.openDecision(f.centres[0], affected)
 		f.requireExecutionCount(3)
-		require.Equal(f.t, "members after the centre's reload", f.executed[id].spec.Members, []fleet.StationID{1, 3})
+		require.Equal(f.t, []fleet.StationID{1, 3}, f.executed[id].spec.Members, "members after the centre's reload")
 	})
 }

@@ -4,10 +4,11 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
 	"github.com/pelham-grid/gonogo/internal/domain/fleet"
 	"github.com/pelham-grid/gonogo/internal/domain/protocol"
-	"github.com/pelham-grid/gonogo/internal/require"
 	"github.com/pelham-grid/gonogo/internal/station/feed"
 )
 
@@ -25,10 +26,10 @@ func TestAnotherMemberPlansAndOpensAndEverySilentOneIsNamed(t *testing.T) {
 	s.setDownStations(silent...)
 	plans, err := s.centre.Plan(t.Context(), request)
 	require.NoError(t, err)
-	require.Equal(t, "unreachable members of the plan", plans.Chosen.Unreachable, silent)
+	require.Equal(t, silent, plans.Chosen.Unreachable, "unreachable members of the plan")
 	view, _, err := s.centre.Open(t.Context(), request)
 	require.NoError(t, err)
-	require.Equal(t, "initiator and unreachable members", []any{view.Spec.ID.Initiator(), view.Unreachable}, []any{fleet.StationID(6), silent})
+	require.Equal(t, []any{fleet.StationID(6), silent}, []any{view.Spec.ID.Initiator(), view.Unreachable}, "initiator and unreachable members")
 }
 
 func TestRetryGoesToAMemberOfThePreviousAttempt(t *testing.T) {
@@ -39,7 +40,7 @@ func TestRetryGoesToAMemberOfThePreviousAttempt(t *testing.T) {
 	retry.RetryOf, retry.IdempotencyKey = previous.Spec.ID, ""
 	view, _, err := s.centre.Open(t.Context(), retry)
 	require.NoError(t, err)
-	require.Equal(t, "initiator", view.Spec.ID.Initiator(), 3)
+	require.EqualValues(t, 3, view.Spec.ID.Initiator(), "initiator")
 }
 
 func TestRefusalByAnotherMemberDoesNotDenyAnUnansweredCall(t *testing.T) {
@@ -71,7 +72,7 @@ func TestKeyOfANoGoIsLookedUpAtAMemberAndOpensNothing(t *testing.T) {
 		})
 		view, isRepeat, err := s.centre.Open(t.Context(), request)
 		require.NoError(t, err)
-		require.Equal(t, "ID and isRepeat", []any{view.Spec.ID, isRepeat}, []any{expected, true})
+		require.Equal(t, []any{expected, true}, []any{view.Spec.ID, isRepeat}, "ID and isRepeat")
 	}
 	requireRepeat(&feed.Reply{Refusal: decision.NewError(decision.CodeNotFound, "", "unknown")}, duplicate.Spec.ID)
 	requireRepeat(&feed.Reply{IsRepeat: true, Entry: feed.NewRecordEntry(&first, 1)}, first.Spec.ID)

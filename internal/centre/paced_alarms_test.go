@@ -4,9 +4,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/pelham-grid/gonogo/internal/centre/database"
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
-	"github.com/pelham-grid/gonogo/internal/require"
 )
 
 // narrowReportRate is less than the reports to an unreachable centre take.
@@ -28,7 +29,7 @@ func TestFewAlarmsDoNotWaitForTheReportRate(t *testing.T) {
 	d.station.SetReportRate(d.now, narrowReportRate)
 	d.saveFailedRecords(6)
 	d.runFor(time.Second)
-	require.Equal(t, "open alarms", d.db.GetAlarmCounts()[database.AlarmFailed], 6)
+	require.Equal(t, 6, d.db.GetAlarmCounts()[database.AlarmFailed], "open alarms")
 }
 
 func TestOutageOfACentreDoesNotDelayLaterAlarms(t *testing.T) {
@@ -43,5 +44,5 @@ func TestOutageOfACentreDoesNotDelayLaterAlarms(t *testing.T) {
 	d.runFor(20 * time.Second)
 	d.saveFailedRecords(3)
 	d.runFor(time.Second)
-	require.Equal(t, "open alarms", d.db.GetAlarmCounts()[database.AlarmFailed], 5)
+	require.Equal(t, 5, d.db.GetAlarmCounts()[database.AlarmFailed], "open alarms")
 }

@@ -4,9 +4,9 @@ import (
 	"net/http"
 	"testing"
 
+	"github.com/pelham-grid/gonogo/internal/base/testutil"
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
 	"github.com/pelham-grid/gonogo/internal/domain/protocol"
-	"github.com/pelham-grid/gonogo/internal/require"
 	"github.com/pelham-grid/gonogo/internal/testbed/browsertest"
 )
 
@@ -45,7 +45,7 @@ func TestPageRecognisesARetypedAction(t *testing.T) {
 	f.interceptRequests("POST /v1/decisions", withholdResponse)
 	f.reviewAction()
 	f.page.Click("#confirm")
-	require.WaitUntil(t, "the request has reached a member", func() bool { return f.countOpened() == 1 })
+	testutil.WaitUntil(t, "the request has reached a member", func() bool { return f.countOpened() == 1 })
 	f.interceptor.Store(nil)
 	f.reloadPage()
 	f.page.WaitForText("[data-request=opened]", "close tie")

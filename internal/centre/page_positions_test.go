@@ -6,10 +6,11 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/pelham-grid/gonogo/client"
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
 	"github.com/pelham-grid/gonogo/internal/domain/protocol"
-	"github.com/pelham-grid/gonogo/internal/require"
 	"github.com/pelham-grid/gonogo/internal/station/feed"
 	"github.com/pelham-grid/gonogo/internal/testbed/browsertest"
 )
@@ -27,7 +28,7 @@ func TestPageShowsAndResolvesAConflictingResult(t *testing.T) {
 	f.saveReports(f.newReport(2, conflicting))
 	f.page.Click("[data-alarm=conflicting_result] .entry")
 	f.page.WaitForText(selectEquipmentCell(1), "switched")
-	require.Equal(t, "result", f.readText("#detail .result.bad"), "Conflicting result")
+	require.Equal(t, "Conflicting result", f.readText("#detail .result.bad"), "result")
 	f.page.WaitForText(selectEquipmentCell(2)+".error", "conflicting")
 
 	f.page.Click("#alarms .resolve")
@@ -36,7 +37,7 @@ func TestPageShowsAndResolvesAConflictingResult(t *testing.T) {
 	f.page.TypeText("#note", "found open\r")
 	f.page.WaitForText("#cause", "Found not switched at Station <2>")
 	f.page.WaitForText("#history-list", "Found not switched")
-	require.Equal(t, "green badge", f.readText(".badge.good"), "")
+	require.Zero(t, f.readText(".badge.good"), "green badge")
 	f.page.SaveScreenshot()
 }
 
@@ -49,7 +50,7 @@ func TestPageShowsEveryResolution(t *testing.T) {
 	}
 	f.saveRecord(record)
 	f.page.Click("#history-list .entry")
-	require.Equal(t, "result", f.readText("#detail .result.bad"), "Found not switched")
+	require.Equal(t, "Found not switched", f.readText("#detail .result.bad"), "result")
 	f.page.WaitForText("#detail", "by second@South: “found open”")
 	f.page.WaitForText(selectEquipmentCell(2)+".error", "manual: switchedmanual: not switched")
 	f.page.RequireNoOverflow()
@@ -64,7 +65,7 @@ func TestPageShowsNoGreenResultForALateSwitch(t *testing.T) {
 	entry.Missed = 0b010
 	f.saveReports(f.newReport(2, entry))
 	f.page.Click("[data-alarm=missed] .entry")
-	require.Equal(t, "result", f.readText("#detail .result.bad"), "Missed its time")
+	require.Equal(t, "Missed its time", f.readText("#detail .result.bad"), "result")
 	f.page.WaitForText(selectEquipmentCell(2)+".error", "outside the window")
 
 	entry = feed.NewRecordEntry(record, 3)
@@ -79,7 +80,7 @@ func TestPageNamesUnknownPositionsBesideAFailure(t *testing.T) {
 	record.Failed = 0b010
 	f.saveRecord(record, 2, 3)
 	f.page.Click("[data-alarm=failed] .entry")
-	require.Equal(t, "cause", f.readText("#cause"), "Did not switch at Station <2> · No result from Station <3>")
+	require.Equal(t, "Did not switch at Station <2> · No result from Station <3>", f.readText("#cause"), "cause")
 	f.page.WaitForText("[data-alarm=failed]", "Position unknown at Station <3>")
 }
 
@@ -90,11 +91,11 @@ func TestPageNeedsProofThatNoAttemptSwitched(t *testing.T) {
 	f.setDownStations(1, 2, 3)
 	f.page.Click("#history-list .entry")
 	f.page.WaitForText(selectEquipmentCell(2), "not")
-	require.Equal(t, "position while no member answers", f.readText(selectEquipmentCell(2)), "not by this attempt")
+	require.Equal(t, "not by this attempt", f.readText(selectEquipmentCell(2)), "position while no member answers")
 	f.page.WaitForText("#detail", "No answer: another attempt may switch")
 	f.setDownStations()
 	f.page.WaitForText("#detail", "Nothing has switched")
-	require.Equal(t, "proven position", f.readText(selectEquipmentCell(2)), "not switched")
+	require.Equal(t, "not switched", f.readText(selectEquipmentCell(2)), "proven position")
 
 	retry := f.newIncident(decision.ConfirmationCompleted)
 	retry.Spec.RetryOf, retry.Spec.InheritedTag = vetoed.Spec.ID, vetoed.Spec.GetActionTag()
@@ -127,5 +128,5 @@ func TestPageResolvesNothingOverANewerResult(t *testing.T) {
 	f.page.WaitForText("#message", "Resolved")
 	resolved, err := f.client.Get(t.Context(), record.Spec.ID.String(), 0)
 	require.NoError(t, err)
-	require.Equal(t, "manual results", resolved.Resolution.ManualResults, []client.ManualResult{{Station: formatStationName(3), Result: client.ResultFailed}})
+	require.Equal(t, []client.ManualResult{{Station: formatStationName(3), Result: client.ResultFailed}}, resolved.Resolution.ManualResults, "manual results")
 }

@@ -6,7 +6,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/pelham-grid/gonogo/internal/require"
+	"github.com/stretchr/testify/require"
+
+	"github.com/pelham-grid/gonogo/internal/base/testutil"
 	"github.com/pelham-grid/gonogo/internal/testbed/browsertest"
 )
 
@@ -15,7 +17,7 @@ func TestPageKeepsAWaitingRequestAcrossAReload(t *testing.T) {
 	f.interceptRequests("POST /v1/decisions", withholdResponse)
 	f.reviewAction()
 	f.page.Click("#confirm")
-	require.WaitUntil(t, "the request has reached a member", func() bool { return f.countOpened() == 1 })
+	testutil.WaitUntil(t, "the request has reached a member", func() bool { return f.countOpened() == 1 })
 	f.interceptor.Store(nil)
 	f.reloadPage()
 	f.page.WaitForText("[data-request=opened]", "Pendingclose tie")
@@ -25,14 +27,14 @@ func TestPageKeepsAWaitingRequestAcrossAReload(t *testing.T) {
 	f.page.WaitForText("#confirmation", "An earlier request has already opened this action:Switched")
 	f.page.Click("#confirm")
 	f.page.WaitUntil(`document.activeElement.id === "open-again"`)
-	require.Equal(t, "decisions after a second confirmation", f.countOpened(), 1)
+	require.Equal(t, 1, f.countOpened(), "decisions after a second confirmation")
 	f.page.RequireNoOverflow()
 	f.page.SaveScreenshot()
 
 	f.page.Click("#open-again")
 	f.page.Click("#confirm")
 	f.page.WaitForText("#detail", "Pendingclose tie")
-	require.Equal(t, "decisions after a deliberate second use", f.countOpened(), 2)
+	require.Equal(t, 2, f.countOpened(), "decisions after a deliberate second use")
 	f.page.WaitUntil(`document.getElementById("request-section").hidden`)
 }
 
@@ -52,7 +54,7 @@ func TestPageDeletesARequestOnceItHasShownTheEnd(t *testing.T) {
 	f.reviewAction()
 	f.page.Click("#confirm")
 	f.page.WaitForText("#message", "“close tie”")
-	require.Equal(t, "decisions after a later use of the text", f.countOpened(), 2)
+	require.Equal(t, 2, f.countOpened(), "decisions after a later use of the text")
 }
 
 func TestPageKeepsARequestThatIsAnsweredJustBeforeAReload(t *testing.T) {
@@ -68,7 +70,7 @@ func TestPageKeepsARequestThatIsAnsweredJustBeforeAReload(t *testing.T) {
 	f.page.Click("#confirm")
 	f.page.WaitForText("#detail", "Switched")
 	f.reloadPage()
-	require.Equal(t, "saved requests", browsertest.Evaluate[int](f.page, "localStorage.length"), 1)
+	require.Equal(t, 1, browsertest.Evaluate[int](f.page, "localStorage.length"), "saved requests")
 	f.page.WaitForText("[data-request=opened]", "Switchedclose tie")
 }
 
@@ -93,7 +95,7 @@ func TestPageRepeatsAnUnansweredRequestAfterAReload(t *testing.T) {
 	f.page.Click(".repeat")
 	f.page.Click("#confirm")
 	f.page.WaitForText("#message", "Nothing new was opened")
-	require.Equal(t, "decisions", f.countOpened(), 1)
+	require.Equal(t, 1, f.countOpened(), "decisions")
 }
 
 func TestPageOpensAfterALostRequestIsDismissed(t *testing.T) {
@@ -129,12 +131,12 @@ func TestPageTakesNoResponseOfAProxyForARefusal(t *testing.T) {
 		f.interceptRequests("POST /v1/decisions", replaceResponse(response.status, response.body))
 		f.page.Click("#confirm")
 		f.page.WaitUntil(`document.querySelector("dialog [role=alert]").textContent`)
-		require.Equal(t, "the warning after "+response.body, strings.Contains(f.readText("dialog [role=alert]"), "The decision may be open"), true)
+		require.True(t, strings.Contains(f.readText("dialog [role=alert]"), "The decision may be open"), "the warning after "+response.body)
 	}
 	f.interceptor.Store(nil)
 	f.page.Click("#confirm")
 	f.page.WaitForText("#detail", "close tie")
-	require.Equal(t, "decisions", f.countOpened(), 1)
+	require.Equal(t, 1, f.countOpened(), "decisions")
 }
 
 func TestPageOpensWithTheReviewedRiskAndTimes(t *testing.T) {
@@ -151,14 +153,14 @@ func TestPageOpensWithTheReviewedRiskAndTimes(t *testing.T) {
 	f.page.WaitForText("#message", "Opened")
 
 	request := f.lastRequest.Load()
-	require.Equal(t, "the request has a risk", request.MaxRisk > 0, true)
-	require.Equal(t, "execute_at is in "+reviewed, strings.Contains(reviewed, "Executesat ") && strings.Contains(reviewed, request.ExecuteAt.Local().Format(time.TimeOnly)), true)
+	require.True(t, request.MaxRisk > 0, "the request has a risk")
+	require.True(t, strings.Contains(reviewed, "Executesat ") && strings.Contains(reviewed, request.ExecuteAt.Local().Format(time.TimeOnly)), "execute_at is in "+reviewed)
 	// The plan's commit_at is 1 minute before its deadline, and the page allows 2 s for the request.
 	cancelUntil := request.ExecuteAt.Add(-62 * time.Second)
-	require.Equal(t, "the time to cancel is in "+reviewed, strings.Contains(reviewed, cancelUntil.Local().Format(time.TimeOnly)), true)
+	require.True(t, strings.Contains(reviewed, cancelUntil.Local().Format(time.TimeOnly)), "the time to cancel is in "+reviewed)
 	commitAt := f.lastSpec.Load().ID.CreatedAt().Add(*request.CancelTime)
-	require.Equal(t, "cancel_time reaches the reviewed time", commitAt.Before(cancelUntil.Add(-2*time.Millisecond)), false)
-	require.Equal(t, "cancel_time leaves time for the levels", sentAfter.Add(*request.CancelTime).Before(request.ExecuteAt.Add(-30*time.Second)), true)
+	require.False(t, commitAt.Before(cancelUntil.Add(-2*time.Millisecond)), "cancel_time reaches the reviewed time")
+	require.True(t, sentAfter.Add(*request.CancelTime).Before(request.ExecuteAt.Add(-30*time.Second)), "cancel_time leaves time for the levels")
 }
 
 const refusalOfSecondCopy = `{"code":"unavailable","message":"no member answers"}`
@@ -172,14 +174,14 @@ func TestPageKeepsTheKeyOfARefusedRequest(t *testing.T) {
 		f.page.Click("#confirm")
 		f.page.WaitForText("#confirmation [role=alert]", "no member answers")
 	}
-	require.Equal(t, "decisions after two confirmations", f.countOpened(), 1)
+	require.Equal(t, 1, f.countOpened(), "decisions after two confirmations")
 	f.interceptRequests("/v1/decision-by-key", dropRequest)
 	f.reloadPage()
-	require.Equal(t, "the list of requests is hidden", browsertest.Evaluate[bool](f.page, `document.getElementById("request-section").hidden`), true)
+	require.True(t, browsertest.Evaluate[bool](f.page, `document.getElementById("request-section").hidden`), "the list of requests is hidden")
 	f.reviewAction()
 	f.page.Click("#confirm")
 	f.page.WaitForText("#message", "Nothing new was opened")
-	require.Equal(t, "decisions", f.countOpened(), 1)
+	require.Equal(t, 1, f.countOpened(), "decisions")
 }
 
 func TestPageListsARefusedRequestThatHasOpenedADecision(t *testing.T) {
@@ -204,5 +206,5 @@ func TestPageOpensOtherTermsAfterARefusal(t *testing.T) {
 	f.reviewAction()
 	f.page.Click("#confirm")
 	f.page.WaitForText("#message", "Opened “close tie”")
-	require.Equal(t, "saved requests", browsertest.Evaluate[int](f.page, "localStorage.length"), 1)
+	require.Equal(t, 1, browsertest.Evaluate[int](f.page, "localStorage.length"), "saved requests")
 }

@@ -9,9 +9,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
 	"github.com/pelham-grid/gonogo/internal/domain/fleet"
-	"github.com/pelham-grid/gonogo/internal/require"
 	"github.com/pelham-grid/gonogo/internal/server/access"
 	"github.com/pelham-grid/gonogo/internal/station/feed"
 	"github.com/pelham-grid/gonogo/internal/testbed/browsertest"
@@ -42,7 +43,7 @@ func TestPageMarksItsDataAsOldBeforeARequestTimesOut(t *testing.T) {
 	f.page.WaitForText("#connection", "What you see is from")
 	f.page.WaitForText("#detail-age", "Not current")
 	f.page.WaitForText("#summary", "unknown")
-	require.Equal(t, "an offer to cancel", strings.Contains(f.readText("#detail"), "Cancel"), false)
+	require.False(t, strings.Contains(f.readText("#detail"), "Cancel"), "an offer to cancel")
 	f.page.SaveScreenshot()
 }
 
@@ -72,7 +73,7 @@ func TestPageInfersNothingFromAPausedList(t *testing.T) {
 		Date.now = readClock;
 		return document.querySelector("#pending-list .result").textContent;
 	})()`)
-	require.Equal(t, "result after the deadline", result, "Pending")
+	require.Equal(t, "Pending", result, "result after the deadline")
 	f.page.WaitForText("#paused", "these lists are from")
 
 	f.completeDecision(spec)
@@ -89,7 +90,7 @@ func TestPageSaysWhenAnAcknowledgementWasNotRecorded(t *testing.T) {
 	f.completeDecision(&record.Spec)
 	f.page.Click("#confirm")
 	f.page.WaitUntil(`document.getElementById("message").textContent`)
-	require.Equal(t, "message", f.readText("#message"), "Nothing was recorded: the alarm had already ended.")
+	require.Equal(t, "Nothing was recorded: the alarm had already ended.", f.readText("#message"), "message")
 }
 
 func TestPagePassesNothingToTheNextToken(t *testing.T) {
@@ -99,8 +100,8 @@ func TestPagePassesNothingToTheNextToken(t *testing.T) {
 	requireEmptyForm := func(name string) {
 		t.Helper()
 		f.page.WaitForText("#token-name", name)
-		require.Equal(t, "group, action, dialog and fragment", browsertest.Evaluate[string](f.page,
-			`[document.getElementById("group").textContent, document.getElementById("action").value, document.getElementById("confirmation").open, location.hash].join()`), ",,false,")
+		require.Equal(t, ",,false,", browsertest.Evaluate[string](f.page,
+			`[document.getElementById("group").textContent, document.getElementById("action").value, document.getElementById("confirmation").open, location.hash].join()`), "group, action, dialog and fragment")
 	}
 	f.reviewAction()
 	f.guard.SetTokens([]access.Token{token})
@@ -124,7 +125,7 @@ func TestPageTakesAStaleReportForNoContact(t *testing.T) {
 		_, _ = io.WriteString(writer, strings.Replace(response.Body.String(), `"ready":true`, `"ready":false,"stale":true`, 1))
 	})
 	f.page.WaitForText("#summary", "1,999 of 2,000 stations in contact")
-	require.Equal(t, "colour", getDotClass(f.page, 1), "unknown")
+	require.Equal(t, "unknown", getDotClass(f.page, 1), "colour")
 	f.page.TypeText("#find", formatStationName(1)+"\r")
 	f.page.WaitForText("#station", "Statewithout a current report")
 }

@@ -8,13 +8,13 @@ import (
 
 	"github.com/chromedp/chromedp"
 	"github.com/chromedp/chromedp/kb"
+	"github.com/stretchr/testify/require"
 
 	"github.com/pelham-grid/gonogo/client"
 	"github.com/pelham-grid/gonogo/internal/centre"
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
 	"github.com/pelham-grid/gonogo/internal/domain/fleet"
 	"github.com/pelham-grid/gonogo/internal/domain/protocol"
-	"github.com/pelham-grid/gonogo/internal/require"
 	"github.com/pelham-grid/gonogo/internal/server/access"
 	"github.com/pelham-grid/gonogo/internal/station/feed"
 	"github.com/pelham-grid/gonogo/internal/testbed/browsertest"
@@ -63,13 +63,13 @@ func TestPageShowsTheCausesInALargeFleet(t *testing.T) {
 			page := s.openPage(t, viewport)
 			page.WaitForText("#pending-list", "PendingTest"+waiting.Spec.Action)
 			page.WaitForText("#history-list", fmt.Sprintf("NO vote at %s: “<i>crew</i>”", formatStationName(vetoed.Spec.Members[2])))
-			require.Equal(t, "colours", []string{getDotClass(page, vetoed.Spec.Members[2]), getDotClass(page, vetoed.Spec.Members[3]), getDotClass(page, lost)}, []string{"blocker", "good", "bad"})
+			require.Equal(t, []string{"blocker", "good", "bad"}, []string{getDotClass(page, vetoed.Spec.Members[2]), getDotClass(page, vetoed.Spec.Members[3]), getDotClass(page, lost)}, "colours")
 			page.WaitForText("#map .labels", formatStationName(lost))
 			listed, err := s.client.List(t.Context(), client.ListRequest{NewestFirst: true, Limit: 15})
 			require.NoError(t, err)
 			shownIDs := browsertest.Evaluate[[]string](page, `[...document.querySelectorAll("#history-list li")].map(e => e.dataset.decision)`)
 			for index, d := range listed.Decisions {
-				require.Equal(t, "listed decision", shownIDs[index], d.ID)
+				require.Equal(t, d.ID, shownIDs[index], "listed decision")
 			}
 
 			page.Click("[data-alarm=unconfirmed] .entry")
@@ -88,7 +88,7 @@ func TestPageShowsTheCausesInALargeFleet(t *testing.T) {
 			page.RunSteps(chromedp.Focus(chromedp.CSS("#history-list .entry")))
 			s.saveRecord(&decision.Record{Spec: decision.Spec{ID: decision.NewID(time.Now(), lost, [6]byte{}), Members: []fleet.StationID{lost, stationCount}, Action: "new", Rounds: 50, Deadline: time.Hour}})
 			page.WaitForText("#pending-list", "new")
-			require.Equal(t, "focus after a refresh", browsertest.Evaluate[string](page, `document.activeElement.className`), "entry")
+			require.Equal(t, "entry", browsertest.Evaluate[string](page, `document.activeElement.className`), "focus after a refresh")
 		})
 	}
 }
@@ -99,7 +99,7 @@ func TestPageOpensOnceAndCancels(t *testing.T) {
 	page.TypeText("#member", strings.ToLower(formatStationName(7))+", "+formatStationName(9)+"\r")
 	page.TypeText("#action", "open <b>7</b>\r")
 	page.WaitForText("#confirmation", "open <b>7</b>")
-	require.Equal(t, "decisions opened before the confirmation", s.countOpened(), 0)
+	require.Zero(t, s.countOpened(), "decisions opened before the confirmation")
 	page.RequireNoOverflow()
 
 	s.setAnswerCall(func(*feed.Call, *feed.Reply) *feed.Reply { return &feed.Reply{} })
@@ -118,15 +118,15 @@ func TestPageOpensOnceAndCancels(t *testing.T) {
 	page.WaitUntil(`document.getElementById("confirmation").open`)
 	browsertest.Evaluate[bool](page, `[1, 2].map(() => document.getElementById("confirm").click()).length > 0`)
 	page.WaitForText("#detail", "Pendingopen <b>7</b>")
-	require.Equal(t, "decisions opened", s.countOpened(), 1)
+	require.Equal(t, 1, s.countOpened(), "decisions opened")
 
 	page.WaitUntil(`[...document.querySelectorAll("[data-member] td:nth-child(2)")].map(e => e.textContent).join() === "yes,yes"`)
-	require.Equal(t, "group of the next action", browsertest.Evaluate[string](page, `document.getElementById("group").textContent`), "")
+	require.Zero(t, browsertest.Evaluate[string](page, `document.getElementById("group").textContent`), "group of the next action")
 
 	page.Click("#cancel")
 	const shownSeconds = `Number(document.getElementById("confirmation").textContent.match(/\(in (\d+) s\)/)?.[1])`
 	page.WaitUntil(shownSeconds + " > 0")
-	require.Equal(t, "the countdown starts at 3000 s or less", browsertest.Evaluate[int](page, shownSeconds) <= 3000, true)
+	require.True(t, browsertest.Evaluate[int](page, shownSeconds) <= 3000, "the countdown starts at 3000 s or less")
 	page.WaitUntil(shownSeconds + " < 3000")
 	shownTime := time.Second * time.Duration(browsertest.Evaluate[int](page, shownSeconds))
 	if elapsed := 50*time.Minute - shownTime; elapsed > time.Since(confirmedAt)+2*time.Second {
@@ -134,7 +134,7 @@ func TestPageOpensOnceAndCancels(t *testing.T) {
 	}
 	page.RunSteps(chromedp.KeyEvent("crew on site\r"))
 	page.WaitForText("#cause", "Cancelled at Station <7> by default@North: “crew on site”")
-	require.Equal(t, "focus", browsertest.Evaluate[string](page, `document.activeElement.id`), "detail")
+	require.Equal(t, "detail", browsertest.Evaluate[string](page, `document.activeElement.id`), "focus")
 
 	s.server.Close()
 	page.WaitForText("#connection", "The centre does not answer. What you see is from")
@@ -208,10 +208,10 @@ func TestPageNeedsATokenAndHidesWhatItMayNotDo(t *testing.T) {
 	page := browsertest.Open(t, s.server.URL, browsertest.Desktop)
 	page.TypeText("#token", "wrong\r")
 	page.WaitForText("#sign-in-error", "does not know this token")
-	require.Equal(t, "stations shown without a token", browsertest.Evaluate[int](page, `document.querySelectorAll("[data-station]").length`), 0)
+	require.Zero(t, browsertest.Evaluate[int](page, `document.querySelectorAll("[data-station]").length`), "stations shown without a token")
 	page.TypeText("#token", secret+"\r")
 	page.WaitForText("#token-name", "auditor")
-	require.Equal(t, "absence of the form", browsertest.Evaluate[bool](page, `document.getElementById("open-section").hidden`), true)
+	require.True(t, browsertest.Evaluate[bool](page, `document.getElementById("open-section").hidden`), "absence of the form")
 	s.guard.SetTokens(nil)
 	page.WaitUntil(`document.getElementById("main").hidden`)
 }
@@ -238,7 +238,7 @@ func TestPageReviewsTheTypedRequest(t *testing.T) {
 		page.WaitForText("#confirmation", text)
 	}
 	request := (<-calls).Request
-	require.Equal(t, "request", []any{request.Timing, *request.CancelTime, request.Priority}, []any{decision.TimingEarliest, 20 * time.Second, decision.PriorityUrgent})
+	require.Equal(t, []any{decision.TimingEarliest, 20 * time.Second, decision.PriorityUrgent}, []any{request.Timing, *request.CancelTime, request.Priority}, "request")
 	page.RunSteps(chromedp.KeyEvent(kb.Escape))
 	page.WaitUntil(`!document.getElementById("confirmation").open`)
 

@@ -4,8 +4,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
-	"github.com/pelham-grid/gonogo/internal/require"
 )
 
 func TestCancellationCoversARetryThatWaitsAtAPausedCentre(t *testing.T) {
@@ -18,7 +19,7 @@ func TestCancellationCoversARetryThatWaitsAtAPausedCentre(t *testing.T) {
 			require.NoError(f.t, f.tryCancel(f.centres[1], first))
 			f.runFor(pause)
 			_, err := f.tryOpen(f.centres[0], retry)
-			require.Equal(f.t, "error code", decision.GetErrorCode(err), expected)
+			require.Equal(f.t, expected, decision.GetErrorCode(err), "error code")
 			f.requireExecutionCount(0)
 
 			retry.IdempotencyKey, retry.ArrivedAt = "order-7-c", time.Now()
@@ -36,7 +37,7 @@ func TestLateRepeatOfARetryAtACentreGetsItsDecision(t *testing.T) {
 		retry.ArrivedAt = time.Now()
 		opened := f.openDecision(f.centres[1], retry)
 		f.runFor(8 * time.Second)
-		require.Equal(f.t, "decision of the repeat", f.openDecision(f.centres[0], retry), opened)
+		require.Equal(f.t, opened, f.openDecision(f.centres[0], retry), "decision of the repeat")
 	})
 }
 
@@ -54,8 +55,8 @@ func TestLateRepeatOfARetryAtACentreIsIndeterminateWhileItsInitiatorIsSilent(t *
 
 			f.runFor(orderDuration)
 			repeated := f.openDecision(f.centres[centreIndex], retry)
-			require.Equal(f.t, "initiator of the repeat's decision", repeated.Initiator(), initiator.row.ID)
-			require.Equal(f.t, "the first send has opened it", repeated.CreatedAt().Sub(retry.ArrivedAt) < time.Second, true)
+			require.Equal(f.t, initiator.row.ID, repeated.Initiator(), "initiator of the repeat's decision")
+			require.True(f.t, repeated.CreatedAt().Sub(retry.ArrivedAt) < time.Second, "the first send has opened it")
 		})
 	}
 }

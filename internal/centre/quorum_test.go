@@ -5,11 +5,12 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/pelham-grid/gonogo/internal/base/clock"
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
 	"github.com/pelham-grid/gonogo/internal/domain/fleet"
 	"github.com/pelham-grid/gonogo/internal/domain/protocol"
-	"github.com/pelham-grid/gonogo/internal/require"
 )
 
 // retryInPartition cuts members off from all other nodes, and opens their retry of previous.
@@ -54,7 +55,7 @@ func TestQuorumIsCountedInTheFirstAttempt(t *testing.T) {
 		for _, node := range nodes {
 			other, err := f.findSwitchingAttempt(node, second)
 			require.NoError(f.t, err)
-			require.Equal(f.t, "attempt that may switch", other, decision.ID{})
+			require.Equal(f.t, decision.ID{}, other, "attempt that may switch")
 		}
 		f.retryInPartition(second, f.stations[2:]...)
 		f.requireNoDenial(second, nodes...)
@@ -120,7 +121,7 @@ func TestReturningMemberAsksBeforeItConfirmsACancellation(t *testing.T) {
 				retry := f.openDecision(f.stations[1], buildExplicitRetry(first, f.stations[0], f.stations[1], f.stations[3]))
 				f.runFor(f.getView(f.stations[1], retry).Spec.CommitAt + 100*time.Millisecond)
 				_, isInvited := leftOut.disk.records[first]
-				require.Equal(f.t, "the proposal has arrived", isInvited, invitationTime > 0)
+				require.Equal(f.t, invitationTime > 0, isInvited, "the proposal has arrived")
 				leftOut.cutLink(0)
 				f.requireCode(f.tryCancel(leftOut, first), decision.CodeTooLate)
 				f.requireExecutionCount(1)
@@ -139,7 +140,7 @@ func TestVetoIsConfirmedForLargeGroupsAndSlowLinks(t *testing.T) {
 			f.runFor(5 * time.Second)
 			other, err := f.findSwitchingAttempt(initiator, id)
 			require.NoError(f.t, err)
-			require.Equal(f.t, "attempt that may switch", other, decision.ID{})
+			require.Equal(f.t, decision.ID{}, other, "attempt that may switch")
 			require.NoError(f.t, f.tryCancel(initiator, id))
 		})
 	}
@@ -204,7 +205,7 @@ func TestRolledBackInitiatorOfAPairLearnsOfItsSwitchFromACentre(t *testing.T) {
 		f.requireExecutionCount(1)
 		other, err := f.findSwitchingAttempt(initiator, repeat)
 		require.NoError(f.t, err)
-		require.Equal(f.t, "attempt that has switched", other, first)
+		require.Equal(f.t, first, other, "attempt that has switched")
 	})
 }
 
@@ -220,7 +221,7 @@ func TestRetryThatReachesTheQuorumAfterACancellationNeverSwitches(t *testing.T) 
 			require.NoError(f.t, f.tryCancel(map[bool]operatorAPI{true: f.centres[0], false: f.stations[3]}[isAtCentre], first))
 			f.stations[3].stopProcess() // It has sent no notice yet.
 			f.requireExecutionCount(0)
-			require.Equal(f.t, "reason", f.getView(initiator, hidden).Reason, decision.ReasonCancelled)
+			require.Equal(f.t, decision.ReasonCancelled, f.getView(initiator, hidden).Reason, "reason")
 			retry.RetryOf, retry.IdempotencyKey = hidden, decision.FormatAutomaticRetryKey(hidden.String())
 			f.openDecision(initiator, retry)
 			f.requireExecutionCount(0)

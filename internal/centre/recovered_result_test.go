@@ -4,8 +4,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
-	"github.com/pelham-grid/gonogo/internal/require"
 )
 
 func TestCentreRestoresAResultThatOnlyAnotherMemberHasReported(t *testing.T) {
@@ -18,12 +19,12 @@ func TestCentreRestoresAResultThatOnlyAnotherMemberHasReported(t *testing.T) {
 		}
 		member.stopProcess()
 		f.runFor(20 * time.Second)
-		require.Equal(f.t, "the member's result at the centre", f.getView(f.centres[0], id).Members[1].Result, decision.ResultNone)
+		require.Equal(f.t, decision.ResultNone, f.getView(f.centres[0], id).Members[1].Result, "the member's result at the centre")
 		initiator.stopProcess()
 		member.disk = newVirtualDisk()
 		member.startProcess()
 		f.runFor(time.Minute)
 		view := f.getView(member, id)
-		require.Equal(f.t, "result and confirmation", []any{view.Result, view.Confirmation}, []any{decision.ResultSwitched, decision.ConfirmationCompleted})
+		require.Equal(f.t, []any{decision.ResultSwitched, decision.ConfirmationCompleted}, []any{view.Result, view.Confirmation}, "result and confirmation")
 	})
 }

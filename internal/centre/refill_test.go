@@ -6,10 +6,10 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
 
 	"github.com/pelham-grid/gonogo/internal/centre/database"
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
-	"github.com/pelham-grid/gonogo/internal/require"
 )
 
 func (d *deliveryTest) copyDisk() *vfs.MemFS { return d.fs.CrashClone(vfs.CrashCloneCfg{}) }
@@ -84,7 +84,7 @@ func TestChangeOfAnOldDecisionArrivesAfterARestartOrARestore(t *testing.T) {
 		}
 		d.restoreCentre(backup)
 		d.runFor(time.Minute)
-		require.Equal(t, "open alarms", d.db.GetAlarmCounts(), [database.AlarmTypeCount]int{database.AlarmConflictingResult: 1})
+		require.Equal(t, [database.AlarmTypeCount]int{database.AlarmConflictingResult: 1}, d.db.GetAlarmCounts(), "open alarms")
 	}
 }
 
@@ -102,7 +102,7 @@ func TestAlarmsOvertakeTheHistoryAfterADiskReplacement(t *testing.T) {
 	d.runFor(time.Minute)
 	d.restoreCentre(vfs.NewCrashableMem())
 	d.runFor(20 * time.Second)
-	require.Equal(t, "open alarms", d.db.GetAlarmCounts(), [database.AlarmTypeCount]int{database.AlarmFailed: 1, database.AlarmConflictingResult: 1})
+	require.Equal(t, [database.AlarmTypeCount]int{database.AlarmFailed: 1, database.AlarmConflictingResult: 1}, d.db.GetAlarmCounts(), "open alarms")
 }
 
 func TestRecordFromTheEndOfAnOutageOvertakesItsBacklog(t *testing.T) {
@@ -119,7 +119,7 @@ func TestRecordFromTheEndOfAnOutageOvertakesItsBacklog(t *testing.T) {
 	newest := d.newRecord(partnerID, 0)
 	d.saveRecord(newest)
 	d.runFor(time.Minute)
-	require.Equal(t, "arrival of the new record", d.isStored(&newest), true)
+	require.True(t, d.isStored(&newest), "arrival of the new record")
 	d.runFor(20 * time.Minute)
 	d.requireAllDelivered()
 }

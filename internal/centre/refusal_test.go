@@ -7,9 +7,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/pelham-grid/gonogo/internal/base/clock"
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
-	"github.com/pelham-grid/gonogo/internal/require"
 )
 
 func TestRerunAfterAnUnnoticedDiskLossAndARenameIsNotRefused(t *testing.T) {
@@ -35,7 +36,7 @@ func TestRerunAfterAnUnnoticedDiskLossAndARenameIsNotRefused(t *testing.T) {
 			require.ErrorContains(f.t, err, `"s5" is not in the fleet`)
 			f.stations[3].startProcess()
 			f.runFor(10 * time.Second)
-			require.Equal(f.t, "decision of the rerun", f.openDecision(f.stations[2], order), first)
+			require.Equal(f.t, first, f.openDecision(f.stations[2], order), "decision of the rerun")
 		})
 	}
 }
@@ -84,7 +85,7 @@ func TestRefusalOfAnUnusedKeyIsPrompt(t *testing.T) {
 					request.KeyUse = test.keyUse
 					_, err := f.tryOpen(f.stations[0], request)
 					f.requireCode(err, code)
-					require.Equal(f.t, "a refusal within the limit", time.Since(startedAt) <= test.limit, true)
+					require.True(f.t, time.Since(startedAt) <= test.limit, "a refusal within the limit")
 				}
 			})
 		})

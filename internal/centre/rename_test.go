@@ -6,9 +6,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
 	"github.com/pelham-grid/gonogo/internal/domain/fleet"
-	"github.com/pelham-grid/gonogo/internal/require"
 )
 
 func TestCentreThatLoadsARenameLateNamesTheStationAsItsMembersDo(t *testing.T) {
@@ -33,9 +34,9 @@ func TestCentreThatLoadsARenameLateNamesTheStationAsItsMembersDo(t *testing.T) {
 			d.startCentre()
 		}
 		require.NoError(t, d.db.SaveNames(d.now.Wall, renamed))
-		require.Equal(t, "name before the rename", d.db.GetStationNames(earlier.Spec.ID)(stationID), "n1")
-		require.Equal(t, "name after the rename", d.db.GetStationNames(later.Spec.ID)(stationID), "n2")
-		require.Equal(t, "name of the silent station", d.db.GetStationNames(later.Spec.ID)(partnerID), "n1")
+		require.Equal(t, "n1", d.db.GetStationNames(earlier.Spec.ID)(stationID), "name before the rename")
+		require.Equal(t, "n2", d.db.GetStationNames(later.Spec.ID)(stationID), "name after the rename")
+		require.Equal(t, "n1", d.db.GetStationNames(later.Spec.ID)(partnerID), "name of the silent station")
 	}
 }
 
@@ -58,7 +59,7 @@ func TestUndoneRenameThatAStationMissedKeepsTheNamesOfItsTime(t *testing.T) {
 	id := d.newRecord(stationID, 0).Spec.ID
 	d.runFor(time.Minute)
 	require.NoError(t, d.db.SaveNames(d.now.Wall, buildFleet("first")))
-	require.Equal(t, "name between the renames", d.db.GetStationNames(id)(stationID), "second")
+	require.Equal(t, "second", d.db.GetStationNames(id)(stationID), "name between the renames")
 }
 
 // runFleetChanges opens a decision after each letter of steps, and returns the digit of the station's name in each at the centre.
@@ -110,7 +111,7 @@ func runFleetChanges(d *deliveryTest, steps string) string {
 	for _, id := range ids {
 		actual += strings.TrimPrefix(d.db.GetStationNames(id)(stationID), "n")
 	}
-	require.Equal(t, "name before the changes", d.db.GetStationNames(earlier)(stationID), "n1")
+	require.Equal(t, "n1", d.db.GetStationNames(earlier)(stationID), "name before the changes")
 	return actual
 }
 
@@ -126,7 +127,7 @@ func TestCentreThatMissesFleetChangesDatesARename(t *testing.T) {
 			for _, dropsNameRequests := range []bool{false, true} {
 				d := newDeliveryTest(t, 1, 0)
 				d.dropsNameRequests = dropsNameRequests
-				require.Equal(t, "names", runFleetChanges(d, steps), expected)
+				require.Equal(t, expected, runFleetChanges(d, steps), "names")
 			}
 		})
 	}
@@ -139,7 +140,7 @@ func TestCentreLearnsTheNamesOfFleetFilesThatItNeverHad(t *testing.T) {
 	} {
 		t.Run(steps, func(t *testing.T) {
 			t.Parallel()
-			require.Equal(t, "names", runFleetChanges(newDeliveryTest(t, 1, 0), steps), expected)
+			require.Equal(t, expected, runFleetChanges(newDeliveryTest(t, 1, 0), steps), "names")
 		})
 	}
 }
@@ -155,5 +156,5 @@ func TestNewCentreWithAnOutdatedFleetFileKeepsNoOldName(t *testing.T) {
 	id := d.newRecord(stationID, time.Hour).Spec.ID
 	d.runFor(time.Minute)
 	require.NoError(t, d.db.SaveNames(d.now.Wall, newTestFleet(t)))
-	require.Equal(t, "name", d.db.GetStationNames(id)(stationID), "n1")
+	require.Equal(t, "n1", d.db.GetStationNames(id)(stationID), "name")
 }

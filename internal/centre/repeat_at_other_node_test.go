@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/pelham-grid/gonogo/internal/require"
+	"github.com/stretchr/testify/require"
 )
 
 func TestCancellationCoversTheRepeatOfAnOpenRetryAtAnotherNode(t *testing.T) {

@@ -6,17 +6,18 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/pelham-grid/gonogo/internal/base/clock"
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
 	"github.com/pelham-grid/gonogo/internal/domain/fleet"
 	"github.com/pelham-grid/gonogo/internal/domain/protocol"
-	"github.com/pelham-grid/gonogo/internal/require"
 )
 
 func (f *virtualFleet) requireExecutionCount(expected int) {
 	f.t.Helper()
 	f.runFor(orderDuration)
-	require.Equal(f.t, "number of executed decisions", len(f.executed), expected)
+	require.Equal(f.t, expected, len(f.executed), "number of executed decisions")
 }
 
 func (f *virtualFleet) requireCode(err error, expected decision.ErrorCode) {
@@ -60,7 +61,7 @@ func TestKeyOfAnEndedOrderOpensNothingAtAMemberThatWasDown(t *testing.T) {
 			f.runFor(orderDuration)
 			f.stations[0].startProcess()
 			f.runFor(2 * time.Second)
-			require.Equal(f.t, "repeat at the other centre", f.openDecision(f.centres[1], order), first)
+			require.Equal(f.t, first, f.openDecision(f.centres[1], order), "repeat at the other centre")
 			f.openDecision(f.stations[0], order)
 			f.requireExecutionCount(0)
 		})
@@ -78,7 +79,7 @@ func TestCentreWithoutReportsFindsTheKeyAtAnyMember(t *testing.T) {
 		f.stations[0].startProcess()
 		f.runFor(2 * time.Second)
 		otherCentre.cutLink(0)
-		require.Equal(f.t, "repeat at the other centre", f.openDecision(f.centres[1], order), first)
+		require.Equal(f.t, first, f.openDecision(f.centres[1], order), "repeat at the other centre")
 	})
 }
 
@@ -134,7 +135,7 @@ func TestSameKeyActionAndGroupAreOneActionAtEveryNode(t *testing.T) {
 		first := f.openDecision(f.stations[0], order)
 		for _, node := range []operatorAPI{f.stations[1], f.centres[0]} {
 			f.requireExecutionCount(1)
-			require.Equal(f.t, "repeat", f.openDecision(node, order), first)
+			require.Equal(f.t, first, f.openDecision(node, order), "repeat")
 		}
 		order.Action = "open tie 14"
 		f.openDecision(f.stations[1], order)
@@ -161,7 +162,7 @@ func TestRepeatReturnsItsDecisionAfterAMemberHasLeftTheFleet(t *testing.T) {
 		f.requireExecutionCount(2)
 		f.replaceFleet(slices.Delete(slices.Clone(f.fleet.Stations()), 3, 4), f.stations[:3])
 		repeats := []decision.ID{f.openDecision(f.stations[1], atStation), f.openDecision(f.centres[0], atCentre), f.openDecision(f.centres[1], atCentre)}
-		require.Equal(f.t, "repeats", repeats, []decision.ID{stationID, centreID, centreID})
+		require.Equal(f.t, []decision.ID{stationID, centreID, centreID}, repeats, "repeats")
 	})
 }
 
@@ -182,7 +183,7 @@ func TestRepeatAfterADiskLossNeedsTheAnswerOfAMember(t *testing.T) {
 		_, err := f.tryOpen(initiator, order)
 		f.requireCode(err, "timeout")
 		f.runFor(orderDuration)
-		require.Equal(f.t, "repeat", f.openDecision(initiator, order), first)
+		require.Equal(f.t, first, f.openDecision(initiator, order), "repeat")
 	})
 }
 
@@ -195,7 +196,7 @@ func TestEveryNodeFindsTheRetryThatSwitched(t *testing.T) {
 			for _, node := range nodes {
 				attempt, err := f.findSwitchingAttempt(node, retry.RetryOf)
 				require.NoError(f.t, err)
-				require.Equal(f.t, "attempt that may switch", attempt, expected)
+				require.Equal(f.t, expected, attempt, "attempt that may switch")
 			}
 		}
 		requireAttempt(decision.ID{})
@@ -243,11 +244,11 @@ func TestRepeatOfADuplicateLeavesTheDiskTrusted(t *testing.T) {
 		initiator.disk.records[id] = record
 		initiator.startProcess()
 		f.runFor(5 * time.Second)
-		require.Equal(f.t, "repeat", f.openDecision(initiator, order), id)
+		require.Equal(f.t, id, f.openDecision(initiator, order), "repeat")
 		f.runFor(time.Second)
-		require.Equal(f.t, "time of the last disk loss", initiator.disk.lostBefore, lostBefore)
+		require.Equal(f.t, lostBefore, initiator.disk.lostBefore, "time of the last disk loss")
 		f.requireExecutionCount(1)
-		require.Equal(f.t, "result of an unrelated decision", f.getView(initiator, unrelated).Result, decision.ResultSwitched)
+		require.Equal(f.t, decision.ResultSwitched, f.getView(initiator, unrelated).Result, "result of an unrelated decision")
 	})
 }
 
@@ -273,7 +274,7 @@ func TestKeysWithEqualIDSuffixesAreNoRepeat(t *testing.T) {
 			order.IdempotencyKey = "order-a52ae7e0a777"
 			first := f.openDecision(node, order)
 			order.IdempotencyKey = "order-c0ca3d2d06e3"
-			require.Equal(f.t, "equality of the suffixes", hasKey(first, order.IdempotencyKey), true)
+			require.True(f.t, hasKey(first, order.IdempotencyKey), "equality of the suffixes")
 			_, err := f.tryOpen(node, order)
 			f.requireCode(err, decision.CodeConflict)
 		}
@@ -291,7 +292,7 @@ func TestRepeatAtAnotherNodeSurvivesTheRenameOrRemovalOfItsInitiator(t *testing.
 				rows = slices.Delete(rows, 3, 4)
 			}
 			f.replaceFleet(rows, f.stations[:3])
-			require.Equal(f.t, "repeats", []decision.ID{f.openDecision(f.stations[1], order), f.openDecision(f.centres[0], order)}, []decision.ID{first, first})
+			require.Equal(f.t, []decision.ID{first, first}, []decision.ID{f.openDecision(f.stations[1], order), f.openDecision(f.centres[0], order)}, "repeats")
 		})
 	}
 }
@@ -311,7 +312,7 @@ func TestEveryNodeDistinguishesARepeatFromOtherTerms(t *testing.T) {
 				for _, node := range []operatorAPI{f.stations[1], f.centres[0]} {
 					_, err := f.tryOpen(node, other)
 					f.requireCode(err, decision.CodeConflict)
-					require.Equal(f.t, "repeat with the key "+terms.IdempotencyKey, f.openDecision(node, terms), first)
+					require.Equal(f.t, first, f.openDecision(node, terms), "repeat with the key "+terms.IdempotencyKey)
 				}
 			}
 		}

@@ -4,8 +4,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
-	"github.com/pelham-grid/gonogo/internal/require"
 )
 
 func TestRefusedRepeatAtAMemberThatMissedTheProposalReturnsTheFirstDecision(t *testing.T) {
@@ -18,8 +19,8 @@ func TestRefusedRepeatAtAMemberThatMissedTheProposalReturnsTheFirstDecision(t *t
 		f.requireExecutionCount(0)
 		leftOut.partition = 0
 		f.runFor(time.Minute)
-		require.Equal(f.t, "decision of the repeat", f.openDecision(leftOut, order), first)
+		require.Equal(f.t, first, f.openDecision(leftOut, order), "decision of the repeat")
 		f.runFor(5 * time.Second)
-		require.Equal(f.t, "status", f.getView(leftOut, first).Status, decision.StatusNoGo)
+		require.Equal(f.t, decision.StatusNoGo, f.getView(leftOut, first).Status, "status")
 	})
 }

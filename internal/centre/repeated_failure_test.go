@@ -4,9 +4,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/pelham-grid/gonogo/internal/centre"
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
-	"github.com/pelham-grid/gonogo/internal/require"
 	"github.com/pelham-grid/gonogo/internal/station/feed"
 )
 
@@ -25,5 +26,5 @@ func TestFailureAfterAnEndedOneHasANewEventID(t *testing.T) {
 	for _, event := range events {
 		eventIDs = append(eventIDs, event.FormatID())
 	}
-	require.Equal(t, "event IDs", eventIDs, []string{record.Spec.ID.String() + ".failed", record.Spec.ID.String() + ".failed.3"})
+	require.Equal(t, []string{record.Spec.ID.String() + ".failed", record.Spec.ID.String() + ".failed.3"}, eventIDs, "event IDs")
 }

@@ -4,9 +4,10 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/pelham-grid/gonogo/client"
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
-	"github.com/pelham-grid/gonogo/internal/require"
 )
 
 func makeResolveRequest(second, third client.Result) client.ResolveRequest {
@@ -40,8 +41,8 @@ func TestResolutionNeedsEveryPositionAndIsFinal(t *testing.T) {
 	for range 2 {
 		resolved, err := s.client.Resolve(t.Context(), id, valid)
 		require.NoError(t, err)
-		require.Equal(t, "resolution", []any{resolved.Resolution.ResolvedBy, resolved.Resolution.ManualResults}, []any{"default@North", valid.ManualResults})
-		require.Equal(t, "controllers' results", []any{resolved.Confirmation, resolved.MemberStates[1].Result}, []any{client.ConfirmationUnconfirmed, client.Result("")})
+		require.Equal(t, []any{"default@North", valid.ManualResults}, []any{resolved.Resolution.ResolvedBy, resolved.Resolution.ManualResults}, "resolution")
+		require.Equal(t, []any{client.ConfirmationUnconfirmed, client.Result("")}, []any{resolved.Confirmation, resolved.MemberStates[1].Result}, "controllers' results")
 	}
 	s.waitForAlarms(t)
 	_, err = s.client.Resolve(t.Context(), id, makeResolveRequest(client.ResultFailed, client.ResultFailed))

@@ -6,9 +6,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
 	"github.com/pelham-grid/gonogo/internal/domain/protocol"
-	"github.com/pelham-grid/gonogo/internal/require"
 )
 
 func TestResolutionReachesMembersThatHaveNoRecord(t *testing.T) {
@@ -28,8 +29,8 @@ func TestResolutionReachesMembersThatHaveNoRecord(t *testing.T) {
 					initiator.startProcess()
 					partner.startProcess()
 					f.runFor(2*orderDuration + delay)
-					require.Equal(t, "alarms before the resolution", formatOpenAlarms(t, f.centres[1]), "unconfirmed 011;")
-					require.Equal(t, "records before the resolution", len(partner.disk.records)+len(initiator.disk.records), 0)
+					require.Equal(t, "unconfirmed 011;", formatOpenAlarms(t, f.centres[1]), "alarms before the resolution")
+					require.Zero(t, len(partner.disk.records)+len(initiator.disk.records), "records before the resolution")
 					f.runCall(func(ctx context.Context) {
 						if _, err := f.centres[0].Resolve(ctx, id, decision.Resolution{Note: "both checked", Failed: 0b11}, 0, nil, "operator"); err != nil {
 							t.Error(err)
@@ -38,11 +39,11 @@ func TestResolutionReachesMembersThatHaveNoRecord(t *testing.T) {
 					f.runFor(time.Minute)
 					for _, member := range []*virtualNode{partner, initiator} {
 						record := member.disk.records[id]
-						require.Equal(t, member.row.Name+" has the resolution", record.Resolution != nil, true)
-						require.Equal(t, member.row.Name+" has GO", record.Outcome == protocol.OutcomeGo, false)
+						require.True(t, record.Resolution != nil, member.row.Name+" has the resolution")
+						require.False(t, record.Outcome == protocol.OutcomeGo, member.row.Name+" has GO")
 					}
-					require.Equal(t, "open alarms", formatOpenAlarms(t, f.centres[0])+formatOpenAlarms(t, f.centres[1]), "")
-					require.Equal(t, "executions", len(f.executed), 0)
+					require.Zero(t, formatOpenAlarms(t, f.centres[0])+formatOpenAlarms(t, f.centres[1]), "open alarms")
+					require.Zero(t, len(f.executed), "executions")
 				})
 			})
 		}
@@ -65,7 +66,7 @@ func TestResolutionReachesAReplacedDiskWhileItsPartnerIsDown(t *testing.T) {
 			}
 		})
 		f.runFor(time.Minute)
-		require.Equal(t, "the initiator has the resolution", initiator.disk.records[id].Resolution != nil, true)
-		require.Equal(t, "open alarms of the other centre", formatOpenAlarms(t, f.centres[1]), "")
+		require.True(t, initiator.disk.records[id].Resolution != nil, "the initiator has the resolution")
+		require.Zero(t, formatOpenAlarms(t, f.centres[1]), "open alarms of the other centre")
 	})
 }

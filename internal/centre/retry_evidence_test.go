@@ -4,9 +4,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
 	"github.com/pelham-grid/gonogo/internal/domain/protocol"
-	"github.com/pelham-grid/gonogo/internal/require"
 	"github.com/pelham-grid/gonogo/internal/station/feed"
 )
 
@@ -64,7 +65,7 @@ func TestEvidenceAtTheCentreStopsARetryOfAnyAttempt(t *testing.T) {
 				_, _, err = s.centre.Open(t.Context(), retry)
 				require.ErrorContains(t, err, "decision "+switched.String()+" may have switched")
 			}
-			require.Equal(t, "opened decisions", s.countOpened(), 0)
+			require.Zero(t, s.countOpened(), "opened decisions")
 		})
 	}
 }

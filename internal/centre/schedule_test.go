@@ -4,11 +4,13 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/pelham-grid/gonogo/client"
+	"github.com/pelham-grid/gonogo/internal/base/testutil"
 	"github.com/pelham-grid/gonogo/internal/centre/database"
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
 	"github.com/pelham-grid/gonogo/internal/domain/protocol"
-	"github.com/pelham-grid/gonogo/internal/require"
 )
 
 // newEarliestRecord returns a decision of five minutes ago that executed after 12 s of its hour.
@@ -28,8 +30,8 @@ func TestCentreShowsEarlyExecutionFromAnyMember(t *testing.T) {
 		t.Helper()
 		shown, err := s.client.Get(t.Context(), id.String(), 0)
 		require.NoError(t, err)
-		require.Equal(t, "execution mode", shown.ExecutionMode, client.ExecutionEarliest)
-		require.Equal(t, "execute_at", shown.ExecuteAt.Sub(id.CreatedAt()), expected)
+		require.Equal(t, client.ExecutionEarliest, shown.ExecutionMode, "execution mode")
+		require.Equal(t, expected, shown.ExecuteAt.Sub(id.CreatedAt()), "execute_at")
 	}
 	s.saveRecord(&decision.Record{Spec: record.Spec, Threshold: record.Threshold, FirstCutoff: record.FirstCutoff}, members[1:]...)
 	requireExecuteAt(time.Hour)
@@ -37,7 +39,7 @@ func TestCentreShowsEarlyExecutionFromAnyMember(t *testing.T) {
 	requireExecuteAt(12 * time.Second)
 	inspection, err := s.centre.Inspect(t.Context(), id)
 	require.NoError(t, err)
-	require.Equal(t, "threshold", inspection.Threshold, record.Threshold)
+	require.Equal(t, record.Threshold, inspection.Threshold, "threshold")
 }
 
 func TestCentreTimesUncertainAlarmFromEarlyClose(t *testing.T) {
@@ -47,5 +49,5 @@ func TestCentreTimesUncertainAlarmFromEarlyClose(t *testing.T) {
 		Spec: completed.Spec, Threshold: completed.Threshold, FirstCutoff: completed.FirstCutoff, Group: protocol.GroupUncertain,
 		Durable: protocol.Durable{Vote: protocol.VoteYes, Level: completed.Threshold - 1, Outcome: protocol.OutcomeNoGo},
 	}, completed.Spec.Members[1])
-	require.WaitUntil(t, "the uncertain alarm is open", func() bool { return s.db.GetAlarmCounts()[database.AlarmUncertain] == 1 })
+	testutil.WaitUntil(t, "the uncertain alarm is open", func() bool { return s.db.GetAlarmCounts()[database.AlarmUncertain] == 1 })
 }

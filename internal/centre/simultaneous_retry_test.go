@@ -6,7 +6,7 @@ import (
 	"sync"
 	"testing"
 
-	"github.com/pelham-grid/gonogo/internal/require"
+	"github.com/stretchr/testify/require"
 )
 
 func TestRetryAtTwoStationsAtOnceSwitchesOnce(t *testing.T) {

@@ -4,9 +4,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
 	"github.com/pelham-grid/gonogo/internal/domain/protocol"
-	"github.com/pelham-grid/gonogo/internal/require"
 )
 
 // openTwoFirstAttempts ends one key as NO-GO at the last of five stations, which stays cut off, and at the two before it.
@@ -81,7 +82,7 @@ func TestRerunSwitchesNothingAfterASmallerRetryOfARefusedAttempt(t *testing.T) {
 			_, err := f.tryOpen(f.stations[2], infeasible)
 			f.requireCode(err, decision.CodeInfeasible)
 			f.requireExecutionCount(0)
-			require.Equal(f.t, "reason", f.getView(initiator, first).Reason, decision.ReasonRefused)
+			require.Equal(f.t, decision.ReasonRefused, f.getView(initiator, first).Reason, "reason")
 			f.openDecision(initiator, buildExplicitRetry(first, f.stations[3:]...))
 			f.requireExecutionCount(1)
 			_, _ = f.tryOpen([]operatorAPI{f.stations[2], f.stations[3], initiator, f.centres[0]}[nodeIndex], order) // It is a conflict or a duplicate.
@@ -100,7 +101,7 @@ func TestDenialHoldsForARetryThatACutOffMemberHasOpened(t *testing.T) {
 			f.openDecision(initiator, buildExplicitRetry(first, group...))
 			other, err := f.findSwitchingAttempt(map[bool]operatorAPI{true: f.centres[0], false: f.stations[3]}[isAtCentre], first)
 			require.NoError(f.t, err)
-			require.Equal(f.t, "attempt that may switch", other, decision.ID{})
+			require.Equal(f.t, decision.ID{}, other, "attempt that may switch")
 			f.requireExecutionCount(0)
 			later := buildExplicitRetry(first, group...)
 			later.IdempotencyKey = "order-7-c"
@@ -129,7 +130,7 @@ func TestChangedRetryOfAScheduledOrderRunsAtAMemberThatWasDown(t *testing.T) {
 			f.requireExecutionCount(1)
 			restarted.startProcess()
 			f.runFor(20 * time.Minute)
-			require.Equal(f.t, "group of the first attempt", f.getView(restarted, first).Group, protocol.GroupAllNoGo)
+			require.Equal(f.t, protocol.GroupAllNoGo, f.getView(restarted, first).Group, "group of the first attempt")
 			f.requireExecutionCount(1)
 		})
 	}

@@ -4,10 +4,11 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/pelham-grid/gonogo/internal/centre/database"
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
 	"github.com/pelham-grid/gonogo/internal/domain/protocol"
-	"github.com/pelham-grid/gonogo/internal/require"
 )
 
 func TestNearlyFullDiskTakesAnUncertainGroupAndItsEnd(t *testing.T) {
@@ -29,9 +30,9 @@ func TestNearlyFullDiskTakesAnUncertainGroupAndItsEnd(t *testing.T) {
 			require.NoError(t, err)
 			return d.db.GetAlarmCounts()[database.AlarmUncertain]
 		}
-		require.Equal(t, "alarms of the uncertain group", countAlarms(), 1)
+		require.Equal(t, 1, countAlarms(), "alarms of the uncertain group")
 		record.Finished, record.Group = true, protocol.GroupAllNoGo
 		d.saveRecord(record)
-		require.Equal(t, "alarms of the unanimous group", countAlarms(), 0)
+		require.Zero(t, countAlarms(), "alarms of the unanimous group")
 	}
 }

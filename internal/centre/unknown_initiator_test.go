@@ -5,8 +5,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
-	"github.com/pelham-grid/gonogo/internal/require"
 	"github.com/pelham-grid/gonogo/internal/station/feed"
 )
 
@@ -36,7 +37,7 @@ func TestDenialCoversTheRetryOfAMemberThatARefusedRetryHasAdded(t *testing.T) {
 			refused := f.openDecision(f.stations[2], buildExplicitRetry(first, group...))
 			f.requireDenial(f.stations[3], first)
 			f.runFor(orderDuration)
-			require.Equal(f.t, "reason", f.getView(added, refused).Reason, decision.ReasonRefused)
+			require.Equal(f.t, decision.ReasonRefused, f.getView(added, refused).Reason, "reason")
 
 			third := buildExplicitRetry(refused, group...)
 			third.IdempotencyKey, added.cutAfterOpening = "order-7-c", 8*time.Second
@@ -63,7 +64,7 @@ func TestObservingCentreAsksAnAddedMemberThatItHasNoReportOf(t *testing.T) {
 				second = f.openDecision(f.stations[2], buildAutomaticRetryOf(first, group...))
 				f.requireDenial(f.stations[3], first)
 				f.runFor(orderDuration)
-				require.Equal(f.t, "reason", f.getView(added, second).Reason, decision.ReasonRefused)
+				require.Equal(f.t, decision.ReasonRefused, f.getView(added, second).Reason, "reason")
 			} else {
 				f.dropReports()
 				second = f.runVetoedDecision(f.stations[2], buildExplicitRetry(first, group...))

@@ -5,11 +5,13 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/pelham-grid/gonogo/client"
+	"github.com/pelham-grid/gonogo/internal/base/testutil"
 	"github.com/pelham-grid/gonogo/internal/centre"
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
 	"github.com/pelham-grid/gonogo/internal/domain/protocol"
-	"github.com/pelham-grid/gonogo/internal/require"
 	"github.com/pelham-grid/gonogo/internal/station/feed"
 )
 
@@ -26,10 +28,10 @@ func TestWaitForADecisionWithNoReportEndsAtItsAlarm(t *testing.T) {
 	record := &decision.Record{Spec: s.newIncident("").Spec}
 	s.saveRecord(record, 2, 3)
 	s.waitForAlarms(t, "1 unconfirmed [Station <1> Station <2> Station <3>]")
-	require.Equal(t, "outcome", s.getListedOutcome(t), client.OutcomeUnknown)
+	require.Equal(t, client.OutcomeUnknown, s.getListedOutcome(t), "outcome")
 	ended, err := s.client.WaitForConfirmation(t.Context(), record.Spec.ID.String())
 	require.NoError(t, err)
-	require.Equal(t, "confirmation", ended.Confirmation, client.ConfirmationUnconfirmed)
+	require.Equal(t, client.ConfirmationUnconfirmed, ended.Confirmation, "confirmation")
 }
 
 func TestSavedOutcomeAtACentreNeverChanges(t *testing.T) {
@@ -38,10 +40,10 @@ func TestSavedOutcomeAtACentreNeverChanges(t *testing.T) {
 		s := startScriptedFleet(t)
 		record := &decision.Record{Spec: s.newIncident("").Spec, Durable: protocol.Durable{Vote: protocol.VoteYes, Outcome: protocol.OutcomeNoGo}, Group: protocol.GroupUncertain}
 		s.saveRecord(record, 3)
-		require.Equal(t, "IsSaved while a member may have GO", s.getListedOutcome(t).IsSaved(), false)
+		require.False(t, s.getListedOutcome(t).IsSaved(), "IsSaved while a member may have GO")
 		record.Outcome = outcome
 		s.saveRecord(record, 1, 2)
-		require.Equal(t, "outcome", s.getListedOutcome(t), client.Outcome(outcome))
+		require.Equal(t, client.Outcome(outcome), s.getListedOutcome(t), "outcome")
 	}
 }
 
@@ -52,7 +54,7 @@ func TestInspectionOfAnUnreportedDecisionHasItsSpec(t *testing.T) {
 	s.setAnswerCall(func(*feed.Call, *feed.Reply) *feed.Reply { return &feed.Reply{Entry: feed.NewRecordEntry(record, 1)} })
 	inspection, err := s.centre.Inspect(t.Context(), record.Spec.ID)
 	require.NoError(t, err)
-	require.Equal(t, "rounds", inspection.View.Spec.Rounds, record.Spec.Rounds)
+	require.Equal(t, record.Spec.Rounds, inspection.View.Spec.Rounds, "rounds")
 }
 
 func TestStoredHealthIsNotShownAsCurrent(t *testing.T) {
@@ -61,9 +63,9 @@ func TestStoredHealthIsNotShownAsCurrent(t *testing.T) {
 	// This bypasses the running centre, as a report from before its start does.
 	s.saveReports(s.newReport(1))
 	state := s.centre.DescribeFleet().Stations[0]
-	require.Equal(t, "ready and controller", []bool{state.Ready, state.Controller}, []bool{false, false})
+	require.Equal(t, []bool{false, false}, []bool{state.Ready, state.Controller}, "ready and controller")
 	s.centre.Receive(feed.Envelope{Peer: 1, Payload: feed.Encode(s.newReport(1).Report)})
-	require.Equal(t, "ready after a report", s.centre.DescribeFleet().Stations[0].Ready, true)
+	require.True(t, s.centre.DescribeFleet().Stations[0].Ready, "ready after a report")
 }
 
 func TestCentreWhoseClockIsAheadWaitsForTheMembersResults(t *testing.T) {
@@ -80,10 +82,10 @@ func TestCentreWhoseClockIsAheadWaitsForTheMembersResults(t *testing.T) {
 		return &feed.Reply{Entry: feed.NewRecordEntry(completed, 1)}
 	})
 	s.saveRecord(&scheduled, 2, 3)
-	require.WaitUntil(t, "the timer has ended", func() bool { return s.db.ListTimersBefore(time.Now()) == nil })
+	testutil.WaitUntil(t, "the timer has ended", func() bool { return s.db.ListTimersBefore(time.Now()) == nil })
 	page, err := s.client.ListDecisionAlarms(t.Context(), completed.Spec.ID.String())
 	require.NoError(t, err)
-	require.Equal(t, "alarms", page.Alarms, []client.Alarm{})
+	require.Equal(t, []client.Alarm{}, page.Alarms, "alarms")
 }
 
 func TestStatusCountsAConflictingResult(t *testing.T) {
@@ -94,7 +96,7 @@ func TestStatusCountsAConflictingResult(t *testing.T) {
 	s.saveRecord(record)
 	status, err := s.centre.GetStatus(t.Context())
 	require.NoError(t, err)
-	require.Equal(t, "open alarms", status.OpenAlarms, decision.AlarmCounts{Conflicting: 1})
+	require.Equal(t, decision.AlarmCounts{Conflicting: 1}, status.OpenAlarms, "open alarms")
 }
 
 func TestFurtherFailureHasItsOwnEvent(t *testing.T) {
@@ -106,6 +108,6 @@ func TestFurtherFailureHasItsOwnEvent(t *testing.T) {
 	record.Failed = 0b110
 	_, events, err := centre.SaveReports(s.db, time.Now(), []centre.ReceivedReport{s.newReport(1, feed.NewRecordEntry(record, 1))})
 	require.NoError(t, err)
-	require.Equal(t, "event count", len(events), 1)
-	require.Equal(t, "event ID", events[0].FormatID(), record.Spec.ID.String()+".failed.3")
+	require.Equal(t, 1, len(events), "event count")
+	require.Equal(t, record.Spec.ID.String()+".failed.3", events[0].FormatID(), "event ID")
 }

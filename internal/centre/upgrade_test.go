@@ -5,10 +5,11 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/pelham-grid/gonogo/internal/centre"
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
 	"github.com/pelham-grid/gonogo/internal/domain/protocol"
-	"github.com/pelham-grid/gonogo/internal/require"
 )
 
 // formatOpenAlarms returns the type and the set of members of each open alarm.
@@ -45,7 +46,7 @@ func TestUpgradeLeavesACentreWithOnlyTheTrueAlarms(t *testing.T) {
 				f.openDecision(f.centres[0], buildOrder(f.stations...))
 				upgradedCentre.partition, last.extraSyncTime = 1, 0
 				f.runFor(time.Minute)
-				require.Equal(t, "alarms during the upgrade", formatOpenAlarms(t, f.centres[0]), "unconfirmed 111;")
+				require.Equal(t, "unconfirmed 111;", formatOpenAlarms(t, f.centres[0]), "alarms during the upgrade")
 				for _, node := range f.stations {
 					node.stopProcess()
 				}
@@ -56,7 +57,7 @@ func TestUpgradeLeavesACentreWithOnlyTheTrueAlarms(t *testing.T) {
 					f.runFor(10 * time.Second)
 				}
 				f.runFor(time.Minute)
-				require.Equal(t, "alarms after the upgrade", formatOpenAlarms(t, f.centres[0]), test.expected)
+				require.Equal(t, test.expected, formatOpenAlarms(t, f.centres[0]), "alarms after the upgrade")
 			})
 		})
 	}

@@ -7,9 +7,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
 	"github.com/pelham-grid/gonogo/internal/domain/fleet"
-	"github.com/pelham-grid/gonogo/internal/require"
 )
 
 // listOperatorNodes returns the stations 2 and 3, and both centres.
@@ -100,7 +101,7 @@ func TestReadDoesNotDenyOrEndARetryThatWaitsForADeadMember(t *testing.T) {
 			})
 			require.NoError(f.t, readErr)
 			require.NoError(f.t, openErr)
-			require.Equal(f.t, "attempt that may switch", other, first)
+			require.Equal(f.t, first, other, "attempt that may switch")
 			f.requireExecutionCount(1)
 		})
 	}

@@ -4,8 +4,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
-	"github.com/pelham-grid/gonogo/internal/require"
 )
 
 func TestCancellationCoversARetryWhoseOpeningCallIsWaiting(t *testing.T) {
@@ -42,7 +43,7 @@ func TestCancellationCoversAnEarlierRetryFromAClockThatIsAhead(t *testing.T) {
 		initiator.cutAfterOpening = 8 * time.Second
 		go func() { _, _, _ = initiator.Open(f.t.Context(), buildExplicitRetry(first, f.stations[1:3]...)) }()
 		f.runFor(200 * time.Millisecond)
-		require.Equal(f.t, "the retry is on its initiator's disk", initiator.isCutOff(), true)
+		require.True(f.t, initiator.isCutOff(), "the retry is on its initiator's disk")
 		require.NoError(f.t, f.tryCancel(f.stations[3], first))
 		f.stations[3].stopProcess() // Its notices would have the time at which the call ended.
 		f.requireExecutionCount(0)
@@ -59,7 +60,7 @@ func TestDelayedCallOfACentreCancelsNoLaterRetry(t *testing.T) {
 		f.runFor(12 * time.Second)
 		f.openDecision(f.stations[3], buildExplicitRetry(first, f.stations[3:]...))
 		f.requireExecutionCount(1)
-		require.Equal(f.t, "the call has arrived", leftOut.disk.records[first].CancelledAt.IsZero(), false)
+		require.False(f.t, leftOut.disk.records[first].CancelledAt.IsZero(), "the call has arrived")
 	})
 }
 
@@ -93,7 +94,7 @@ func TestCancellationCoversTheAutomaticRetryOfAWaitingRetry(t *testing.T) {
 			require.NoError(f.t, f.tryCancel(canceller, first))
 			f.requireExecutionCount(0)
 			requested := <-opened
-			require.Equal(f.t, "the retry is created after the cancellation", requested.CreatedAt().After(canceller.disk.records[first].CancelledAt), true)
+			require.True(f.t, requested.CreatedAt().After(canceller.disk.records[first].CancelledAt), "the retry is created after the cancellation")
 			if canceller.partition, members[2].partition = 0, 0; isRestarted {
 				members[0].startProcess()
 			}
@@ -102,7 +103,7 @@ func TestCancellationCoversTheAutomaticRetryOfAWaitingRetry(t *testing.T) {
 			automatic.Members = buildOrder(members...).Members
 			id := f.openDecision(members[0], automatic)
 			f.requireExecutionCount(0)
-			require.Equal(f.t, "reason", f.getView(members[0], id).Reason, decision.ReasonCancelled)
+			require.Equal(f.t, decision.ReasonCancelled, f.getView(members[0], id).Reason, "reason")
 		})
 	}
 }
@@ -139,8 +140,8 @@ func TestCancellationFromASlowerClockCoversAWaitingRetry(t *testing.T) {
 			f.requireExecutionCount(0)
 			require.NoError(f.t, <-cancelled)
 			record := f.stations[2].disk.records[<-opened]
-			require.Equal(f.t, "reason", record.Reason, decision.ReasonCancelled)
-			require.Equal(f.t, "the retry is dated before its request by the slower clock", record.Spec.RequestedRetry.CreatedAt().Before(requestedAt), true)
+			require.Equal(f.t, decision.ReasonCancelled, record.Reason, "reason")
+			require.True(f.t, record.Spec.RequestedRetry.CreatedAt().Before(requestedAt), "the retry is dated before its request by the slower clock")
 		})
 	}
 }
@@ -180,7 +181,7 @@ func TestCancellationCoversARetryThatWaitsForTheLookupOfItsKey(t *testing.T) {
 		}()
 		f.runFor(100 * time.Millisecond)
 		require.NoError(f.t, f.tryCancel(f.stations[3], first))
-		require.Equal(f.t, "answers to the opening call", len(opened), 0)
+		require.Zero(f.t, len(opened), "answers to the opening call")
 		f.requireExecutionCount(0)
 		require.NoError(f.t, <-opened)
 	})

@@ -5,8 +5,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
-	"github.com/pelham-grid/gonogo/internal/require"
 )
 
 func TestRepeatOfARetryThatAMemberHasWithdrawnFromGetsThatDecision(t *testing.T) {
@@ -26,10 +27,10 @@ func TestRepeatOfARetryThatAMemberHasWithdrawnFromGetsThatDecision(t *testing.T)
 				}
 				f.requireDenial(member, first)
 				f.runFor(orderDuration)
-				require.Equal(f.t, "reason", f.getView(initiator, opened).Reason, decision.ReasonRefused)
+				require.Equal(f.t, decision.ReasonRefused, f.getView(initiator, opened).Reason, "reason")
 
 				node := []operatorAPI{initiator, member, f.centres[0]}[nodeIndex]
-				require.Equal(f.t, "decision of the repeat", f.openDecision(node, retry), opened)
+				require.Equal(f.t, opened, f.openDecision(node, retry), "decision of the repeat")
 				f.requireExecutionCount(0)
 
 				later := buildExplicitRetry(opened, group...)

@@ -11,7 +11,7 @@ import (
 	"github.com/pelham-grid/gonogo/client"
 )
 
-// The controller cannot foresee the faults of this file (journal/undetectable-faults.md). It must send no late command, and report the failure.
+// The controller cannot foresee the faults of this file (journal/decisions/undetectable-faults.md). It must send no late command, and report the failure.
 
 func TestFirstCommandsThatOverrunTheWindowAreReportedAsFailed(t *testing.T) {
 	for name, test := range map[string]struct{ pulse, earlierAction string }{

@@ -6,7 +6,7 @@ import (
 	"path/filepath"
 	"testing"
 
-	"github.com/pelham-grid/gonogo/internal/require"
+	"github.com/stretchr/testify/require"
 )
 
 func TestOnlyReplaceFileOverwritesAndNoTemporaryFileRemains(t *testing.T) {
@@ -20,10 +20,10 @@ func TestOnlyReplaceFileOverwritesAndNoTemporaryFileRemains(t *testing.T) {
 		require.NoError(t, err)
 		info, err := os.Stat(path)
 		require.NoError(t, err)
-		require.Equal(t, "entry count, content and mode", []any{len(entries), string(content), info.Mode()}, []any{1, expectedContent, expectedMode})
+		require.Equal(t, []any{1, expectedContent, expectedMode}, []any{len(entries), string(content), info.Mode()}, "entry count, content and mode")
 	}
 	require.NoError(t, CreateFile(path, []byte("first"), 0o600))
-	require.ErrorIs(t, "the second CreateFile", CreateFile(path, []byte("second"), 0o644), fs.ErrExist)
+	require.ErrorIs(t, CreateFile(path, []byte("second"), 0o644), fs.ErrExist, "the second CreateFile")
 	requireOnlyFile("first", 0o600)
 	require.NoError(t, ReplaceFile(path, []byte("third"), 0o644))
 	requireOnlyFile("third", 0o644)

@@ -5,9 +5,10 @@ import (
 	"net/netip"
 	"testing"
 
+	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
-	"github.com/pelham-grid/gonogo/internal/require"
+	"github.com/pelham-grid/gonogo/internal/base/testutil"
 )
 
 // openSocket returns a socket that has every address of the loopback interface, and no other.
@@ -37,7 +38,7 @@ func openSocket(t *testing.T, domain int) (descriptor int, port uint16) {
 
 func receiveDatagrams(t *testing.T, descriptor, expectedCount int) (datagrams []Datagram) {
 	t.Helper()
-	require.WaitUntil(t, "all datagrams arrive", func() bool {
+	testutil.WaitUntil(t, "all datagrams arrive", func() bool {
 		receiver := NewReceiver(4)
 		count, err := receiver.ReceiveBatch(descriptor)
 		require.NoError(t, err)
@@ -77,10 +78,10 @@ func TestSenderUsesSourceIfHostHasIt(t *testing.T) {
 			for !sender.IsFull() {
 				sender.AddDatagram(source, destination, []byte("data"))
 			}
-			require.Equal(t, "refused count", sender.SendBatch(descriptor), 1)
+			require.Equal(t, 1, sender.SendBatch(descriptor), "refused count")
 			for _, datagram := range receiveDatagrams(t, descriptor, Capacity-1) {
-				require.Equal(t, "source", datagram.Source, netip.AddrPortFrom(netip.MustParseAddr(test.expected), port))
-				require.Equal(t, "payload", string(datagram.Payload), "data")
+				require.Equal(t, netip.AddrPortFrom(netip.MustParseAddr(test.expected), port), datagram.Source, "source")
+				require.Equal(t, "data", string(datagram.Payload), "payload")
 			}
 		})
 	}
@@ -91,7 +92,7 @@ func TestReceiverReportsDestinationTimeAndTruncation(t *testing.T) {
 	destination := netip.MustParseAddr("127.1.2.3")
 	var sender Sender
 	sender.AddDatagram(netip.Addr{}, netip.AddrPortFrom(destination, port), []byte("oversize"))
-	require.Equal(t, "refused count", sender.SendBatch(descriptor), 0)
+	require.Zero(t, sender.SendBatch(descriptor), "refused count")
 	datagram := receiveDatagrams(t, descriptor, 1)[0]
 	if datagram.Destination != destination || datagram.QueuedAt.IsZero() || datagram.ByteCount != 8 || string(datagram.Payload) != "over" {
 		t.Errorf("received %+v", datagram)

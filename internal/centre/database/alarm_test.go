@@ -3,9 +3,10 @@ package database
 import (
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
 	"github.com/pelham-grid/gonogo/internal/domain/protocol"
-	"github.com/pelham-grid/gonogo/internal/require"
 	"github.com/pelham-grid/gonogo/internal/station/feed"
 )
 
@@ -16,10 +17,10 @@ func TestLateExecutionAlarmsThoughAllHaveSwitched(t *testing.T) {
 		Execution: decision.ExecutionExecuted, Result: decision.ResultSwitched, Confirmation: decision.ConfirmationCompleted,
 	}
 	addEntry(t, d, 1, feed.NewRecordEntry(&record, 1))
-	require.Equal(t, "alarm counts", d.GetAlarmCounts(), [AlarmTypeCount]int{})
+	require.Equal(t, [AlarmTypeCount]int{}, d.GetAlarmCounts(), "alarm counts")
 	record.Execution, record.WasLate = decision.ExecutionMissed, true
 	addEntry(t, d, 1, feed.NewRecordEntry(&record, 1))
-	require.Equal(t, "alarm counts", d.GetAlarmCounts(), [AlarmTypeCount]int{AlarmMissed: 1})
+	require.Equal(t, [AlarmTypeCount]int{AlarmMissed: 1}, d.GetAlarmCounts(), "alarm counts")
 }
 
 func TestMissedMemberThatReportsSwitchedLeavesFailedBy(t *testing.T) {
@@ -29,14 +30,14 @@ func TestMissedMemberThatReportsSwitchedLeavesFailedBy(t *testing.T) {
 		Execution: decision.ExecutionMissed, Confirmation: decision.ConfirmationFailed, Missed: protocol.OnlyMember(0), Switched: protocol.OnlyMember(1),
 	}
 	addEntry(t, d, 1, feed.NewRecordEntry(&record, 1))
-	require.Equal(t, "alarm counts", d.GetAlarmCounts(), [AlarmTypeCount]int{AlarmFailed: 1, AlarmMissed: 1})
+	require.Equal(t, [AlarmTypeCount]int{AlarmFailed: 1, AlarmMissed: 1}, d.GetAlarmCounts(), "alarm counts")
 	record.Result, record.Switched = decision.ResultSwitched, protocol.AllMembers(2)
 	addEntry(t, d, 1, feed.NewRecordEntry(&record, 1))
-	require.Equal(t, "alarm counts", d.GetAlarmCounts(), [AlarmTypeCount]int{AlarmMissed: 1})
+	require.Equal(t, [AlarmTypeCount]int{AlarmMissed: 1}, d.GetAlarmCounts(), "alarm counts")
 	summary, err := d.FindSummary(record.Spec.ID)
 	require.NoError(t, err)
 	view := summary.BuildView(benchmarkStart)
-	require.Equal(t, "confirmation and length of FailedBy", []any{view.Confirmation, len(view.FailedBy)}, []any{decision.ConfirmationCompleted, 0})
+	require.Equal(t, []any{decision.ConfirmationCompleted, 0}, []any{view.Confirmation, len(view.FailedBy)}, "confirmation and length of FailedBy")
 }
 
 func TestConflictingResultAlarmsThoughAllHaveSwitched(t *testing.T) {
@@ -46,8 +47,8 @@ func TestConflictingResultAlarmsThoughAllHaveSwitched(t *testing.T) {
 		Execution: decision.ExecutionExecuted, Result: decision.ResultSwitched, Confirmation: decision.ConfirmationCompleted, HasConflictingResult: true,
 	}
 	addEntry(t, d, 2, feed.NewRecordEntry(&record, 2))
-	require.Equal(t, "alarm counts", d.GetAlarmCounts(), [AlarmTypeCount]int{AlarmConflictingResult: 1})
+	require.Equal(t, [AlarmTypeCount]int{AlarmConflictingResult: 1}, d.GetAlarmCounts(), "alarm counts")
 	summary, err := d.FindSummary(record.Spec.ID)
 	require.NoError(t, err)
-	require.Equal(t, "ConflictingResultBy", summary.BuildView(benchmarkStart).ConflictingResultBy, record.Spec.Members[1:])
+	require.Equal(t, record.Spec.Members[1:], summary.BuildView(benchmarkStart).ConflictingResultBy, "ConflictingResultBy")
 }

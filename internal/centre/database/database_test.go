@@ -8,11 +8,11 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
 
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
 	"github.com/pelham-grid/gonogo/internal/domain/fleet"
 	"github.com/pelham-grid/gonogo/internal/domain/protocol"
-	"github.com/pelham-grid/gonogo/internal/require"
 	"github.com/pelham-grid/gonogo/internal/station/feed"
 )
 
@@ -68,7 +68,7 @@ func TestMergeIgnoresOrderAndRepetition(t *testing.T) {
 		expected := mergeAll()
 		reports = append(reports, reports[:2]...)
 		random.Shuffle(len(reports), func(i, j int) { reports[i], reports[j] = reports[j], reports[i] })
-		require.Equal(t, "summary", mergeAll(), expected)
+		require.Equal(t, expected, mergeAll(), "summary")
 	}
 }
 
@@ -91,7 +91,7 @@ func TestListByMemberEqualsFilteredList(t *testing.T) {
 		span.Limit = 1 + random.IntN(40)
 		actual, err := d.ListByMember(station, span)
 		require.NoError(t, err)
-		require.Equal(t, "summaries", append([]*Summary{}, actual...), append([]*Summary{}, expected[:min(len(expected), span.Limit)]...))
+		require.Equal(t, append([]*Summary{}, expected[:min(len(expected), span.Limit)]...), append([]*Summary{}, actual...), "summaries")
 	}
 }
 
@@ -105,9 +105,9 @@ func TestAlarmsOpenAndClose(t *testing.T) {
 			counts[alarm]++
 			listed, err := d.ListAlarmed(alarm, Span{Limit: 9})
 			require.NoError(t, err)
-			require.Equal(t, "listed alarms", len(listed), 1)
+			require.Equal(t, 1, len(listed), "listed alarms")
 		}
-		require.Equal(t, "alarm counts", d.GetAlarmCounts(), counts)
+		require.Equal(t, counts, d.GetAlarmCounts(), "alarm counts")
 	}
 	unconfirmed := feed.GroupState{Group: protocol.GroupUncertain, Confirmation: decision.ConfirmationUnconfirmed}
 	report(1, decision.StatusGo, decision.ResultSwitched, unconfirmed, AlarmUnconfirmed)
@@ -130,10 +130,10 @@ func TestAlarmsOpenAndClose(t *testing.T) {
 		transaction.AddEntry(3, &feed.Entry{ID: spec.ID, Spec: spec, Own: decision.MemberState{Status: decision.StatusGo}, GroupState: unconfirmed, IsReplay: true})
 	})
 	require.NoError(t, err)
-	require.Equal(t, "alarm counts after retention", d.GetAlarmCounts(), [AlarmTypeCount]int{})
+	require.Equal(t, [AlarmTypeCount]int{}, d.GetAlarmCounts(), "alarm counts after retention")
 	remaining, err := d.ListByMember(3, Span{Limit: 9})
 	require.NoError(t, err)
-	require.Equal(t, "decisions after retention", len(remaining), 0)
+	require.Zero(t, len(remaining), "decisions after retention")
 }
 
 // TestStoredSummaryKeepsItsFormat fails if a change of the feed's encoding would need a new formatVersion.
@@ -161,6 +161,6 @@ func TestStoredSummaryKeepsItsFormat(t *testing.T) {
 	for _, encoded := range [][]byte{format1, encodeValue(&expected)} {
 		actual, err := decodeSummary(makeSummaryKey(spec.ID), encoded)
 		require.NoError(t, err)
-		require.Equal(t, "summary", *actual, expected)
+		require.Equal(t, expected, *actual, "summary")
 	}
 }

@@ -15,8 +15,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"github.com/stretchr/testify/require"
 
-	"github.com/pelham-grid/gonogo/internal/require"
 	"github.com/pelham-grid/gonogo/internal/storage/store"
 )
 
@@ -47,7 +47,7 @@ func TestEveryConfirmedWriteSurvivesAnErrorAtAnyOperation(t *testing.T) {
 			if key := fmt.Sprint(index); useKey(d, key, benchmarkStart) == nil {
 				confirmed = append(confirmed, key)
 			} else {
-				require.ErrorIs(t, "fault", d.GetFault(), syscall.EIO)
+				require.ErrorIs(t, d.GetFault(), syscall.EIO, "fault")
 				_ = d.CheckDisk() // It may meet the second error.
 			}
 		}
@@ -55,7 +55,7 @@ func TestEveryConfirmedWriteSurvivesAnErrorAtAnyOperation(t *testing.T) {
 			t.Fatalf("operation %d: %d of 40 writes were confirmed, expected 38 or 39", failingIndex, len(confirmed))
 		}
 		d = reopenDatabase(t, d, disk.CrashClone(vfs.CrashCloneCfg{}))
-		require.Equal(t, "lost keys", slices.DeleteFunc(confirmed, func(key string) bool { return hasKey(t, d, key) }), []string{})
+		require.Equal(t, []string{}, slices.DeleteFunc(confirmed, func(key string) bool { return hasKey(t, d, key) }), "lost keys")
 		require.NoError(t, d.Close())
 	}
 }
@@ -78,7 +78,7 @@ func TestOpenOnFullDiskServesReadsAndResumes(t *testing.T) {
 	for range 20 {
 		require.ErrorContains(t, d.CheckDisk(), "the disk is full")
 	}
-	require.ErrorIs(t, "error of a write", useKey(d, "key", benchmarkStart), syscall.ENOSPC)
+	require.ErrorIs(t, useKey(d, "key", benchmarkStart), syscall.ENOSPC, "error of a write")
 	newIncident(t, d, 0).requireOpenAlarms("failed 001")
 	if count := refusalCount.Load(); count > 3*21 {
 		t.Errorf("21 attempts made %d writes to the full disk", count)
@@ -86,7 +86,7 @@ func TestOpenOnFullDiskServesReadsAndResumes(t *testing.T) {
 	isFull.Store(false)
 	require.NoError(t, d.CheckDisk())
 	newIncident(t, d, 1).reportRecord(0, setFailed)
-	require.Equal(t, "failed alarms", d.GetAlarmCounts()[AlarmFailed], 2)
+	require.Equal(t, 2, d.GetAlarmCounts()[AlarmFailed], "failed alarms")
 	require.NoError(t, d.Close())
 }
 
@@ -99,10 +99,10 @@ func TestLostDirectoryConfirmsNothingUntilItIsBack(t *testing.T) {
 		if isReplaced {
 			require.NoError(t, os.CopyFS(path, os.DirFS(path+".moved")))
 		}
-		require.ErrorIs(t, "error of a write", useKey(d, "key", benchmarkStart), store.ErrDirectoryLost)
-		require.ErrorIs(t, "fault", d.CheckDisk(), store.ErrDirectoryLost)
+		require.ErrorIs(t, useKey(d, "key", benchmarkStart), store.ErrDirectoryLost, "error of a write")
+		require.ErrorIs(t, d.CheckDisk(), store.ErrDirectoryLost, "fault")
 		_, err = d.ListAlarmed(AlarmFailed, Span{})
-		require.ErrorIs(t, "error of a read", err, store.ErrDirectoryLost)
+		require.ErrorIs(t, err, store.ErrDirectoryLost, "error of a read")
 		require.NoError(t, os.RemoveAll(path))
 		require.NoError(t, os.Rename(path+".moved", path))
 		require.NoError(t, d.CheckDisk())
@@ -144,8 +144,8 @@ func TestStalledWriteIsAFault(t *testing.T) {
 		result := make(chan error)
 		go func() { result <- useKey(d, "first", benchmarkStart) }()
 		synctest.Wait()
-		require.ErrorIs(t, "error of the second write", useKey(d, "second", benchmarkStart), errStalled)
-		require.ErrorIs(t, "fault", d.GetFault(), errStalled)
+		require.ErrorIs(t, useKey(d, "second", benchmarkStart), errStalled, "error of the second write")
+		require.ErrorIs(t, d.GetFault(), errStalled, "fault")
 		require.NoError(t, <-result)
 		require.NoError(t, d.GetFault())
 		require.NoError(t, d.Close())
@@ -167,7 +167,7 @@ func TestStalledCheckOfTheDirectoryIsAFault(t *testing.T) {
 		time.AfterFunc(2*stallTimeout, func() { faults <- d.GetFault() })
 		require.NoError(t, d.CheckDisk())
 		require.NoError(t, d.Close())
-		require.ErrorIs(t, "fault", <-faults, errStalled)
+		require.ErrorIs(t, <-faults, errStalled, "fault")
 	})
 }
 
@@ -211,8 +211,7 @@ func TestFlippedBitInALogLosesNoOperation(t *testing.T) {
 			d = reopenDatabase(t, d, damaged)
 			undelivered, err := d.ListUndelivered(Span{})
 			require.NoError(t, err)
-			require.Equal(t, fmt.Sprintf("key, decisions, open alarms and undelivered resolutions after damage at %d%% of %s", percent, suffix),
-				[]any{hasKey(t, d, "key"), countDecisions(t, d), d.GetAlarmCounts(), len(undelivered)}, []any{true, 2, [AlarmTypeCount]int{}, 1})
+			require.Equal(t, []any{true, 2, [AlarmTypeCount]int{}, 1}, []any{hasKey(t, d, "key"), countDecisions(t, d), d.GetAlarmCounts(), len(undelivered)}, fmt.Sprintf("key, decisions, open alarms and undelivered resolutions after damage at %d%% of %s", percent, suffix))
 		}
 	}
 	require.NoError(t, d.Close())
@@ -234,10 +233,10 @@ func TestDamagedTableFailsOnlyTheReadsThatNeedIt(t *testing.T) {
 	require.ErrorContains(t, err, "checksum mismatch")
 	alarmed, err := d.ListAlarmed(AlarmFailed, Span{})
 	require.NoError(t, err)
-	require.Equal(t, "listed alarms", len(alarmed), decisionCount)
+	require.Equal(t, decisionCount, len(alarmed), "listed alarms")
 	for index := range decisionCount + 1 {
 		newIncident(t, d, index).reportRecord(0, setFailed)
 	}
-	require.Equal(t, "failed alarms after the stations have reported again", d.GetAlarmCounts()[AlarmFailed], decisionCount+1)
+	require.Equal(t, decisionCount+1, d.GetAlarmCounts()[AlarmFailed], "failed alarms after the stations have reported again")
 	require.NoError(t, d.Close())
 }

@@ -5,7 +5,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/pelham-grid/gonogo/internal/require"
+	"github.com/stretchr/testify/require"
+
 	"github.com/pelham-grid/gonogo/internal/station/feed"
 )
 
@@ -16,11 +17,10 @@ func TestFormat1OpensWithItsAlarms(t *testing.T) {
 		d = reopenDatabase(t, d, fs)
 		summaries, err := d.ListAll(Span{})
 		require.NoError(t, err)
-		require.Equal(t, "decision count", len(summaries), 5)
-		require.Equal(t, "open alarms", d.GetAlarmCounts(), [AlarmTypeCount]int{AlarmFailed: 1})
-		require.Equal(t, "timers", fmt.Sprint(d.ListTimersBefore(benchmarkStart.Add(time.Hour))), "["+summaries[4].ID.String()+"]")
-		require.Equal(t, "station", d.ListStations()[1],
-			Station{Receipt: 7, ResumeFrom: benchmarkStart, LastContact: benchmarkStart.Add(time.Hour), Health: feed.Health{IsReady: true, Version: "v1"}})
+		require.Equal(t, 5, len(summaries), "decision count")
+		require.Equal(t, [AlarmTypeCount]int{AlarmFailed: 1}, d.GetAlarmCounts(), "open alarms")
+		require.Equal(t, "["+summaries[4].ID.String()+"]", fmt.Sprint(d.ListTimersBefore(benchmarkStart.Add(time.Hour))), "timers")
+		require.Equal(t, Station{Receipt: 7, ResumeFrom: benchmarkStart, LastContact: benchmarkStart.Add(time.Hour), Health: feed.Health{IsReady: true, Version: "v1"}}, d.ListStations()[1], "station")
 		var history []string
 		_, err = d.ScanHistory(HistorySpan{}, func(entry HistoryEntry) bool {
 			alarm := entry.Summary.Alarms[entry.Number-1]
@@ -28,7 +28,7 @@ func TestFormat1OpensWithItsAlarms(t *testing.T) {
 			return true
 		})
 		require.NoError(t, err)
-		require.Equal(t, "history", history, []string{`acknowledged: unconfirmed false "operator"`, `open: failed true ""`, `late: unconfirmed false ""`})
+		require.Equal(t, []string{`acknowledged: unconfirmed false "operator"`, `open: failed true ""`, `late: unconfirmed false ""`}, history, "history")
 	}
 	require.NoError(t, d.Close())
 }

@@ -10,9 +10,9 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
 
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
-	"github.com/pelham-grid/gonogo/internal/require"
 	"github.com/pelham-grid/gonogo/internal/station/feed"
 )
 
@@ -50,17 +50,15 @@ func TestFormat2OpensWhole(t *testing.T) {
 	for range 2 {
 		require.NoError(t, d.DeleteExpired(t.Context(), benchmarkStart.AddDate(19, 0, 0)))
 		resolved := newIncident(t, d, int(dayMilliseconds))
-		require.Equal(t, "resolution", resolved.getSummary().Resolution, &decision.Resolution{By: "operator@north", At: benchmarkStart, Switched: 0b011, Failed: 0b100, KnownFailed: 0b001})
-		require.Equal(t, "undelivered", resolved.getSummary().ListUndelivered(), resolved.spec.Members[1:])
+		require.Equal(t, &decision.Resolution{By: "operator@north", At: benchmarkStart, Switched: 0b011, Failed: 0b100, KnownFailed: 0b001}, resolved.getSummary().Resolution, "resolution")
+		require.Equal(t, resolved.spec.Members[1:], resolved.getSummary().ListUndelivered(), "undelivered")
 		resolved.reportRecord(1, setSwitched)
 		newIncident(t, d, 0).reportRecord(1, setSwitched)
-		require.Equal(t, "decisions, open alarms, past alarms, key and position",
-			[]any{countDecisions(t, d), d.GetAlarmCounts(), countHistory(t, d), hasKey(t, d, "key"), d.ListStations()[1].ResumeFrom},
-			[]any{3, [AlarmTypeCount]int{AlarmFailed: 1}, 5, true, benchmarkStart})
+		require.Equal(t, []any{3, [AlarmTypeCount]int{AlarmFailed: 1}, 5, true, benchmarkStart}, []any{countDecisions(t, d), d.GetAlarmCounts(), countHistory(t, d), hasKey(t, d, "key"), d.ListStations()[1].ResumeFrom}, "decisions, open alarms, past alarms, key and position")
 		d = reopenDatabase(t, d, fs)
 	}
 	deleteBefore(t, d, benchmarkStart.Add(3*oneDay))
-	require.Equal(t, "decisions, past alarms and key after retention", []any{countDecisions(t, d), countHistory(t, d), hasKey(t, d, "key")}, []any{0, 0, false})
+	require.Equal(t, []any{0, 0, false}, []any{countDecisions(t, d), countHistory(t, d), hasKey(t, d, "key")}, "decisions, past alarms and key after retention")
 	require.NoError(t, d.Close())
 }
 
@@ -69,9 +67,9 @@ func TestFormat2ThatWasPrunedIntoTheFutureIsRefilled(t *testing.T) {
 	d, _ := openDump(t, "testdata/format2_erased.txt", 0)
 	require.NoError(t, d.DeleteExpired(t.Context(), benchmarkStart))
 	station := d.ListStations()[1]
-	require.Equal(t, "receipt and position", []any{station.Receipt, station.ResumeFrom}, []any{feed.Receipt(0), time.Time{}})
+	require.Equal(t, []any{feed.Receipt(0), time.Time{}}, []any{station.Receipt, station.ResumeFrom}, "receipt and position")
 	addEntry(t, d, 1, &feed.Entry{ID: newSpec(benchmarkStart, 0, 1, 2).ID, IsReplay: true})
-	require.Equal(t, "decisions", countDecisions(t, d), 1)
+	require.Equal(t, 1, countDecisions(t, d), "decisions")
 	require.NoError(t, d.Close())
 }
 
@@ -95,14 +93,14 @@ func TestMigrationRaisesTheAlarmsThatFormat2LeftOut(t *testing.T) {
 	completeMigration(t, d)
 	resolved.requireOpenAlarms("conflicting_resolution 100")
 	acknowledged.requireOpenAlarms()
-	require.Equal(t, "open alarms", d.GetAlarmCounts(), [AlarmTypeCount]int{AlarmFailed: 1, AlarmConflictingResolution: 1})
-	require.Equal(t, "timers for unreported members", len(d.ListTimersBefore(benchmarkStart.Add(3*oneDay))), 2)
+	require.Equal(t, [AlarmTypeCount]int{AlarmFailed: 1, AlarmConflictingResolution: 1}, d.GetAlarmCounts(), "open alarms")
+	require.Equal(t, 2, len(d.ListTimersBefore(benchmarkStart.Add(3*oneDay))), "timers for unreported members")
 	require.NoError(t, d.Close())
 }
 
 func TestAlarmsThatAnEarlierMigrationLeftOutEnterTheHistory(t *testing.T) {
 	d, _ := openDump(t, "testdata/format2.txt", historyPrefix)
 	completeMigration(t, d)
-	require.Equal(t, "past alarms about decisions", countHistory(t, d), 4)
+	require.Equal(t, 4, countHistory(t, d), "past alarms about decisions")
 	require.NoError(t, d.Close())
 }

@@ -4,9 +4,9 @@ import (
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2"
+	"github.com/stretchr/testify/require"
 
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
-	"github.com/pelham-grid/gonogo/internal/require"
 	"github.com/pelham-grid/gonogo/internal/station/feed"
 )
 
@@ -24,5 +24,5 @@ func TestHistorySkipsAnAlarmThatARebuiltSummaryLacks(t *testing.T) {
 		return true
 	})
 	require.NoError(t, err)
-	require.Equal(t, "alarm numbers", numbers, []int{1})
+	require.Equal(t, []int{1}, numbers, "alarm numbers")
 }

@@ -6,9 +6,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
 	"github.com/pelham-grid/gonogo/internal/domain/protocol"
-	"github.com/pelham-grid/gonogo/internal/require"
 	"github.com/pelham-grid/gonogo/internal/station/feed"
 )
 
@@ -90,7 +91,7 @@ func (i *incident) requireOpenAlarms(expected ...string) {
 			actual = append(actual, fmt.Sprintf("%v %03b", alarm.Type, alarm.Members))
 		}
 	}
-	require.Equal(i.t, "open alarms", actual, expected)
+	require.Equal(i.t, expected, actual, "open alarms")
 }
 
 func TestDifferingResolutionsAreBothKeptAndAlarm(t *testing.T) {
@@ -105,8 +106,8 @@ func TestDifferingResolutionsAreBothKeptAndAlarm(t *testing.T) {
 		second.reportRecord(0, setFailed, first.copyResolution)
 		for _, centre := range []*incident{first, second} {
 			centre.reportRecord(0, setFailed, second.copyResolution)
-			require.Equal(t, "HasSwitched", centre.getSummary().Resolution.HasSwitched(), switched != 0)
-			require.Equal(t, "undelivered", centre.getSummary().ListUndelivered(), centre.spec.Members[1:])
+			require.Equal(t, switched != 0, centre.getSummary().Resolution.HasSwitched(), "HasSwitched")
+			require.Equal(t, centre.spec.Members[1:], centre.getSummary().ListUndelivered(), "undelivered")
 			centre.requireOpenAlarms(expected...)
 		}
 		first.resolveDecision("a", 0, 0)
@@ -153,7 +154,7 @@ func TestUnreportedMemberAlarmsBesideAFailedOne(t *testing.T) {
 	i.requireOpenAlarms("unconfirmed 100")
 	i.reportRecord(1, setMissed, setSwitched)
 	i.requireOpenAlarms("unconfirmed 100")
-	require.Equal(t, "confirmation", i.getSummary().BuildView(benchmarkStart).Confirmation, decision.ConfirmationUnconfirmed)
+	require.Equal(t, decision.ConfirmationUnconfirmed, i.getSummary().BuildView(benchmarkStart).Confirmation, "confirmation")
 }
 
 func TestResolutionClosesAConflictingResultAtTheOtherCentre(t *testing.T) {
@@ -172,9 +173,9 @@ func TestMemberThatHasLostAResolutionGetsItAgain(t *testing.T) {
 	for index := range 3 {
 		i.reportRecord(index, setFailed, i.copyResolution)
 	}
-	require.Equal(t, "undelivered", i.getSummary().ListUndelivered(), nil)
+	require.Nil(t, i.getSummary().ListUndelivered(), "undelivered")
 	i.reportRecord(2)
-	require.Equal(t, "undelivered", i.getSummary().ListUndelivered(), i.spec.Members[2:])
+	require.Equal(t, i.spec.Members[2:], i.getSummary().ListUndelivered(), "undelivered")
 }
 
 func TestCompletedStaysCompleted(t *testing.T) {
@@ -190,7 +191,7 @@ func TestCompletedStaysCompleted(t *testing.T) {
 		}
 		i.reportRecord(1, later)
 		view := i.getSummary().BuildView(benchmarkStart)
-		require.Equal(t, "confirmation and result", []any{view.Confirmation, view.Members[1].Result}, []any{decision.ConfirmationCompleted, decision.ResultSwitched})
+		require.Equal(t, []any{decision.ConfirmationCompleted, decision.ResultSwitched}, []any{view.Confirmation, view.Members[1].Result}, "confirmation and result")
 		i.requireOpenAlarms(expected)
 	}
 }
@@ -206,7 +207,7 @@ func TestCancellationAndVetoOutlastAnotherMembersReason(t *testing.T) {
 			})
 		}
 		view := i.getSummary().BuildView(benchmarkStart)
-		require.Equal(t, "cause", []any{view.Reason, view.Note, view.HeldUpBy}, []any{reasons[0], "crew on the line", i.spec.Members[:1]})
+		require.Equal(t, []any{reasons[0], "crew on the line", i.spec.Members[:1]}, []any{view.Reason, view.Note, view.HeldUpBy}, "cause")
 	}
 }
 
@@ -218,7 +219,7 @@ func TestOperatorsNoteOutlastsACancellationWithNoCaller(t *testing.T) {
 			r.CancelledBy, r.Note = caller, caller+"~"
 		})
 	}
-	require.Equal(t, "note", i.getSummary().Note, "operator~")
+	require.Equal(t, "operator~", i.getSummary().Note, "note")
 }
 
 func TestUncertainGroupAlarmsThoughEveryMemberHasAnOutcome(t *testing.T) {
@@ -249,7 +250,7 @@ func TestResolvedDecisionAwaitsNoResult(t *testing.T) {
 	i := newIncident(t, openInMemory(t), 0)
 	i.reportRecord(0, setSwitched, setConflicting)
 	i.resolveDecision("a", 0b111, 0)
-	require.Equal(t, "confirmation", i.getSummary().BuildView(benchmarkStart).Confirmation, decision.ConfirmationUnconfirmed)
+	require.Equal(t, decision.ConfirmationUnconfirmed, i.getSummary().BuildView(benchmarkStart).Confirmation, "confirmation")
 }
 
 // memberHistory is the successive changes of one member's record.
@@ -361,8 +362,8 @@ func TestMemberInDoubtIsNamedAfterAnyOrderOfReportsAndOperations(t *testing.T) {
 			if centre.markOverdue(); !centre.findAlarmedMembers().Covers(expected) {
 				t.Fatalf("seed %d, centre %d, histories %v: open alarms name %03b, expected at least %03b", seed, centreIndex, r.histories, centre.findAlarmedMembers(), expected)
 			}
-			require.Equal(t, "HasSwitched", centre.getSummary().Resolution.HasSwitched(), r.entered[decision.ResultSwitched])
+			require.Equal(t, r.entered[decision.ResultSwitched], centre.getSummary().Resolution.HasSwitched(), "HasSwitched")
 		}
-		require.Equal(t, "causes at the second centre", r.centres[1].getSummary().FindAlarmCauses(), r.centres[0].getSummary().FindAlarmCauses())
+		require.Equal(t, r.centres[0].getSummary().FindAlarmCauses(), r.centres[1].getSummary().FindAlarmCauses(), "causes at the second centre")
 	}
 }

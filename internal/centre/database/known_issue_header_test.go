@@ -5,8 +5,9 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
 
-	"github.com/pelham-grid/gonogo/internal/require"
+	"github.com/pelham-grid/gonogo/internal/base/testutil"
 )
 
 func TestKnownIssueDamagedHeaderBlockStopsTheCentre(t *testing.T) {
@@ -21,7 +22,7 @@ func TestKnownIssueDamagedHeaderBlockStopsTheCentre(t *testing.T) {
 	if err == nil {
 		require.NoError(t, d.Close())
 	} else {
-		require.Equal(t, "IsCorruptionError", pebble.IsCorruptionError(err), true)
+		require.True(t, pebble.IsCorruptionError(err), "IsCorruptionError")
 	}
-	require.KnownIssue(t, err)
+	testutil.RequireKnownIssue(t, err)
 }

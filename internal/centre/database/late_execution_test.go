@@ -3,8 +3,9 @@ package database
 import (
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
-	"github.com/pelham-grid/gonogo/internal/require"
 )
 
 func setExecuted(r *decision.Record) { r.Execution = decision.ExecutionExecuted }
@@ -39,15 +40,15 @@ func TestResolutionNeedsAnEntryForAMemberThatMayHaveExecutedLate(t *testing.T) {
 			err := i.getSummary().Resolve(decision.Resolution{By: "a", At: benchmarkStart}, numbers, "operator")
 			if !test.needsEntry {
 				require.NoError(t, err)
-				require.Equal(t, "FailedBy", view.FailedBy, i.spec.Members)
+				require.Equal(t, i.spec.Members, view.FailedBy, "FailedBy")
 				return
 			}
-			require.Equal[error](t, "error", err, UnknownPositionsError(i.spec.Members[2:]))
-			require.Equal(t, "FailedBy and Unreported", []any{view.FailedBy, view.Unreported}, []any{i.spec.Members[:2], i.spec.Members[2:]})
+			require.Equal(t, UnknownPositionsError(i.spec.Members[2:]), err, "error")
+			require.Equal(t, []any{i.spec.Members[:2], i.spec.Members[2:]}, []any{view.FailedBy, view.Unreported}, "FailedBy and Unreported")
 			i.resolveDecision("a", 0b100, 0)
 			i.requireOpenAlarms()
 			atStation := decision.Record{Spec: *i.spec, Failed: 0b011, Missed: 0b100}
-			require.Equal(t, "contradictions at a station", i.getSummary().Resolution.FindContradictions(atStation.GetPositions(i.spec.Members[0])), decision.Contradictions{})
+			require.Equal(t, decision.Contradictions{}, i.getSummary().Resolution.FindContradictions(atStation.GetPositions(i.spec.Members[0])), "contradictions at a station")
 		})
 	}
 }
@@ -58,7 +59,7 @@ func TestLateExecutionReplacesExecutedInEitherOrder(t *testing.T) {
 		for _, change := range reports {
 			i.reportRecord(0, change)
 		}
-		require.Equal(t, "execution", i.getSummary().States[0].Execution, decision.ExecutionMissed)
+		require.Equal(t, decision.ExecutionMissed, i.getSummary().States[0].Execution, "execution")
 	}
 }
 
@@ -66,5 +67,5 @@ func TestFailedResultFromAnotherMemberOutlastsAMissedExecution(t *testing.T) {
 	i := newIncident(t, openInMemory(t), 0)
 	i.reportRecord(0, setSwitched, func(r *decision.Record) { r.Failed = 0b100 })
 	i.reportRecord(0, setSwitched, func(r *decision.Record) { r.Failed, r.Missed = 0b100, 0b100 })
-	require.Equal(t, "FailedBy", i.getSummary().BuildView(benchmarkStart).FailedBy, i.spec.Members[2:])
+	require.Equal(t, i.spec.Members[2:], i.getSummary().BuildView(benchmarkStart).FailedBy, "FailedBy")
 }

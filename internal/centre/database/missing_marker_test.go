@@ -5,8 +5,7 @@ import (
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
-
-	"github.com/pelham-grid/gonogo/internal/require"
+	"github.com/stretchr/testify/require"
 )
 
 func TestMissingMarkerFileRefusesTheStartAndDeletesNothing(t *testing.T) {
@@ -26,7 +25,7 @@ func TestMissingMarkerFileRefusesTheStartAndDeletesNothing(t *testing.T) {
 		}
 		moveMarkers("centre", "")
 		_, err = Open(Options{Directory: "centre", FS: fs})
-		require.Equal(t, "Open fails without "+prefix, err != nil, true)
+		require.True(t, err != nil, "Open fails without "+prefix)
 		moveMarkers("", "centre")
 		newIncident(t, reopenDatabase(t, nil, fs), 0).requireOpenAlarms("failed 001")
 	}

@@ -4,8 +4,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/pelham-grid/gonogo/internal/base/codec"
-	"github.com/pelham-grid/gonogo/internal/require"
 	"github.com/pelham-grid/gonogo/internal/station/feed"
 )
 
@@ -18,5 +19,5 @@ func TestStationWithOnlyTheTimeOfItsLastRevisionChangeIsRead(t *testing.T) {
 	decoder := codec.NewDecoder(encoder.Output)
 	station.codeFields(decoder)
 	require.NoError(t, decoder.Finish())
-	require.Equal(t, "revisionChanges", station.revisionChanges, []revisionChange{{revision: 7, since: since}})
+	require.Equal(t, []revisionChange{{revision: 7, since: since}}, station.revisionChanges, "revisionChanges")
 }

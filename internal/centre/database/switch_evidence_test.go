@@ -3,9 +3,10 @@ package database
 import (
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
 	"github.com/pelham-grid/gonogo/internal/domain/protocol"
-	"github.com/pelham-grid/gonogo/internal/require"
 	"github.com/pelham-grid/gonogo/internal/station/feed"
 )
 
@@ -16,7 +17,7 @@ func TestAbstentionLeavesTheGroupUncertainAndNeedsAManualResult(t *testing.T) {
 		record := decision.Record{Spec: *spec, Threshold: 1, Durable: protocol.Durable{Vote: protocol.VoteYes, Outcome: outcome}, Group: protocol.GroupUncertain}
 		summary.mergeEntry(spec.Members[index], feed.NewRecordEntry(&record, spec.Members[index]))
 	}
-	require.Equal(t, "group", summary.inferGroup(), protocol.GroupUncertain)
-	require.Equal(t, "members of the alarm", summary.FindAlarmCauses()[AlarmUncertain], protocol.OnlyMember(1))
-	require.Equal(t, "members with an unknown position", summary.findUnreported(summary.findPositions()), protocol.OnlyMember(1))
+	require.Equal(t, protocol.GroupUncertain, summary.inferGroup(), "group")
+	require.Equal(t, protocol.OnlyMember(1), summary.FindAlarmCauses()[AlarmUncertain], "members of the alarm")
+	require.Equal(t, protocol.OnlyMember(1), summary.findUnreported(summary.findPositions()), "members with an unknown position")
 }

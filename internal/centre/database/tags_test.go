@@ -4,9 +4,9 @@ import (
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2"
+	"github.com/stretchr/testify/require"
 
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
-	"github.com/pelham-grid/gonogo/internal/require"
 	"github.com/pelham-grid/gonogo/internal/station/feed"
 )
 
@@ -26,13 +26,13 @@ func TestListTaggedSpansDaysBackfillAndRetention(t *testing.T) {
 		}
 		return ids
 	}
-	require.Equal(t, "attempts", listIDs(), []decision.ID{first.ID, retry.ID})
+	require.Equal(t, []decision.ID{first.ID, retry.ID}, listIDs(), "attempts")
 	for _, prefix := range []byte{tagPrefix, tagIndexKey} {
 		require.NoError(t, d.current.Load().db.DeleteRange([]byte{prefix}, []byte{prefix + 1}, pebble.Sync))
 	}
-	require.Equal(t, "attempts without the index", len(listIDs()), 0)
+	require.Zero(t, len(listIDs()), "attempts without the index")
 	require.NoError(t, d.loadState(false))
-	require.Equal(t, "attempts after the backfill", listIDs(), []decision.ID{first.ID, retry.ID})
+	require.Equal(t, []decision.ID{first.ID, retry.ID}, listIDs(), "attempts after the backfill")
 	deleteBefore(t, d, benchmarkStart.AddDate(0, 0, 2))
-	require.Equal(t, "attempts after retention", listIDs(), []decision.ID{retry.ID})
+	require.Equal(t, []decision.ID{retry.ID}, listIDs(), "attempts after retention")
 }

@@ -5,7 +5,7 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/pelham-grid/gonogo/internal/require"
+	"github.com/stretchr/testify/require"
 )
 
 var importPattern = regexp.MustCompile(`from "\./(.+)";`)

@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/pelham-grid/gonogo/internal/require"
+	"github.com/stretchr/testify/require"
 )
 
 func TestRetryFollowsOnlyTheCancellationsThatItsInitiatorHeld(t *testing.T) {
@@ -20,10 +20,10 @@ func TestRetryFollowsOnlyTheCancellationsThatItsInitiatorHeld(t *testing.T) {
 	} {
 		member := initiator
 		member.AddCancellation(ClockReading{Wall: now}, added)
-		require.Equal(t, "the retry follows "+added.At.String(), FollowsCancellations(requested, member.Cancellations), expected)
+		require.Equal(t, expected, FollowsCancellations(requested, member.Cancellations), "the retry follows "+added.At.String())
 	}
 	waiting := NewRequestedRetry(now.Add(-time.Nanosecond), time.Second, initiator.Cancellations)
-	require.Equal(t, "a retry that was waiting follows it", FollowsCancellations(waiting, initiator.Cancellations), false)
+	require.False(t, FollowsCancellations(waiting, initiator.Cancellations), "a retry that was waiting follows it")
 }
 
 func TestFullRecordCoversARetryThatADroppedCancellationMayCover(t *testing.T) {
@@ -31,11 +31,11 @@ func TestFullRecordCoversARetryThatADroppedCancellationMayCover(t *testing.T) {
 	var record Record
 	var clock CancellationClock
 	for range MaxCancellations + 1 {
-		require.Equal(t, "a call in the same millisecond is new", record.AddCancellation(ClockReading{Wall: now}, Cancellation{Origin: 1, At: clock.IssueTime(now)}), true)
+		require.True(t, record.AddCancellation(ClockReading{Wall: now}, Cancellation{Origin: 1, At: clock.IssueTime(now)}), "a call in the same millisecond is new")
 	}
-	require.Equal(t, "cancellations", len(record.Cancellations), MaxCancellations)
+	require.Equal(t, MaxCancellations, len(record.Cancellations), "cancellations")
 	for delay, expected := range map[time.Duration]bool{time.Second: false, 3 * time.Second: true} {
 		requested := NewRequestedRetry(now.Add(delay), time.Second, record.Cancellations)
-		require.Equal(t, "the retry follows them after "+delay.String(), FollowsCancellations(requested, record.Cancellations), expected)
+		require.Equal(t, expected, FollowsCancellations(requested, record.Cancellations), "the retry follows them after "+delay.String())
 	}
 }

@@ -5,8 +5,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/pelham-grid/gonogo/internal/base/codec"
-	"github.com/pelham-grid/gonogo/internal/require"
 )
 
 func TestMergeKeepsEveryResolutionInAnyOrder(t *testing.T) {
@@ -18,8 +19,8 @@ func TestMergeKeepsEveryResolutionInAnyOrder(t *testing.T) {
 		for _, index := range append(random.Perm(len(expected)), random.IntN(len(expected))) {
 			merged = MergeResolutions(merged, &expected[index])
 		}
-		require.Equal(t, "resolutions", merged.ListAll(), expected)
-		require.Equal(t, "identity after a repetition", MergeResolutions(merged, merged.Next) == merged, true)
+		require.Equal(t, expected, merged.ListAll(), "resolutions")
+		require.True(t, MergeResolutions(merged, merged.Next) == merged, "identity after a repetition")
 	}
 }
 
@@ -34,6 +35,6 @@ func TestResolutionAsSwitchedSurvivesTheLimitAndTheEncoding(t *testing.T) {
 	decoder, decoded := codec.NewDecoder(encoder.Output), new(Resolution)
 	decoded.Code(decoder)
 	require.NoError(t, decoder.Finish())
-	require.Equal(t, "decoded list", decoded, merged)
-	require.Equal(t, "HasSwitched", decoded.HasSwitched(), true)
+	require.Equal(t, merged, decoded, "decoded list")
+	require.True(t, decoded.HasSwitched(), "HasSwitched")
 }

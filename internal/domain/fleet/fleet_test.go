@@ -14,9 +14,8 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/stretchr/testify/require"
 	"golang.org/x/text/encoding/unicode"
-
-	"github.com/pelham-grid/gonogo/internal/require"
 )
 
 // expandKeys replaces KEY1 to KEY9 with distinct public keys.

@@ -7,7 +7,7 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/pelham-grid/gonogo/internal/require"
+	"github.com/stretchr/testify/require"
 )
 
 // formatList returns a station list that is valid apart from names.
@@ -27,8 +27,8 @@ var printableNames = []string{
 func TestPrintableNamesSurviveBuildAndParse(t *testing.T) {
 	f := expectRoundTrip(t, mustBuild(t, formatList(printableNames...), nil))
 	for index, name := range printableNames {
-		require.Equal(t, "name", f.Stations()[index].Name, name)
-		require.Equal(t, "result of FindByName", f.FindByName(name), &f.Stations()[index])
+		require.Equal(t, name, f.Stations()[index].Name, "name")
+		require.Equal(t, &f.Stations()[index], f.FindByName(name), "result of FindByName")
 	}
 }
 
@@ -36,17 +36,17 @@ func TestNamesThatDifferOnlyInEncodingAreEqual(t *testing.T) {
 	const canonical = "Pr\u00e9 Nord"
 	original := mustBuild(t, formatList("other", canonical), nil)
 	for _, variant := range []string{"Pre\u0301 Nord", "Pr\u00e9\u00a0Nord", " Pr\u00e9  Nord ", "Pr\u00e9\nNord"} {
-		require.Equal(t, "result of FindByName", original.FindByName(variant), &original.Stations()[1])
+		require.Equal(t, &original.Stations()[1], original.FindByName(variant), "result of FindByName")
 		// The key and the address change too, so only the name can preserve the ID.
 		rebuilt := mustBuild(t, strings.Replace(formatList(variant), PublicKey{1, 1}.String(), "KEY9", 1), original).Stations()[0]
 		if rebuilt.Name != canonical || rebuilt.ID != 2 {
 			t.Errorf("%q became %q with ID %d", variant, rebuilt.Name, rebuilt.ID)
 		}
 		_, _, err := Build(strings.NewReader(formatList(canonical, variant)), original)
-		require.Equal(t, "error", fmt.Sprint(err), fmt.Sprintf("line 3: name %q duplicates line 2", canonical))
+		require.Equal(t, fmt.Sprintf("line 3: name %q duplicates line 2", canonical), fmt.Sprint(err), "error")
 	}
 	towers := mustBuild(t, "name,address,public_key,tower\na,[::1]:1,KEY1,Pr\u00e9\nb,[::1]:2,KEY2,Pre\u0301", nil).Stations()
-	require.Equal(t, "second tower", towers[1].Tower, towers[0].Tower)
+	require.Equal(t, towers[0].Tower, towers[1].Tower, "second tower")
 }
 
 func TestUnsafeNamesAreRefused(t *testing.T) {
@@ -64,13 +64,13 @@ func TestUnsafeNamesAreRefused(t *testing.T) {
 }
 
 func TestJoinNamesIsReversible(t *testing.T) {
-	require.Equal(t, "plain names", JoinNames([]string{"a", "b"}, ' '), "a b")
+	require.Equal(t, "a b", JoinNames([]string{"a", "b"}, ' '), "plain names")
 	for _, separator := range " ," {
 		reader := csv.NewReader(strings.NewReader(JoinNames(printableNames, separator)))
 		reader.Comma = separator
 		names, err := reader.Read()
 		require.NoError(t, err)
-		require.Equal(t, "names", names, printableNames)
+		require.Equal(t, printableNames, names, "names")
 	}
 }
 

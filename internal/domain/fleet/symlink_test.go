@@ -6,14 +6,14 @@ import (
 	"path/filepath"
 	"testing"
 
-	"github.com/pelham-grid/gonogo/internal/require"
+	"github.com/stretchr/testify/require"
 )
 
 func TestSaveRefusesADanglingSymbolicLink(t *testing.T) {
 	link := filepath.Join(t.TempDir(), "fleet")
 	require.NoError(t, os.Symlink("absent", link))
-	require.ErrorIs(t, "Save", Save(link, &Fleet{}), fs.ErrNotExist)
+	require.ErrorIs(t, Save(link, &Fleet{}), fs.ErrNotExist, "Save")
 	target, err := os.Readlink(link)
 	require.NoError(t, err)
-	require.Equal(t, "target of the link", target, "absent")
+	require.Equal(t, "absent", target, "target of the link")
 }

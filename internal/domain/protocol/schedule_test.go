@@ -4,8 +4,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/pelham-grid/gonogo/internal/domain/protocol"
-	"github.com/pelham-grid/gonogo/internal/require"
 )
 
 const scheduleRounds = 3
@@ -22,7 +23,7 @@ func TestCutoffsRiseEvenlyUpToLast(t *testing.T) {
 	} {
 		schedule.Rounds = 3
 		for index, cutoff := range expected {
-			require.Equal(t, "cutoff", schedule.GetCutoff(protocol.Level(index+1)), cutoff)
+			require.Equal(t, cutoff, schedule.GetCutoff(protocol.Level(index+1)), "cutoff")
 		}
 	}
 }

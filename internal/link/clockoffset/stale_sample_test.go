@@ -4,9 +4,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/pelham-grid/gonogo/internal/base/clock"
 	"github.com/pelham-grid/gonogo/internal/domain/fleet"
-	"github.com/pelham-grid/gonogo/internal/require"
 )
 
 func TestSamplesFromBeforePauseDoNotConfirmClock(t *testing.T) {
@@ -16,11 +17,11 @@ func TestSamplesFromBeforePauseDoNotConfirmClock(t *testing.T) {
 	for peer := range fleet.StationID(7) {
 		e.AddSample(now, peer+1, Sample{UnixMillis: now.Wall.UnixMilli()}, roundTrip)
 	}
-	require.Equal(t, "disputed before the pause", e.IsDisputed(now, time.Second), false)
+	require.False(t, e.IsDisputed(now, time.Second), "disputed before the pause")
 	e.AddSample(now, 1, Sample{UnixMillis: now.Wall.Add(pause).UnixMilli()}, roundTrip)
-	require.Equal(t, "disputed after the pause", e.IsDisputed(now, time.Second), true)
-	require.Equal(t, "offset that one peer proves", e.GetOffset(now).Proven, 0)
-	require.Near(t, "MinOffsetMillis", float64(e.MakeSample(now).MinOffsetMillis), -float64(pause.Milliseconds()), 50)
+	require.True(t, e.IsDisputed(now, time.Second), "disputed after the pause")
+	require.Zero(t, e.GetOffset(now).Proven, "offset that one peer proves")
+	require.InDelta(t, -float64(pause.Milliseconds()), float64(e.MakeSample(now).MinOffsetMillis), 50, "MinOffsetMillis")
 }
 
 func TestPauseIsDatedByTheLatestSampleOfAPeerThatShowsIt(t *testing.T) {
@@ -38,6 +39,6 @@ func TestPauseIsDatedByTheLatestSampleOfAPeerThatShowsIt(t *testing.T) {
 		for _, peer := range order {
 			addSample(60*time.Second, peer, map[fleet.StationID]time.Duration{oldPeer: pause + 5*roundTrip, recentPeer: pause}[peer])
 		}
-		require.Equal(t, "pause start", e.GetPauseStart(), 50*time.Second)
+		require.Equal(t, 50*time.Second, e.GetPauseStart(), "pause start")
 	}
 }

@@ -5,9 +5,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/pelham-grid/gonogo/internal/base/clock"
 	"github.com/pelham-grid/gonogo/internal/domain/fleet"
-	"github.com/pelham-grid/gonogo/internal/require"
 )
 
 const (
@@ -107,12 +108,12 @@ func TestSendRateConvergesToASlowBottleneckAndRecovers(t *testing.T) {
 		usualShare := b.run(5 * time.Second)[0]
 		b.capacityShare = capacityShare
 		b.run(30 * time.Second)
-		require.Near(t, fmt.Sprint("the used share of a bottleneck of ", capacityShare), b.run(time.Minute)[0], 0.92, 0.08)
+		require.InDelta(t, 0.92, b.run(time.Minute)[0], 0.08, fmt.Sprint("the used share of a bottleneck of ", capacityShare))
 		b.requireShortQueue(t)
 		b.capacityShare = 1
 		b.run(capacityRecoveryTime + 2*time.Second)
-		require.Equal(t, "the estimate after the recovery", b.senders[0].GetCapacityShare(), 1)
-		require.Near(t, "the used share after the recovery", b.run(time.Second)[0], usualShare, 0.01)
+		require.EqualValues(t, 1, b.senders[0].GetCapacityShare(), "the estimate after the recovery")
+		require.InDelta(t, usualShare, b.run(time.Second)[0], 0.01, "the used share after the recovery")
 	}
 }
 
@@ -120,7 +121,7 @@ func TestFullQueueIsNotTakenForAFixedDelay(t *testing.T) {
 	b := &bottleneck{capacityShare: 0.1, queueLimit: 400 * time.Millisecond}
 	b.addSender()
 	b.run(10 * time.Second)
-	require.Near(t, "the used share of the bottleneck", b.run(time.Minute)[0], 0.92, 0.08)
+	require.InDelta(t, 0.92, b.run(time.Minute)[0], 0.08, "the used share of the bottleneck")
 	b.requireShortQueue(t)
 }
 
@@ -132,7 +133,7 @@ func TestLateSenderGetsAFairShareOfTheBottleneck(t *testing.T) {
 			b.run(30 * time.Second)
 		}
 		for _, share := range b.run(2 * time.Minute) {
-			require.Near(t, fmt.Sprint("a sender's share of a bottleneck of ", capacityShare), share, 0.47, 0.06)
+			require.InDelta(t, 0.47, share, 0.06, fmt.Sprint("a sender's share of a bottleneck of ", capacityShare))
 		}
 		b.requireShortQueue(t)
 	}
@@ -145,10 +146,10 @@ func TestFixedDelayBecomesTheBaselineUntilItEnds(t *testing.T) {
 	usualShare := b.run(5 * time.Second)[0]
 	b.addedDelay = 300 * time.Millisecond
 	b.run(5 * time.Second)
-	require.Near(t, "the used share with a fixed delay", b.run(5 * time.Second)[0], usualShare, 0.01)
+	require.InDelta(t, usualShare, b.run(5 * time.Second)[0], 0.01, "the used share with a fixed delay")
 	b.addedDelay = 0
 	b.run(time.Second)
-	require.Near(t, "the baseline after the delay", b.senders[0].estimator.baseline.Seconds(), 0, delayTolerance.Seconds())
+	require.InDelta(t, 0, b.senders[0].estimator.baseline.Seconds(), delayTolerance.Seconds(), "the baseline after the delay")
 }
 
 func TestGuaranteeKeepsTheCapacityUntilAQueueOverflowsOrGrows(t *testing.T) {
@@ -167,6 +168,6 @@ func TestGuaranteeKeepsTheCapacityUntilAQueueOverflowsOrGrows(t *testing.T) {
 			b.run(minControlPeriod)
 			lowestShare = min(lowestShare, b.senders[0].GetCapacityShare())
 		}
-		require.Equal(t, "a decrease with "+name, lowestShare < 1, test.isDecreased)
+		require.Equal(t, test.isDecreased, lowestShare < 1, "a decrease with "+name)
 	}
 }

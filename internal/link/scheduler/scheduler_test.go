@@ -6,9 +6,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/pelham-grid/gonogo/internal/base/clock"
 	"github.com/pelham-grid/gonogo/internal/domain/fleet"
-	"github.com/pelham-grid/gonogo/internal/require"
 )
 
 func runUntil(s *Scheduler, start, end time.Duration) {
@@ -77,9 +78,9 @@ func TestGreedyFlowsShareTheBottleneckAndNeverExceedIt(t *testing.T) {
 					t.Fatalf("%g bytes were sent in the %v before %v", sent, duration/20, end)
 				}
 			}
-			require.Near(t, "the used share", sumBytes(frameCounts)/duration.Seconds()/c.limit, 0.95, 0.06)
+			require.InDelta(t, 0.95, sumBytes(frameCounts)/duration.Seconds()/c.limit, 0.06, "the used share")
 			for _, count := range frameCounts {
-				require.Near(t, "a flow's frame count", float64(count), float64(frameCounts[0]), 0.05*float64(frameCounts[0])+1)
+				require.InDelta(t, float64(frameCounts[0]), float64(count), 0.05*float64(frameCounts[0])+1, "a flow's frame count")
 			}
 		})
 	}
@@ -104,7 +105,7 @@ func TestWaitingFlowsGoInOrderOfDueTimePlusSpacing(t *testing.T) {
 	s.Expedite(&flows[2], time.Hour, time.Second)
 	s.Schedule(&flows[4], clock.Never, 0)
 	runUntil(s, 0, clock.Never)
-	require.Equal(t, "the order", order, []int{3, 2, 1, 0})
+	require.Equal(t, []int{3, 2, 1, 0}, order, "the order")
 }
 
 func TestIntervalScaleSettlesWhereTheBottleneckIsFull(t *testing.T) {
@@ -115,16 +116,16 @@ func TestIntervalScaleSettlesWhereTheBottleneckIsFull(t *testing.T) {
 		addFlows(s, flowCount, getSendTime(flowCount*FrameBytes, reservedShare*GetUsableRate(rate)), false)
 		runUntil(s, 0, 20*time.Second)
 		expected := max(reservedShare, MinIntervalScale)
-		require.Near(t, "the interval scale", s.GetIntervalScale(), expected, 0.15*expected)
+		require.InDelta(t, expected, s.GetIntervalScale(), 0.15*expected, "the interval scale")
 		s.Run(clock.Now{Mono: time.Minute})
-		require.Equal(t, "the interval scale after an idle time", s.GetIntervalScale(), MinIntervalScale)
+		require.Equal(t, MinIntervalScale, s.GetIntervalScale(), "the interval scale after an idle time")
 	}
 }
 
 func TestFloorLimitsTheIntervalScaleAtOnce(t *testing.T) {
 	s := New(Capacity{Link: 1_000_000})
 	s.SetFloor(0.8)
-	require.Equal(t, "the interval scale", s.GetIntervalScale(), 0.8)
+	require.Equal(t, 0.8, s.GetIntervalScale(), "the interval scale")
 }
 
 func TestQueueLowersTheCapacityShareOnlyBelowTheNominalRate(t *testing.T) {
@@ -138,7 +139,7 @@ func TestQueueLowersTheCapacityShareOnlyBelowTheNominalRate(t *testing.T) {
 			}
 			s.Run(clock.Now{Mono: now})
 		}
-		require.Equal(t, fmt.Sprint("whether the capacity share fell at a used share of ", usedShare), s.GetCapacityShare() < 1, expectsDecrease)
+		require.Equal(t, expectsDecrease, s.GetCapacityShare() < 1, fmt.Sprint("whether the capacity share fell at a used share of ", usedShare))
 	}
 }
 
@@ -153,7 +154,7 @@ func TestCopiesAreTheFewestThatGiveTheAssurance(t *testing.T) {
 			}
 			previous = spacing
 		}
-		require.Equal(t, "the number of copies", count, int(min(max(math.Ceil(5/-math.Log(probability)), 1), maxCopyCount)))
+		require.Equal(t, int(min(max(math.Ceil(5/-math.Log(probability)), 1), maxCopyCount)), count, "the number of copies")
 	}
 }
 
@@ -162,13 +163,12 @@ func TestOverloadWithoutLossNeverLengthensAReservedInterval(t *testing.T) {
 	s := New(Capacity{Link: rate})
 	addFlows(s, flowCount, getSendTime(flowCount*FrameBytes, 3*GetUsableRate(rate)), false)
 	runUntil(s, 0, 20*time.Second)
-	require.Equal(t, "the interval scale", s.GetIntervalScale(), 1)
+	require.EqualValues(t, 1, s.GetIntervalScale(), "the interval scale")
 }
 
 func TestOnlySmallValuesRepeatWithoutLimitInFades(t *testing.T) {
 	r, demand := NewRedundancy(Loss{Probability: 0.1, Fade: time.Second}), Demand{Assurance: 1}
-	require.Equal(t, "NeedsCopy of a value, a fragment and a value without assurance",
-		[]bool{r.NeedsCopy(&demand, 100, true), r.NeedsCopy(&demand, 1, false), r.NeedsCopy(&Demand{}, 1, true)}, []bool{true, false, false})
+	require.Equal(t, []bool{true, false, false}, []bool{r.NeedsCopy(&demand, 100, true), r.NeedsCopy(&demand, 1, false), r.NeedsCopy(&Demand{}, 1, true)}, "NeedsCopy of a value, a fragment and a value without assurance")
 	if spacing := r.GetSpacing(&demand, 100, 1); spacing < minFadeRepeat || spacing > r.Fade {
 		t.Errorf("the spacing of repeats is %v", spacing)
 	}
@@ -183,8 +183,8 @@ func TestDiagnosticsAreLimitedOnlyOnASaturatedLink(t *testing.T) {
 		return count
 	}
 	s := New(Capacity{Link: 1_000_000})
-	require.Equal(t, "the diagnostic values of an idle link", countAllowed(s), offeredCount)
+	require.Equal(t, offeredCount, countAllowed(s), "the diagnostic values of an idle link")
 	addFlows(s, 40, 40*time.Millisecond, false)
 	runUntil(s, 0, 5*time.Second)
-	require.Near(t, "the diagnostic values of a saturated link in one control period", float64(countAllowed(s)), 60, 2)
+	require.InDelta(t, 60, float64(countAllowed(s)), 2, "the diagnostic values of a saturated link in one control period")
 }

@@ -4,8 +4,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/pelham-grid/gonogo/internal/link/scheduler"
-	"github.com/pelham-grid/gonogo/internal/require"
 )
 
 func TestLinkThatBypassesTheRelayFollowsItsIntervalScale(t *testing.T) {
@@ -14,9 +15,9 @@ func TestLinkThatBypassesTheRelayFollowsItsIntervalScale(t *testing.T) {
 	relay := newLink(e.Transport, e.link.peer)
 	relay.load.IntervalScale, relay.loadAt = 2*scheduler.CongestedIntervalScale, p.now.Mono
 	e.SetHomeRelay(relay)
-	require.Equal(t, "the spacing beside a congested relay", e.redundancy.GetSpacing(&demand, 0, e.link.getIntervalScale(p.now.Mono)), 2*time.Second)
-	require.Equal(t, "the spacing once its report is outdated", e.redundancy.GetSpacing(&demand, 0, e.link.getIntervalScale(p.now.Mono+time.Minute)), time.Second)
-	require.Equal(t, "the interval scale that the relay is told", relay.getOwnIntervalScale(p.now.Mono), scheduler.MinIntervalScale)
+	require.Equal(t, 2*time.Second, e.redundancy.GetSpacing(&demand, 0, e.link.getIntervalScale(p.now.Mono)), "the spacing beside a congested relay")
+	require.Equal(t, time.Second, e.redundancy.GetSpacing(&demand, 0, e.link.getIntervalScale(p.now.Mono+time.Minute)), "the spacing once its report is outdated")
+	require.Equal(t, scheduler.MinIntervalScale, relay.getOwnIntervalScale(p.now.Mono), "the interval scale that the relay is told")
 }
 
 func TestCongestedPeerGetsNoCopiesOfEntries(t *testing.T) {
@@ -24,11 +25,11 @@ func TestCongestedPeerGetsNoCopiesOfEntries(t *testing.T) {
 	c := newChannel(&Link{}, 1, false)
 	c.item.restart(scheduler.Demand{Assurance: 3})
 	c.item.copyCount = 1
-	require.Equal(t, "a copy to an idle peer", c.item.needsCopy(&redundancy), true)
+	require.True(t, c.item.needsCopy(&redundancy), "a copy to an idle peer")
 	c.link.load.IntervalScale = scheduler.CongestedIntervalScale
-	require.Equal(t, "a copy to a congested peer", c.item.needsCopy(&redundancy), false)
+	require.False(t, c.item.needsCopy(&redundancy), "a copy to a congested peer")
 	c.out.isFlip = true
-	require.Equal(t, "a copy of a level's bit to a congested peer", c.item.needsCopy(&redundancy), true)
+	require.True(t, c.item.needsCopy(&redundancy), "a copy of a level's bit to a congested peer")
 	c.out.isFlip, c.item.copyCount = false, 0
-	require.Equal(t, "the repeat of a lost entry to a congested peer", c.item.needsCopy(&redundancy), true)
+	require.True(t, c.item.needsCopy(&redundancy), "the repeat of a lost entry to a congested peer")
 }

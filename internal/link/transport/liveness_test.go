@@ -5,11 +5,11 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
 	"gonum.org/v1/gonum/stat"
 
 	"github.com/pelham-grid/gonogo/internal/base/clock"
 	"github.com/pelham-grid/gonogo/internal/link/scheduler"
-	"github.com/pelham-grid/gonogo/internal/require"
 )
 
 var testLosses = []scheduler.Loss{{}, {Probability: 0.05}, {Probability: 0.3}, {Probability: 0.2, Fade: 100 * time.Millisecond}, {Probability: 0.1, Fade: 400 * time.Millisecond}}
@@ -61,10 +61,10 @@ func TestCutInEitherDirectionIsSuspectedAndHeals(t *testing.T) {
 				}
 				p.ends[cutSide].isCut = false
 				p.advanceUntil("the peer is reachable", 10*maxProbeInterval, l.IsReachable)
-				require.Equal(t, "IsSteady at the return", l.IsSteady(p.now.Mono), false)
+				require.False(t, l.IsSteady(p.now.Mono), "IsSteady at the return")
 				p.advance(3 * time.Second)
-				require.Equal(t, "IsSteady later", l.IsSteady(p.now.Mono), true)
-				require.Equal(t, "the received value", accepted.GetReceived(), makeLevel(5000))
+				require.True(t, l.IsSteady(p.now.Mono), "IsSteady later")
+				require.Equal(t, makeLevel(5000), accepted.GetReceived(), "the received value")
 			})
 		}
 	}
@@ -73,9 +73,9 @@ func TestCutInEitherDirectionIsSuspectedAndHeals(t *testing.T) {
 func TestIdleLinkIsSilentWithoutKeepalive(t *testing.T) {
 	p := newPair(t, 1, cellularLink, conditions{})
 	p.openChannel()
-	require.Equal(t, "the next wakeup", p.advance(10*time.Second), clock.Never)
-	require.Near(t, "the silence", p.ends[1].link.GetSilence(p.now.Mono).Seconds(), 10, 0.5)
-	require.Equal(t, "the loopback's silence", p.ends[1].loopback.GetSilence(p.now.Mono), 0)
+	require.Equal(t, clock.Never, p.advance(10*time.Second), "the next wakeup")
+	require.InDelta(t, 10, p.ends[1].link.GetSilence(p.now.Mono).Seconds(), 0.5, "the silence")
+	require.Zero(t, p.ends[1].loopback.GetSilence(p.now.Mono), "the loopback's silence")
 }
 
 func TestKeepaliveCostsOneExchangeAPeriodAndFindsARestart(t *testing.T) {
@@ -85,10 +85,10 @@ func TestKeepaliveCostsOneExchangeAPeriodAndFindsARestart(t *testing.T) {
 	l.SetRole(p.now, Role{Keepalive: period})
 	l.DelayStart(p.now.Mono + time.Second)
 	p.advance(time.Second - time.Millisecond)
-	require.Equal(t, "the datagrams before the delayed start", p.ends[0].GetCounters().DatagramsSent, 0)
+	require.Zero(t, p.ends[0].GetCounters().DatagramsSent, "the datagrams before the delayed start")
 	p.advance(period * periodCount)
 	for _, e := range p.ends {
-		require.Near(t, "the number of frames", float64(e.countFrames()), periodCount, 2)
+		require.InDelta(t, periodCount, float64(e.countFrames()), 2, "the number of frames")
 	}
 	p.start(1)
 	p.advanceUntil("the new process has a session", period+3*time.Second, p.ends[1].link.HasSession)
@@ -97,7 +97,7 @@ func TestKeepaliveCostsOneExchangeAPeriodAndFindsARestart(t *testing.T) {
 	p.advance(time.Minute)
 	before := p.ends[0].countFrames()
 	p.advance(period * periodCount)
-	require.Near(t, "the number of probes of a dead peer", float64(p.ends[0].countFrames()-before), periodCount, 2)
+	require.InDelta(t, periodCount, float64(p.ends[0].countFrames()-before), 2, "the number of probes of a dead peer")
 }
 
 func TestRoundTripEstimateFollowsThePath(t *testing.T) {
@@ -108,7 +108,7 @@ func TestRoundTripEstimateFollowsThePath(t *testing.T) {
 	p.advance(5 * time.Minute)
 	// Each direction adds a uniform delay.
 	mean, variance := stat.MeanVariance(p.ends[0].excessDelays, nil)
-	require.Near(t, "the mean excess", mean, jitter.Seconds(), 0.006)
-	require.Near(t, "its variance", variance, jitter.Seconds()*jitter.Seconds()/6, 0.0001)
-	require.Near(t, "the round trip", p.ends[0].ListPeers(p.now)[0].RoundTrip.Seconds(), (4*cellularLink.Delay + jitter).Seconds(), 0.015)
+	require.InDelta(t, jitter.Seconds(), mean, 0.006, "the mean excess")
+	require.InDelta(t, jitter.Seconds()*jitter.Seconds()/6, variance, 0.0001, "its variance")
+	require.InDelta(t, (4*cellularLink.Delay + jitter).Seconds(), p.ends[0].ListPeers(p.now)[0].RoundTrip.Seconds(), 0.015, "the round trip")
 }

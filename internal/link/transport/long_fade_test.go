@@ -6,9 +6,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/pelham-grid/gonogo/internal/base/clock"
 	"github.com/pelham-grid/gonogo/internal/link/scheduler"
-	"github.com/pelham-grid/gonogo/internal/require"
 )
 
 const cellLinkCount = 48
@@ -48,14 +49,12 @@ func TestRecurringLongFadesAreLoss(t *testing.T) {
 	}
 	requireLoss(t, measureCell(true, time.Minute, isSilent), loss)
 	clear(processes)
-	require.Equal(t, "the loss without SetLongFades", measureCell(false, time.Minute, isSilent), scheduler.Loss{})
+	require.Equal(t, scheduler.Loss{}, measureCell(false, time.Minute, isSilent), "the loss without SetLongFades")
 }
 
 func TestOutagesAreNotLongFades(t *testing.T) {
-	require.Equal(t, "the loss after a 10 s outage of the relay",
-		measureCell(true, 20*time.Second, func(_ int, now time.Duration) bool { return now < 10*time.Second }), scheduler.Loss{})
-	require.Equal(t, "the loss while a member has been down for longer than maxFadeTime",
-		measureCell(true, 2*maxFadeTime, func(linkIndex int, _ time.Duration) bool { return linkIndex == 0 }), scheduler.Loss{})
+	require.Equal(t, scheduler.Loss{}, measureCell(true, 20*time.Second, func(_ int, now time.Duration) bool { return now < 10*time.Second }), "the loss after a 10 s outage of the relay")
+	require.Equal(t, scheduler.Loss{}, measureCell(true, 2*maxFadeTime, func(linkIndex int, _ time.Duration) bool { return linkIndex == 0 }), "the loss while a member has been down for longer than maxFadeTime")
 }
 
 func TestOnlySeparateSilencesOfRunningMembersRecur(t *testing.T) {
@@ -74,6 +73,6 @@ func TestOnlySeparateSilencesOfRunningMembersRecur(t *testing.T) {
 			l.hasRestarted = l.hasRestarted || test.isRestart && isSilent && now%(10*time.Second) > 4*time.Second
 			return isSilent
 		})
-		require.Equal(t, "HasRecurringSilences after "+name, relay.HasRecurringSilences(), test.areRecurring)
+		require.Equal(t, test.areRecurring, relay.HasRecurringSilences(), "HasRecurringSilences after "+name)
 	}
 }

@@ -6,15 +6,16 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/pelham-grid/gonogo/internal/domain/fleet"
 	"github.com/pelham-grid/gonogo/internal/link/scheduler"
-	"github.com/pelham-grid/gonogo/internal/require"
 )
 
 func requireLoss(t *testing.T, actual, expected scheduler.Loss) {
 	t.Helper()
-	require.Near(t, "the loss", actual.Probability, expected.Probability, 0.3*expected.Probability)
-	require.Near(t, "the fade", actual.Fade.Seconds(), expected.Fade.Seconds(), 0.35*expected.Fade.Seconds())
+	require.InDelta(t, expected.Probability, actual.Probability, 0.3*expected.Probability, "the loss")
+	require.InDelta(t, expected.Fade.Seconds(), actual.Fade.Seconds(), 0.35*expected.Fade.Seconds(), "the fade")
 }
 
 func TestEstimatorIsNotBiasedByRepeatsInFades(t *testing.T) {
@@ -24,7 +25,7 @@ func TestEstimatorIsNotBiasedByRepeatsInFades(t *testing.T) {
 			random := rand.New(rand.NewPCG(1, 1))
 			var estimator lossEstimator
 			var process lossProcess
-			require.Equal(t, "the cold estimate", estimator.estimate(), scheduler.Loss{Probability: coldLoss})
+			require.Equal(t, scheduler.Loss{Probability: coldLoss}, estimator.estimate(), "the cold estimate")
 			for now := time.Duration(0); estimator.count < fateCount; {
 				wasLost, spacing := process.isFading, 100*time.Millisecond
 				if wasLost {
@@ -64,7 +65,7 @@ func TestOutageIsNotLoss(t *testing.T) {
 				p.exchangeLevels(opened, accepted, 50*time.Millisecond, 4*delay+maxProbeInterval)
 				p.ends[1].isCut = false
 			}
-			require.Equal(t, fmt.Sprint("the loss after cuts ", isCut, " at a delay of ", delay), p.ends[0].MeasureLoss(p.now.Mono).Loss, scheduler.Loss{})
+			require.Equal(t, scheduler.Loss{}, p.ends[0].MeasureLoss(p.now.Mono).Loss, fmt.Sprint("the loss after cuts ", isCut, " at a delay of ", delay))
 		}
 	}
 }
@@ -81,7 +82,7 @@ func TestEndOfAnOutageThatAnotherLinkHasSeenIsNotLoss(t *testing.T) {
 	p.exchangeLevels(opened, accepted, 50*time.Millisecond, outageTime/3)
 	e.isCut, p.ends[1].isCut = false, false
 	p.exchangeLevels(opened, accepted, 50*time.Millisecond, 5*time.Second)
-	require.Equal(t, "the loss", e.MeasureLoss(p.now.Mono).Loss, scheduler.Loss{})
+	require.Equal(t, scheduler.Loss{}, e.MeasureLoss(p.now.Mono).Loss, "the loss")
 }
 
 func TestEstimateForgetsOldLoss(t *testing.T) {
@@ -94,7 +95,7 @@ func TestEstimateForgetsOldLoss(t *testing.T) {
 			p.exchangeLevels(opened, accepted, 50*time.Millisecond, time.Second)
 			report = p.ends[0].MeasureLoss(p.now.Mono)
 		}
-		require.Near(t, "the loss", report.Probability, probability, 0.03)
+		require.InDelta(t, probability, report.Probability, 0.03, "the loss")
 	}
 }
 
@@ -113,9 +114,9 @@ func TestLossIsZeroSoonAfterItEndsAndNeverWhileItLasts(t *testing.T) {
 			return least
 		}
 		getLeastLoss(10 * time.Second)
-		require.Equal(t, fmt.Sprint("whether the estimate was zero during ", loss), getLeastLoss(5*time.Minute) == 0, false)
+		require.False(t, getLeastLoss(5*time.Minute) == 0, fmt.Sprint("whether the estimate was zero during ", loss))
 		p.loss = scheduler.Loss{}
-		require.Equal(t, fmt.Sprint("the estimate ", timeout, " after ", loss), getLeastLoss(timeout), 0)
+		require.Zero(t, getLeastLoss(timeout), fmt.Sprint("the estimate ", timeout, " after ", loss))
 	}
 }
 
@@ -125,5 +126,5 @@ func TestLossInAFullQueueIsNotCounted(t *testing.T) {
 	p.exchangeLevels(opened, accepted, 50*time.Millisecond, 10*time.Second)
 	p.loss.Probability, p.ends[0].hasQueued = 0.3, true
 	p.exchangeLevels(opened, accepted, 50*time.Millisecond, 10*time.Second)
-	require.Equal(t, "the loss", p.ends[0].MeasureLoss(p.now.Mono).Loss, scheduler.Loss{})
+	require.Equal(t, scheduler.Loss{}, p.ends[0].MeasureLoss(p.now.Mono).Loss, "the loss")
 }

@@ -10,13 +10,14 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/pelham-grid/gonogo/internal/base/clock"
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
 	"github.com/pelham-grid/gonogo/internal/domain/fleet"
 	"github.com/pelham-grid/gonogo/internal/domain/protocol"
 	"github.com/pelham-grid/gonogo/internal/link/scheduler"
 	"github.com/pelham-grid/gonogo/internal/link/wire"
-	"github.com/pelham-grid/gonogo/internal/require"
 )
 
 var seedCount = flag.Uint64("seeds", 3, "seeds of each random workload")
@@ -234,8 +235,8 @@ func (w *workload) finish() {
 	for _, e := range w.ends {
 		l := e.link
 		counts := []int{len(l.channels), l.openCount, len(l.items), len(l.outbox.queue), l.GetQueuedBytes(), len(l.inbox.later), int(e.GetCounters().DatagramsUnknownVersion)}
-		require.Equal(w, "the counts of retained state", counts, make([]int, len(counts)))
-		require.Equal(w, "the used slots", l.writer.used, [wire.MaxSlots / 64]uint64{})
+		require.Equal(w, make([]int, len(counts)), counts, "the counts of retained state")
+		require.Equal(w, [wire.MaxSlots / 64]uint64{}, l.writer.used, "the used slots")
 		for slot, binding := range l.reader.slots {
 			if binding.owner != nil {
 				w.Fatalf("slot %d is still bound", slot)

@@ -6,12 +6,13 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/pelham-grid/gonogo/internal/base/clock"
 	"github.com/pelham-grid/gonogo/internal/domain/fleet"
 	"github.com/pelham-grid/gonogo/internal/domain/protocol"
 	"github.com/pelham-grid/gonogo/internal/link/scheduler"
 	"github.com/pelham-grid/gonogo/internal/link/wire"
-	"github.com/pelham-grid/gonogo/internal/require"
 )
 
 func makeLevel(level int) wire.Value {
@@ -38,10 +39,10 @@ func TestOneFrameCarriesManyValuesAndTheNextLevelCostsABit(t *testing.T) {
 		}
 		p.advance(time.Second)
 		for _, c := range accepted {
-			require.Equal(t, "the received value", c.GetReceived(), makeLevel(level))
+			require.Equal(t, makeLevel(level), c.GetReceived(), "the received value")
 		}
 		after := p.ends[0].GetCounters()
-		require.Equal(t, "the number of datagrams", after.DatagramsSent-before.DatagramsSent, 1)
+		require.EqualValues(t, 1, after.DatagramsSent-before.DatagramsSent, "the number of datagrams")
 		if size, limit := after.BytesSent-before.BytesSent, 80+maxBytesPerValue*channelCount; float64(size) > limit {
 			t.Errorf("level %d took %d bytes, expected at most %g", level, size, limit)
 		}
@@ -53,13 +54,13 @@ func TestWithdrawnValueFreesItsSlotForTheNextChannel(t *testing.T) {
 	opened, accepted := p.openChannels(2)
 	for level, c := range opened {
 		c.Set(p.now, makeLevel(10*level), testDemand)
-		require.Equal(t, "the slot", c.out.slot, 0)
+		require.Zero(t, c.out.slot, "the slot")
 		p.advance(time.Second)
 		c.Set(p.now, makeLevel(10*level+1), testDemand)
 		p.advance(time.Second)
 		c.Withdraw()
 	}
-	require.Equal(t, "the received values", []wire.Value{accepted[0].GetReceived(), accepted[1].GetReceived()}, []wire.Value{makeLevel(1), makeLevel(11)})
+	require.Equal(t, []wire.Value{makeLevel(1), makeLevel(11)}, []wire.Value{accepted[0].GetReceived(), accepted[1].GetReceived()}, "the received values")
 }
 
 func TestMessagesAreSentOnceWhileTheyFillMuchOfTheLink(t *testing.T) {
@@ -78,7 +79,7 @@ func TestMessagesAreSentOnceWhileTheyFillMuchOfTheLink(t *testing.T) {
 		}
 		after := p.ends[0].GetCounters()
 		payloadBytes := float64(after.BytesSent-before.BytesSent) - float64(after.DatagramsSent-before.DatagramsSent)*scheduler.FrameBytes
-		require.Near(t, "the copies of a message", payloadBytes/messageBytes/float64(duration/interval), expectedCopies, 0.3)
+		require.InDelta(t, expectedCopies, payloadBytes/messageBytes/float64(duration/interval), 0.3, "the copies of a message")
 	}
 }
 
@@ -97,7 +98,7 @@ func TestRepeatsInAFadeAreRareUntilTheAcknowledgementIsOverdue(t *testing.T) {
 		t.Errorf("%d frames were sent before the timeout, expected at most 2", count)
 	}
 	p.advance(200 * time.Millisecond)
-	require.Near(t, "the number of frames in a later 600 ms", float64(countFrames(600*time.Millisecond)), 30, 1)
+	require.InDelta(t, 30, float64(countFrames(600*time.Millisecond)), 1, "the number of frames in a later 600 ms")
 }
 
 func TestFramesInFlightStayWithinTheAcknowledgedRange(t *testing.T) {
@@ -127,9 +128,9 @@ func TestRepeatedEntriesStarveNeitherMessagesNorNewValues(t *testing.T) {
 	}
 	p.ends[0].link.SendMessage(p.now, make([]byte, 1000), slow, 0)
 	p.advance(300 * time.Millisecond)
-	require.Equal(t, "isDelivered", isDelivered, true)
+	require.True(t, isDelivered, "isDelivered")
 	for _, c := range accepted {
-		require.Equal(t, "the received value", c.GetReceived(), value)
+		require.Equal(t, value, c.GetReceived(), "the received value")
 	}
 }
 
@@ -175,7 +176,7 @@ func TestMessageDoesNotInterruptOneThatStartedEarly(t *testing.T) {
 	l.SendMessage(p.now, messages[1], scheduler.Demand{}, 0)
 	p.advance(5 * time.Second)
 	slices.SortFunc(delivered, bytes.Compare)
-	require.Equal(t, "the delivered messages", delivered, messages)
+	require.Equal(t, messages, delivered, "the delivered messages")
 }
 
 func TestCopiesFollowTheLoss(t *testing.T) {
@@ -187,7 +188,7 @@ func TestCopiesFollowTheLoss(t *testing.T) {
 		before := p.ends[0].countFrames()
 		opened[0].Set(p.now, makeLevel(1), testDemand)
 		p.advance(10 * time.Second)
-		require.Equal(t, "the number of copies for an assurance of 4", int(p.ends[0].countFrames()-before), expected)
+		require.Equal(t, expected, int(p.ends[0].countFrames()-before), "the number of copies for an assurance of 4")
 	}
 }
 
@@ -207,8 +208,8 @@ func TestUnstartedMessagesAndFinishedChannelsExpire(t *testing.T) {
 	opened[0].Finish(p.now.Mono + time.Second)
 	p.advance(time.Minute)
 	p.ends[0].isCut = false
-	require.Equal(t, "the next wakeup after the outage", p.advance(time.Minute), clock.Never)
-	require.Equal(t, "the retained counts", []int{len(l.channels), l.GetQueuedBytes()}, []int{0, 0})
+	require.Equal(t, clock.Never, p.advance(time.Minute), "the next wakeup after the outage")
+	require.Equal(t, []int{0, 0}, []int{len(l.channels), l.GetQueuedBytes()}, "the retained counts")
 }
 
 func TestQueueOfMessagesIsBounded(t *testing.T) {
@@ -219,7 +220,7 @@ func TestQueueOfMessagesIsBounded(t *testing.T) {
 	}
 	for l.Open(p.now, body[1:], testDemand) != nil && l.GetQueuedBytes() <= maxQueuedMessageBytes {
 	}
-	require.Equal(t, "the queued bytes", l.GetQueuedBytes(), maxQueuedMessageBytes)
+	require.Equal(t, maxQueuedMessageBytes, l.GetQueuedBytes(), "the queued bytes")
 }
 
 func TestRemovedPeerResetsItsChannels(t *testing.T) {
@@ -233,8 +234,8 @@ func TestRemovedPeerResetsItsChannels(t *testing.T) {
 	smaller, err := fleet.New(p.fleet.Stations()[:1])
 	require.NoError(t, err)
 	e.SetFleet(&smaller.Stations()[0], smaller, e.sessions.SetFleet(smaller, makeKey(0)))
-	require.Equal(t, "the next wakeup", p.advance(time.Minute), clock.Never)
-	require.Equal(t, "the owners of the reset channels", owners, []any{"opened", "queued"})
+	require.Equal(t, clock.Never, p.advance(time.Minute), "the next wakeup")
+	require.Equal(t, []any{"opened", "queued"}, owners, "the owners of the reset channels")
 	if opened[0].IsOpen() || queued.IsOpen() || e.link.IsReachable() || len(e.ListLinks()) > 0 || e.link.Open(p.now, nil, testDemand) != nil {
 		t.Error("the removed peer's link is still in use")
 	}
@@ -245,12 +246,12 @@ func TestLoopbackDeliversWithoutDatagrams(t *testing.T) {
 	e := p.ends[0]
 	opened := e.EnsureLink(e.self.ID).Open(p.now, []byte("opening"), testDemand)
 	event, _ := e.TakeEvent()
-	require.Equal(t, "the opening", string(event.Message), "opening")
+	require.Equal(t, "opening", string(event.Message), "the opening")
 	opened.Set(p.now, makeLevel(1), testDemand)
 	event.Channel.Set(p.now, makeLevel(2), testDemand)
-	require.Equal(t, "the values", []wire.Value{event.Channel.GetReceived(), opened.GetReceived()}, []wire.Value{makeLevel(1), makeLevel(2)})
+	require.Equal(t, []wire.Value{makeLevel(1), makeLevel(2)}, []wire.Value{event.Channel.GetReceived(), opened.GetReceived()}, "the values")
 	p.advance(time.Second)
-	require.Equal(t, "the counters", e.GetCounters(), Counters{})
+	require.Equal(t, Counters{}, e.GetCounters(), "the counters")
 }
 
 func TestOpeningsAndOtherMessagesDoNotWaitForEachOthersBacklog(t *testing.T) {

@@ -7,9 +7,10 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/pelham-grid/gonogo/internal/domain/protocol"
 	"github.com/pelham-grid/gonogo/internal/link/wire"
-	"github.com/pelham-grid/gonogo/internal/require"
 )
 
 var isDeepModel = flag.Bool("deep-model", false, "check the level encoding within larger bounds, which takes minutes and some GB")
@@ -419,7 +420,7 @@ func TestLateEntryDoesNotTakeASlotThatItsOwnerHasBoundAgain(t *testing.T) {
 	} {
 		require.NoError(t, m.applyStep(&s, next))
 	}
-	require.Equal(t, "the number of parity changes", m.flipCount, 1)
+	require.Equal(t, 1, m.flipCount, "the number of parity changes")
 }
 
 func TestModelFindsAViolationWithoutEachRule(t *testing.T) {

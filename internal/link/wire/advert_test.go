@@ -6,8 +6,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/pelham-grid/gonogo/internal/domain/fleet"
-	"github.com/pelham-grid/gonogo/internal/require"
 )
 
 func makeLargestAdvert() Advert {
@@ -28,7 +29,7 @@ func requireAdvertRoundTrip(t *testing.T, advert Advert) {
 	var decoded Advert
 	encoded := advert.Append(nil)
 	require.NoError(t, decoded.Decode(encoded))
-	require.Equal(t, "the decoded advert", decoded, advert)
+	require.Equal(t, advert, decoded, "the decoded advert")
 	if len(encoded) > MaxAdvertBytes {
 		t.Fatalf("the advert has %d bytes, expected at most %d", len(encoded), MaxAdvertBytes)
 	}
@@ -62,11 +63,11 @@ func FuzzAdvertDecode(f *testing.F) {
 
 func TestScalarIsAccurateInItsRangeAndSaturatesOutside(t *testing.T) {
 	for value := 0.0006; value < 30; value *= 1.003 {
-		require.Near(t, "the scalar", expandScalar(compressScalar(value)), value, 0.022*value)
+		require.InDelta(t, value, expandScalar(compressScalar(value)), 0.022*value, "the scalar")
 	}
 	for code := range 256 {
-		require.Equal(t, "the code of an expanded duration", compressDuration(expandDuration(byte(code))), byte(code))
+		require.Equal(t, byte(code), compressDuration(expandDuration(byte(code))), "the code of an expanded duration")
 	}
 	codes := []byte{compressScalar(math.NaN()), compressScalar(-1), compressScalar(1e-9), compressScalar(math.Inf(1)), compressShare(-1), compressShare(9)}
-	require.Equal(t, "the codes of values out of range", codes, []byte{0, 0, 0, 255, 0, 255})
+	require.Equal(t, []byte{0, 0, 0, 255, 0, 255}, codes, "the codes of values out of range")
 }

@@ -7,10 +7,11 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
 	"github.com/pelham-grid/gonogo/internal/domain/protocol"
 	"github.com/pelham-grid/gonogo/internal/link/clockoffset"
-	"github.com/pelham-grid/gonogo/internal/require"
 )
 
 // generator draws valid values, and favours the ends of each range.
@@ -105,7 +106,7 @@ func requireFrameRoundTrip(t *testing.T, frame *Frame) (encoded []byte) {
 	var decoded Frame
 	encoded = frame.Append(nil)
 	require.NoError(t, decoded.Decode(encoded))
-	require.Equal(t, "the decoded frame", &decoded, frame)
+	require.Equal(t, frame, &decoded, "the decoded frame")
 	return encoded
 }
 
@@ -152,7 +153,7 @@ func TestFrameCarriesOver255Entries(t *testing.T) {
 // The bytes are those of docs/reference/wire.md. A change to them needs a new wire version.
 func TestFrameHasTheDocumentedBytes(t *testing.T) {
 	frame := Frame{HasAck: true, Ack: Ack{Largest: 0x2a, Earlier: 0xfd}, Parities: Parities{Count: 8, Words: [MaxSlots / 64]uint64{0xa5}}}
-	require.Equal(t, "the encoded frame", requireFrameRoundTrip(t, &frame), []byte{0x04, 0x2a, 0xfd, 0xf3, 0xa5})
+	require.Equal(t, []byte{0x04, 0x2a, 0xfd, 0xf3, 0xa5}, requireFrameRoundTrip(t, &frame), "the encoded frame")
 }
 
 func TestDecodeLeavesNothingOfThePreviousFrame(t *testing.T) {
@@ -161,7 +162,7 @@ func TestDecodeLeavesNothingOfThePreviousFrame(t *testing.T) {
 	for range 1000 {
 		encoded := g.drawFrame().Append(nil)
 		require.NoError(t, reused.Decode(encoded))
-		require.Equal(t, "the encoding of a reused frame", reused.Append(nil), encoded)
+		require.Equal(t, encoded, reused.Append(nil), "the encoding of a reused frame")
 	}
 }
 

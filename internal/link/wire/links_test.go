@@ -3,8 +3,9 @@ package wire
 import (
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
-	"github.com/pelham-grid/gonogo/internal/require"
 )
 
 func TestLinksOfAFirstAttemptTakeAtMostTwoBits(t *testing.T) {
@@ -13,6 +14,6 @@ func TestLinksOfAFirstAttemptTakeAtMostTwoBits(t *testing.T) {
 		for range 8 {
 			writeLinks(&w, &decision.Spec{KeyScope: scope})
 		}
-		require.Equal(t, "bytes for 8 specs", len(w.finish()), expectedBits)
+		require.Equal(t, expectedBits, len(w.finish()), "bytes for 8 specs")
 	}
 }

@@ -7,10 +7,11 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
 	"github.com/pelham-grid/gonogo/internal/domain/fleet"
 	"github.com/pelham-grid/gonogo/internal/domain/protocol"
-	"github.com/pelham-grid/gonogo/internal/require"
 )
 
 // drawStations returns count IDs in increasing order.
@@ -114,7 +115,7 @@ func requireOpeningRoundTrip(t *testing.T, opening Opening) (encoded []byte) {
 	decoded, err := DecodeOpening(input)
 	require.NoError(t, err)
 	clear(input)
-	require.Equal(t, "the decoded opening", decoded, opening)
+	require.Equal(t, opening, decoded, "the decoded opening")
 	return encoded
 }
 
@@ -255,7 +256,7 @@ func requireEnvelopeRoundTrip(t *testing.T, envelope Envelope) {
 	t.Helper()
 	decoded, err := DecodeEnvelope(envelope.Encode())
 	require.NoError(t, err)
-	require.Equal(t, "the decoded envelope", decoded, envelope)
+	require.Equal(t, envelope, decoded, "the decoded envelope")
 }
 
 func TestEnvelopeRoundTrips(t *testing.T) {

@@ -4,9 +4,10 @@ import (
 	"fmt"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/pelham-grid/gonogo/internal/domain/fleet"
 	"github.com/pelham-grid/gonogo/internal/link/wire"
-	"github.com/pelham-grid/gonogo/internal/require"
 )
 
 func TestHubChecksClocksOfItsOwnRoute(t *testing.T) {
@@ -17,7 +18,7 @@ func TestHubChecksClocksOfItsOwnRoute(t *testing.T) {
 		route, _ := parseRoute(text)
 		x := exchange{node: s.node, offer: &wire.Offer{Route: route, Hubs: hubs}, route: hubs}
 		for _, s.skewedPeer = range []fleet.StationID{3, 5} {
-			require.Equal(t, fmt.Sprintf("area route %s, skewed station %d", text, s.skewedPeer), x.doesRouteShareTime(c.now), s.skewedPeer != 5)
+			require.Equal(t, s.skewedPeer != 5, x.doesRouteShareTime(c.now), fmt.Sprintf("area route %s, skewed station %d", text, s.skewedPeer))
 		}
 	}
 }

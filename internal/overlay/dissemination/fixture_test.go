@@ -8,6 +8,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/pelham-grid/gonogo/internal/base/clock"
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
 	"github.com/pelham-grid/gonogo/internal/domain/fleet"
@@ -18,7 +20,6 @@ import (
 	"github.com/pelham-grid/gonogo/internal/link/transport"
 	"github.com/pelham-grid/gonogo/internal/link/wire"
 	"github.com/pelham-grid/gonogo/internal/planning/admission"
-	"github.com/pelham-grid/gonogo/internal/require"
 )
 
 const (
@@ -250,7 +251,7 @@ func (c *cluster) learnLevel(m *trialMember, level protocol.Level) {
 func (c *cluster) handleNotice(s *station, notice Notice) {
 	switch notice.Kind {
 	case NoticeInvited:
-		require.Equal(c, "seal", notice.Invitation.Seal, wire.Seal{byte(s.id)})
+		require.Equal(c, wire.Seal{byte(s.id)}, notice.Invitation.Seal, "seal")
 		s.mayBeMisdated = notice.MayBeMisdated
 		c.join(s, c.trials[notice.Invitation.Spec.ID])
 	case NoticeAnswer:
@@ -307,7 +308,7 @@ func (c *cluster) step(s *station) (wakeAt time.Duration) {
 			if c.observe != nil {
 				c.observe(s, event)
 			}
-			require.Equal(c, "validity of a message", s.node.HandleEvent(c.now, event), true)
+			require.True(c, s.node.HandleEvent(c.now, event), "validity of a message")
 		}
 		for _, notice := range s.node.TakeNotices(nil) {
 			c.handleNotice(s, notice)
@@ -364,10 +365,10 @@ func (c *cluster) requireEverythingFreed() {
 	// Only a channel that still waits for its decision may last longer.
 	for _, s := range c.stations {
 		if s != nil {
-			require.Equal(c, fmt.Sprintf("active decisions and reservations of station %d", s.id), [...]int{s.node.CountActive(), s.reservationCount}, [2]int{})
-			require.Equal(c, "the number of remaining relays", len(s.node.relays), 0)
+			require.Equal(c, [2]int{}, [...]int{s.node.CountActive(), s.reservationCount}, fmt.Sprintf("active decisions and reservations of station %d", s.id))
+			require.Zero(c, len(s.node.relays), "the number of remaining relays")
 			for _, h := range s.node.hubs {
-				require.Equal(c, "the phase of a remaining hub", h.phase, phaseUnknown)
+				require.Equal(c, phaseUnknown, h.phase, "the phase of a remaining hub")
 			}
 		}
 	}
@@ -377,8 +378,7 @@ func (c *cluster) requireEverythingFreed() {
 			continue
 		}
 		n := s.node
-		require.Equal(c, fmt.Sprintf("exchanges, members, active decisions, reservations and timers of station %d", s.id),
-			[...]int{len(n.relays) + len(n.hubs), len(n.members), n.CountActive(), s.reservationCount, s.timers.Len()}, [5]int{})
+		require.Equal(c, [5]int{}, [...]int{len(n.relays) + len(n.hubs), len(n.members), n.CountActive(), s.reservationCount, s.timers.Len()}, fmt.Sprintf("exchanges, members, active decisions, reservations and timers of station %d", s.id))
 		for _, channels := range n.endpoints {
 			if slices.ContainsFunc(channels, func(channel *transport.Channel) bool { return channel.Owner != nil && channel.IsOpen() }) {
 				c.Fatalf("station %d still owns a channel", s.id)

@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/pelham-grid/gonogo/internal/require"
+	"github.com/stretchr/testify/require"
 )
 
 func TestOriginOutlivesItsMemberWhenTheDistributorIsLost(t *testing.T) {
@@ -18,12 +18,12 @@ func TestOriginOutlivesItsMemberWhenTheDistributorIsLost(t *testing.T) {
 	c.advance(500 * time.Millisecond)
 	s := c.stations[initiator]
 	placeholder := s.node.members[trial.offer.Spec.ID]
-	require.Equal(t, "a placeholder exists", placeholder != nil && placeholder.spec == nil, true)
+	require.True(t, placeholder != nil && placeholder.spec == nil, "a placeholder exists")
 
 	c.setIsolated(distributor, true)
 	link := s.transport.FindLink(distributor)
 	for link.IsReachable() {
-		require.Equal(t, "the placeholder exists while the distributor counts as reachable", s.node.members[trial.offer.Spec.ID], placeholder)
+		require.Equal(t, placeholder, s.node.members[trial.offer.Spec.ID], "the placeholder exists while the distributor counts as reachable")
 		link.Probe(c.now)
 		c.advance(hopTime)
 	}

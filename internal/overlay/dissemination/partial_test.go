@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/pelham-grid/gonogo/internal/require"
+	"github.com/stretchr/testify/require"
 )
 
 func TestQueueingRelayReportsMissingVotesOnlyOnceTheInvitationsAreDue(t *testing.T) {
@@ -20,8 +20,8 @@ func TestQueueingRelayReportsMissingVotesOnlyOnceTheInvitationsAreDue(t *testing
 		r.pacer.OfferTime = 4 * time.Second
 		isReported := func() bool { return r.members[1].channel.GetSent().Members != 0 }
 		c.advance(3 * time.Second)
-		require.Equal(t, "the votes are reported within OfferTime", isReported(), !isQueueing)
+		require.Equal(t, !isQueueing, isReported(), "the votes are reported within OfferTime")
 		c.advance(maxPartialInterval + 2*time.Second)
-		require.Equal(t, "the votes are reported after it", isReported(), true)
+		require.True(t, isReported(), "the votes are reported after it")
 	}
 }

@@ -6,11 +6,12 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/pelham-grid/gonogo/internal/domain/fleet"
 	"github.com/pelham-grid/gonogo/internal/domain/protocol"
 	"github.com/pelham-grid/gonogo/internal/link/scheduler"
 	"github.com/pelham-grid/gonogo/internal/link/wire"
-	"github.com/pelham-grid/gonogo/internal/require"
 )
 
 var seedCount = flag.Uint64("seeds", 12, "seeds of each random test")
@@ -85,7 +86,7 @@ func TestOneFaultAtAnyTimeCostsNoDecision(t *testing.T) {
 					continue
 				}
 				name := fmt.Sprintf("results known to member %d of decision %d with route %v, at level %d of %d", m.index, number, trial.offer.Route, m.level, trial.threshold)
-				require.Equal(c, name, m.switched, protocol.AllMembers(len(trial.members)))
+				require.Equal(c, protocol.AllMembers(len(trial.members)), m.switched, name)
 			}
 		}
 	})

@@ -4,10 +4,11 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/pelham-grid/gonogo/internal/domain/fleet"
 	"github.com/pelham-grid/gonogo/internal/domain/protocol"
 	"github.com/pelham-grid/gonogo/internal/link/wire"
-	"github.com/pelham-grid/gonogo/internal/require"
 )
 
 func TestInvitationWaitsForASampleOfTheRelaysClock(t *testing.T) {
@@ -20,10 +21,10 @@ func TestInvitationWaitsForASampleOfTheRelaysClock(t *testing.T) {
 		})
 		waitTime := min(sampleDelay, clockCheckTimeout)
 		c.advance(waitTime - hopTime)
-		require.Equal(t, "hasJoined before the sample or the timeout", trial.members[1].hasJoined, false)
+		require.False(t, trial.members[1].hasJoined, "hasJoined before the sample or the timeout")
 		c.advance(10 * hopTime)
-		require.Equal(t, "hasJoined after the sample or the timeout", trial.members[1].hasJoined, true)
-		require.Equal(t, "MayBeMisdated", member.mayBeMisdated, sampleDelay > clockCheckTimeout)
+		require.True(t, trial.members[1].hasJoined, "hasJoined after the sample or the timeout")
+		require.Equal(t, sampleDelay > clockCheckTimeout, member.mayBeMisdated, "MayBeMisdated")
 		c.requireEverythingFreed()
 	}
 }

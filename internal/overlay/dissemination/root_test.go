@@ -3,7 +3,7 @@ package dissemination
 import (
 	"testing"
 
-	"github.com/pelham-grid/gonogo/internal/require"
+	"github.com/stretchr/testify/require"
 )
 
 // Leaf 3 never hears leaf 5, so only the root can know that the clock of 5 is wrong.
@@ -15,7 +15,7 @@ func TestRootLetsNoLeafCreateALevelAcrossDifferentTimes(t *testing.T) {
 	trial := c.open(p)
 	c.advance(testDeadline)
 	for _, m := range trial.members {
-		require.Equal(t, "the levels that a member has claimed and learned", [2]int{int(m.claimedEnd), int(m.level)}, [2]int{1, 0})
+		require.Equal(t, [2]int{1, 0}, [2]int{int(m.claimedEnd), int(m.level)}, "the levels that a member has claimed and learned")
 	}
 	c.requireEverythingFreed()
 }

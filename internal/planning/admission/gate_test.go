@@ -6,6 +6,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/pelham-grid/gonogo/internal/base/clock"
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
 	"github.com/pelham-grid/gonogo/internal/domain/fleet"
@@ -13,7 +15,6 @@ import (
 	"github.com/pelham-grid/gonogo/internal/link/wire"
 	"github.com/pelham-grid/gonogo/internal/planning/placement"
 	"github.com/pelham-grid/gonogo/internal/planning/prediction"
-	"github.com/pelham-grid/gonogo/internal/require"
 )
 
 func TestSecondaryRelayLowersItsIntervalScaleAfterItsLastDecision(t *testing.T) {
@@ -37,5 +38,5 @@ func TestSecondaryRelayLowersItsIntervalScaleAfterItsLastDecision(t *testing.T) 
 	for now := time.Duration(0); now < 10*time.Second; now += 100 * time.Millisecond {
 		s.Run(clock.Now{Mono: now})
 	}
-	require.Equal(t, "the interval scale", s.GetIntervalScale(), scheduler.MinIntervalScale)
+	require.Equal(t, scheduler.MinIntervalScale, s.GetIntervalScale(), "the interval scale")
 }

@@ -6,11 +6,12 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/pelham-grid/gonogo/internal/base/clock"
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
 	"github.com/pelham-grid/gonogo/internal/domain/fleet"
 	"github.com/pelham-grid/gonogo/internal/link/scheduler"
-	"github.com/pelham-grid/gonogo/internal/require"
 )
 
 const relayID, relayRate = 1000, 1_000_000
@@ -50,17 +51,17 @@ func TestLedgerRefusesWhatDoesNotFitUntilACredit(t *testing.T) {
 	const share = MaxFrameShare * 0.4
 	l := NewLedger(testCapacity)
 	first := reserve(l, 0, makeCost(0, share))
-	require.Equal(t, "the second decision fits", reserve(l, 0, makeCost(1, share)) != nil, true)
+	require.True(t, reserve(l, 0, makeCost(1, share)) != nil, "the second decision fits")
 	expected := l.GetUsage(0)
-	require.Near(t, "the frame share of both", expected.FrameShare, 2*share*(1+maxRounding/2), share*maxRounding+0.005)
-	require.Equal(t, "a third fits", reserve(l, 0, makeCost(2, share)) != nil, false)
+	require.InDelta(t, 2*share*(1+maxRounding/2), expected.FrameShare, share*maxRounding+0.005, "the frame share of both")
+	require.False(t, reserve(l, 0, makeCost(2, share)) != nil, "a third fits")
 	expected.IsQueueing = true
-	require.Equal(t, "the usage after a refusal", l.GetUsage(0), expected)
-	require.Equal(t, "a third fits on a link that is reserved anyway", reserve(l, 0, makeCost(1, share)) != nil, true)
+	require.Equal(t, expected, l.GetUsage(0), "the usage after a refusal")
+	require.True(t, reserve(l, 0, makeCost(1, share)) != nil, "a third fits on a link that is reserved anyway")
 	l.Release(0, first)
-	require.Equal(t, "a third fits after the first's release", reserve(l, 0, makeCost(3, share)) != nil, true)
-	require.Equal(t, "a forced decision is debited", l.Reserve(0, decision.ID{}, makeCost(4, 1), true) != nil, true)
-	require.Near(t, "the frame share with it", l.GetUsage(0).FrameShare, (1+2*share)*(1+maxRounding/2), (1+2*share)*maxRounding/2+0.01)
+	require.True(t, reserve(l, 0, makeCost(3, share)) != nil, "a third fits after the first's release")
+	require.True(t, l.Reserve(0, decision.ID{}, makeCost(4, 1), true) != nil, "a forced decision is debited")
+	require.InDelta(t, (1+2*share)*(1+maxRounding/2), l.GetUsage(0).FrameShare, (1+2*share)*maxRounding/2+0.01, "the frame share with it")
 }
 
 func TestFrameLimitAppliesOnlyToGuaranteesAndDirectLinks(t *testing.T) {
@@ -73,21 +74,21 @@ func TestFrameLimitAppliesOnlyToGuaranteesAndDirectLinks(t *testing.T) {
 	direct.Links[0].DirectRate = 1
 	reserve(l, 0, makeLossyCost(0, 0.5))
 	guaranteed := reserve(l, 0, makeCost(1, 0))
-	require.Equal(t, "a lossy decision fits above the limit beside a guarantee", reserve(l, 0, makeLossyCost(2, 0.5)) != nil, false)
+	require.False(t, reserve(l, 0, makeLossyCost(2, 0.5)) != nil, "a lossy decision fits above the limit beside a guarantee")
 	l.Release(0, guaranteed)
-	require.Equal(t, "it fits without the guarantee", reserve(l, 0, makeLossyCost(2, 0.5)) != nil, true)
-	require.Equal(t, "a guaranteed decision fits then", reserve(l, 0, makeCost(1, 0)) != nil, false)
-	require.Equal(t, "a direct link fits then", reserve(l, 0, direct) != nil, true)
+	require.True(t, reserve(l, 0, makeLossyCost(2, 0.5)) != nil, "it fits without the guarantee")
+	require.False(t, reserve(l, 0, makeCost(1, 0)) != nil, "a guaranteed decision fits then")
+	require.True(t, reserve(l, 0, direct) != nil, "a direct link fits then")
 	direct = makeLossyCost(4, 0)
 	direct.Links[0].DirectRate = direct.Links[0].Peer.Link.Rate.BytesPerSecond() / scheduler.FrameBytes
-	require.Equal(t, "a direct link fits that fills its member's link", reserve(l, 0, direct) != nil, false)
+	require.False(t, reserve(l, 0, direct) != nil, "a direct link fits that fills its member's link")
 }
 
 func TestOverbookedFramesDoNotHoldUpInvitationsUnderLoss(t *testing.T) {
 	l, cost := NewLedger(testCapacity), makeCost(0, 1)
 	cost.IsLossy, cost.Links[0].Deferred.Sent = true, testCapacity.uplink/10
 	reserve(l, 0, cost)
-	require.Near(t, "the link's time for the invitation", l.accounts[makePeer(0).ID].freeAt.Seconds(), 0.1/GetMessageShare(maxLossyFrameShare), 0.01)
+	require.InDelta(t, 0.1/GetMessageShare(maxLossyFrameShare), l.accounts[makePeer(0).ID].freeAt.Seconds(), 0.01, "the link's time for the invitation")
 }
 
 func TestEachBottleneckLimitsAlone(t *testing.T) {
@@ -109,8 +110,8 @@ func TestEachBottleneckLimitsAlone(t *testing.T) {
 			t.Errorf("%s: an overload was admitted", name)
 		}
 	}
-	require.Equal(t, "half the link fits without a tower", reserve(NewLedger(testCapacity), 0, makeCost(0, 0.5)) != nil, true)
-	require.Equal(t, "the invitations fit on fast links", reserve(NewLedger(testCapacity), 0, makeInvitations(0.1, time.Second)) != nil, true)
+	require.True(t, reserve(NewLedger(testCapacity), 0, makeCost(0, 0.5)) != nil, "half the link fits without a tower")
+	require.True(t, reserve(NewLedger(testCapacity), 0, makeInvitations(0.1, time.Second)) != nil, "the invitations fit on fast links")
 }
 
 func TestRandomDebitsStayWithinCapacityAndCreditsUndoThem(t *testing.T) {
@@ -152,9 +153,9 @@ func TestRandomDebitsStayWithinCapacityAndCreditsUndoThem(t *testing.T) {
 	for _, r := range held {
 		l.Release(now, r)
 	}
-	require.Equal(t, "the waiting decisions after every credit", len(l.queue.waiting), 0)
+	require.Zero(t, len(l.queue.waiting), "the waiting decisions after every credit")
 	usage := l.GetUsage(now)
-	require.Near(t, "the shares after every credit", usage.FrameShare+usage.BypassBytes, 0, 1e-6)
+	require.InDelta(t, 0, usage.FrameShare+usage.BypassBytes, 1e-6, "the shares after every credit")
 }
 
 func TestNewCapacityAppliesToExistingReservations(t *testing.T) {
@@ -162,21 +163,21 @@ func TestNewCapacityAppliesToExistingReservations(t *testing.T) {
 	r := reserve(l, 0, makeCost(0, 0.2))
 	shareBefore := l.GetUsage(0).FrameShare
 	l.SetCapacity(0, Capacity{relay: relayID, link: testCapacity.link / 2, uplink: testCapacity.uplink / 2})
-	require.Near(t, "the frame share", l.GetUsage(0).FrameShare, 2*shareBefore, 1e-9)
+	require.InDelta(t, 2*shareBefore, l.GetUsage(0).FrameShare, 1e-9, "the frame share")
 	l.Release(0, r)
-	require.Near(t, "the frame share after the credit", l.GetUsage(0).FrameShare, 0, 1e-9)
+	require.InDelta(t, 0, l.GetUsage(0).FrameShare, 1e-9, "the frame share after the credit")
 }
 
 func TestEarlierDueTimeOvertakesTheQueueUnlessThatMakesAnotherLate(t *testing.T) {
 	l := NewLedger(testCapacity)
-	require.Equal(t, "the first decision waits", reserve(l, 0, makeInvitations(1, 2*time.Second)).IsWaiting(), false)
+	require.False(t, reserve(l, 0, makeInvitations(1, 2*time.Second)).IsWaiting(), "the first decision waits")
 	relaxed, early := reserve(l, 0, makeInvitations(5, 8*time.Second)), reserve(l, 0, makeInvitations(1, 3*time.Second))
-	require.Equal(t, "both others wait", relaxed.IsWaiting() && early.IsWaiting(), true)
-	require.Equal(t, "a decision that would make the relaxed one late fits", reserve(l, 0, makeInvitations(1.5, 5*time.Second)) != nil, false)
+	require.True(t, relaxed.IsWaiting() && early.IsWaiting(), "both others wait")
+	require.False(t, reserve(l, 0, makeInvitations(1.5, 5*time.Second)) != nil, "a decision that would make the relaxed one late fits")
 	l.DispatchNext(l.GetDispatchAt())
-	require.Equal(t, "who waits after the next dispatch", [2]bool{relaxed.IsWaiting(), early.IsWaiting()}, [2]bool{true, false})
+	require.Equal(t, [2]bool{true, false}, [2]bool{relaxed.IsWaiting(), early.IsWaiting()}, "who waits after the next dispatch")
 	l.Release(time.Second, relaxed)
-	require.Equal(t, "the next dispatch after a release", l.GetDispatchAt(), clock.Never)
+	require.Equal(t, clock.Never, l.GetDispatchAt(), "the next dispatch after a release")
 }
 
 func TestWaitForASlowLinkFollowsTheWaitForTheRelay(t *testing.T) {
@@ -189,13 +190,13 @@ func TestWaitForASlowLinkFollowsTheWaitForTheRelay(t *testing.T) {
 	}
 	l := NewLedger(testCapacity)
 	reserve(l, 0, makeInvitations(3, 4*time.Second))
-	require.Equal(t, "a decision with time for either wait alone fits", reserve(l, 0, makeSlowInvitation(4*time.Second)) != nil, false)
+	require.False(t, reserve(l, 0, makeSlowInvitation(4*time.Second)) != nil, "a decision with time for either wait alone fits")
 	first, second := reserve(l, 0, makeSlowInvitation(8*time.Second)), reserve(l, 0, makeSlowInvitation(8*time.Second))
-	require.Equal(t, "two with time for both waits fit", first != nil && second != nil, true)
-	require.Equal(t, "a decision that delays their dispatch too much fits", reserve(l, 0, makeInvitations(1.5, 6*time.Second)) != nil, false)
+	require.True(t, first != nil && second != nil, "two with time for both waits fit")
+	require.False(t, reserve(l, 0, makeInvitations(1.5, 6*time.Second)) != nil, "a decision that delays their dispatch too much fits")
 	l.DispatchNext(l.GetDispatchAt())
 	l.DispatchNext(l.GetDispatchAt())
-	require.Near(t, "the second one's send time on the link", second.GetInvitationAt(makePeer(99).ID).Seconds(), 5.2, 0.2)
+	require.InDelta(t, 5.2, second.GetInvitationAt(makePeer(99).ID).Seconds(), 0.2, "the second one's send time on the link")
 }
 
 func TestLevelsThatRunAheadYieldMoreToMessages(t *testing.T) {
@@ -206,13 +207,13 @@ func TestLevelsThatRunAheadYieldMoreToMessages(t *testing.T) {
 	reservedShare := l.GetUsage(0).FrameShare
 	for intervalScale, levelShare := range map[float64]float64{0.25: 0.25, 0.4: 0.4, 2: maxLossyFrameShare} {
 		l.SetMeasurements(time.Minute, 1, intervalScale)
-		require.Near(t, "the messages' share", l.queue.shares.link, 1-levelShare, 1e-9)
+		require.InDelta(t, 1-levelShare, l.queue.shares.link, 1e-9, "the messages' share")
 	}
 	reserve(l, time.Minute, makeCost(1, 0))
 	l.SetMeasurements(time.Minute, 1, 0.25)
-	require.Near(t, "the messages' share beside a guaranteed decision", l.queue.shares.link, GetMessageShare(reservedShare), 1e-9)
+	require.InDelta(t, GetMessageShare(reservedShare), l.queue.shares.link, 1e-9, "the messages' share beside a guaranteed decision")
 	l.SetMeasurements(time.Minute, 0.1, 1)
-	require.Near(t, "the messages' share at a capacity share of 0.1", l.queue.shares.link, 0.1*GetMessageShare(0), 1e-9)
+	require.InDelta(t, 0.1*GetMessageShare(0), l.queue.shares.link, 1e-9, "the messages' share at a capacity share of 0.1")
 }
 
 func TestAdmittedInvitationsLeaveInTimeAndOverloadRaisesTheBusyShare(t *testing.T) {
@@ -241,9 +242,9 @@ func TestAdmittedInvitationsLeaveInTimeAndOverloadRaisesTheBusyShare(t *testing.
 		}
 		maxBusyShare = max(maxBusyShare, l.GetUsage(now).BusyShare)
 	}
-	require.Near(t, "the used share of the messages' rate", sentSeconds/now.Seconds(), 1, 0.04)
-	require.Near(t, "the busy share when the queue is full", maxBusyShare, 1, 0.05)
-	require.Equal(t, "the busy share after it", l.GetUsage(now+10*time.Second).BusyShare, 0)
+	require.InDelta(t, 1, sentSeconds/now.Seconds(), 0.04, "the used share of the messages' rate")
+	require.InDelta(t, 1, maxBusyShare, 0.05, "the busy share when the queue is full")
+	require.Zero(t, l.GetUsage(now+10*time.Second).BusyShare, "the busy share after it")
 }
 
 func TestSustainedOverloadKeepsTheBusyShareUp(t *testing.T) {
@@ -256,7 +257,7 @@ func TestSustainedOverloadKeepsTheBusyShareUp(t *testing.T) {
 		reserve(l, now, makeInvitations(0.06, now+time.Second))
 		meanBusyShare += l.GetUsage(now).BusyShare * step.Seconds() / time.Minute.Seconds()
 	}
-	require.Near(t, "the mean busy share", meanBusyShare, 1, 0.2)
+	require.InDelta(t, 1, meanBusyShare, 0.2, "the mean busy share")
 }
 
 func TestRelaxFreesCapacityAndDoesNotScaleSlack(t *testing.T) {
@@ -265,14 +266,14 @@ func TestRelaxFreesCapacityAndDoesNotScaleSlack(t *testing.T) {
 		l, cost := NewLedger(testCapacity), makeCost(0, share)
 		cost.Links[0].Slack = slackShare / cost.Links[0].FrameRate
 		first := reserve(l, 0, cost)
-		require.Equal(t, "a second decision fits before Relax", reserve(l, 0, makeCost(1, 0.4)) != nil, false)
+		require.False(t, reserve(l, 0, makeCost(1, 0.4)) != nil, "a second decision fits before Relax")
 		l.Relax(0, first, 3)
-		require.Near(t, "the relaxed frame share", l.GetUsage(0).FrameShare, expected, expected*maxRounding)
+		require.InDelta(t, expected, l.GetUsage(0).FrameShare, expected*maxRounding, "the relaxed frame share")
 		second := reserve(l, 0, makeCost(1, 0.4))
-		require.Equal(t, "a second decision fits after Relax", second != nil, true)
+		require.True(t, second != nil, "a second decision fits after Relax")
 		l.Release(0, first)
 		l.Release(0, second)
-		require.Near(t, "the frame share after both credits", l.GetUsage(0).FrameShare, 0, 1e-9)
+		require.InDelta(t, 0, l.GetUsage(0).FrameShare, 1e-9, "the frame share after both credits")
 	}
 }
 
@@ -285,10 +286,10 @@ func TestUrgentDecisionGoesFirstAndDelaysOnlyNormalOnes(t *testing.T) {
 	l := NewLedger(testCapacity)
 	reserve(l, 0, makeInvitations(1, 2*time.Second))
 	normal := reserve(l, 0, makeInvitations(2, 3500*time.Millisecond))
-	require.Equal(t, "a normal decision fits", reserve(l, 0, makeInvitations(2, 4*time.Second)) != nil, false)
+	require.False(t, reserve(l, 0, makeInvitations(2, 4*time.Second)) != nil, "a normal decision fits")
 	urgent := reserve(l, 0, makeUrgent(4*time.Second))
-	require.Equal(t, "the same decision fits if it is urgent", urgent != nil, true)
-	require.Equal(t, "an urgent decision that would make the first one late fits", reserve(l, 0, makeUrgent(3900*time.Millisecond)) != nil, false)
+	require.True(t, urgent != nil, "the same decision fits if it is urgent")
+	require.False(t, reserve(l, 0, makeUrgent(3900*time.Millisecond)) != nil, "an urgent decision that would make the first one late fits")
 	l.DispatchNext(l.GetDispatchAt())
-	require.Equal(t, "whether the normal and the urgent decision still wait", [2]bool{normal.IsWaiting(), urgent.IsWaiting()}, [2]bool{true, false})
+	require.Equal(t, [2]bool{true, false}, [2]bool{normal.IsWaiting(), urgent.IsWaiting()}, "whether the normal and the urgent decision still wait")
 }

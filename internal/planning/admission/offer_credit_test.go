@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/pelham-grid/gonogo/internal/require"
+	"github.com/stretchr/testify/require"
 )
 
 const testMemberCount, testOfferBytes = 20, 400
@@ -23,9 +23,9 @@ func TestOfferCreditBoundsUnconfirmedOffersUntilTheyAreAccepted(t *testing.T) {
 	if seconds := float64(count*testOfferBytes) / testCapacity.link; count == 0 || seconds > offerCreditTime.Seconds()*1.05 {
 		t.Fatalf("%d unconfirmed offers fill the relay for %g s", count, seconds)
 	}
-	require.Equal(t, "Allow an hour later, without an answer", l.Allow(time.Hour, 0), false)
+	require.False(t, l.Allow(time.Hour, 0), "Allow an hour later, without an answer")
 	l.Settle(time.Hour, testOfferBytes, false)
-	require.Equal(t, "Allow after an acceptance", l.Allow(time.Hour, 0), true)
+	require.True(t, l.Allow(time.Hour, 0), "Allow after an acceptance")
 }
 
 func TestRefusedOffersOfACellTakeOnlyTheOfferCreditShare(t *testing.T) {
@@ -38,7 +38,7 @@ func TestRefusedOffersOfACellTakeOnlyTheOfferCreditShare(t *testing.T) {
 			sentBytes += testOfferBytes + offerOverheadBytes
 		}
 	}
-	require.Near(t, "the share of the relay", sentBytes*testMemberCount/duration.Seconds()/testCapacity.link, offerCreditShare, offerCreditShare/10)
+	require.InDelta(t, offerCreditShare, sentBytes*testMemberCount/duration.Seconds()/testCapacity.link, offerCreditShare/10, "the share of the relay")
 }
 
 func TestBusyShareRefusesItsShareOfRequests(t *testing.T) {
@@ -50,7 +50,7 @@ func TestBusyShareRefusesItsShareOfRequests(t *testing.T) {
 				allowedCount++
 			}
 		}
-		require.Near(t, "the number of allowed requests", allowedCount, 1000*max(1-busyShare, 0), 1)
+		require.InDelta(t, 1000*max(1-busyShare, 0), allowedCount, 1, "the number of allowed requests")
 	}
 }
 

@@ -5,9 +5,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/pelham-grid/gonogo/internal/link/transport"
 	"github.com/pelham-grid/gonogo/internal/link/wire"
-	"github.com/pelham-grid/gonogo/internal/require"
 )
 
 const (
@@ -20,9 +21,9 @@ func (c *cluster) requireUsualClass() {
 	c.Helper()
 	for _, s := range c.stations {
 		class, name := s.conditions.Classes[0], fmt.Sprint(" of the class at station ", s.self.ID)
-		require.Near(c, "the mean"+name, class.Mean.Seconds(), maxJitter.Seconds()/2, 0.002)
-		require.Near(c, "the deviation"+name, class.Deviation.Seconds(), 0.3*maxJitter.Seconds(), 0.002)
-		require.Near(c, "the sync"+name, class.Sync.Seconds(), usualSync.Seconds(), 0.001)
+		require.InDelta(c, maxJitter.Seconds()/2, class.Mean.Seconds(), 0.002, "the mean"+name)
+		require.InDelta(c, 0.3*maxJitter.Seconds(), class.Deviation.Seconds(), 0.002, "the deviation"+name)
+		require.InDelta(c, usualSync.Seconds(), class.Sync.Seconds(), 0.001, "the sync"+name)
 	}
 }
 
@@ -39,7 +40,7 @@ func (c *cluster) requireNoAnomaly() {
 func (c *cluster) requireRelay(observers []*station, expected *station) {
 	c.Helper()
 	for _, s := range observers {
-		require.Equal(c, fmt.Sprint("the relay at station ", s.self.ID), s.conditions.ChooseRelay(c.cells[0][2].self).ID, expected.self.ID)
+		require.Equal(c, expected.self.ID, s.conditions.ChooseRelay(c.cells[0][2].self).ID, fmt.Sprint("the relay at station ", s.self.ID))
 	}
 }
 
@@ -54,8 +55,8 @@ func TestSlowLinkIsAnAnomalyOfItsStationAndNotOfItsClass(t *testing.T) {
 			c.advance(2 * time.Minute)
 			c.requireUsualClass()
 			for _, s := range []*station{healthy, c.cells[1][2]} {
-				require.Near(t, "the delay of the slow station", s.conditions.GetAnomaly(slow.self.ID).Delay.Seconds(), delay.Seconds(), 0.008)
-				require.Equal(t, "the anomaly of a healthy station", s.conditions.GetAnomaly(healthy.self.ID), wire.Anomaly{})
+				require.InDelta(t, delay.Seconds(), s.conditions.GetAnomaly(slow.self.ID).Delay.Seconds(), 0.008, "the delay of the slow station")
+				require.Equal(t, wire.Anomaly{}, s.conditions.GetAnomaly(healthy.self.ID), "the anomaly of a healthy station")
 			}
 			slow.addedDelay = 0
 			c.advance(detectionTime)
@@ -72,7 +73,7 @@ func TestSlowDiskIsAnAnomalyOfItsStationAndNotOfItsClass(t *testing.T) {
 	}
 	c.advance(detectionTime)
 	c.requireUsualClass()
-	require.Near(t, "the added sync time", c.cells[1][2].conditions.GetAnomaly(slow.self.ID).Sync.Seconds(), faultDelay.Seconds(), 0.03)
+	require.InDelta(t, faultDelay.Seconds(), c.cells[1][2].conditions.GetAnomaly(slow.self.ID).Sync.Seconds(), 0.03, "the added sync time")
 }
 
 func TestAnomalyNeedsLastingOutliersAndEndsWithOneUsualSample(t *testing.T) {
@@ -84,7 +85,7 @@ func TestAnomalyNeedsLastingOutliersAndEndsWithOneUsualSample(t *testing.T) {
 	}{{0, time.Second, 0}, {minSlowTime / 2, time.Second, 0}, {minSlowTime / 2, time.Second, 1}, {time.Minute, time.Second, 1}, {0, 2 * maxJitter, 0}} {
 		c.now.Mono += step.after
 		relay.RecordRoundTrip(c.now, relay.config.Transport.FindLink(member.self.ID), transport.RoundTrip{Elapsed: step.excess, IsUndisturbed: true})
-		require.Equal(t, fmt.Sprintf("the number of anomalies after %+v", step), len(relay.listOwnAnomalies()), step.anomalyCount)
+		require.Equal(t, step.anomalyCount, len(relay.listOwnAnomalies()), fmt.Sprintf("the number of anomalies after %+v", step))
 	}
 }
 
@@ -118,9 +119,9 @@ func TestFaultOfAWholeCellKeepsItsRelayAndSparesOtherCells(t *testing.T) {
 			c.requireUsualClass()
 			observer := c.cells[1][2]
 			anomaly := observer.conditions.GetAnomaly(c.cells[0][2].self.ID)
-			require.Equal(t, "IsUnreachable in the faulty cell", anomaly.IsUnreachable, fault.isCut)
-			require.Near(t, "the delay in the faulty cell", anomaly.Delay.Seconds(), fault.addedDelay.Seconds(), 0.03)
-			require.Equal(t, "the anomaly in the other cell", observer.conditions.GetAnomaly(observer.self.ID), wire.Anomaly{})
+			require.Equal(t, fault.isCut, anomaly.IsUnreachable, "IsUnreachable in the faulty cell")
+			require.InDelta(t, fault.addedDelay.Seconds(), anomaly.Delay.Seconds(), 0.03, "the delay in the faulty cell")
+			require.Equal(t, wire.Anomaly{}, observer.conditions.GetAnomaly(observer.self.ID), "the anomaly in the other cell")
 		})
 	}
 }

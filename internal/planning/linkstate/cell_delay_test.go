@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/pelham-grid/gonogo/internal/require"
+	"github.com/stretchr/testify/require"
 )
 
 // watchJitteryTower adds jitter to every link of the first tower of an idle cluster. For 3 minutes it calls check each
@@ -24,7 +24,7 @@ func watchJitteryTower(t *testing.T, jitter time.Duration, check func(elapsed ti
 func TestJitterOfAWholeTowerReplacesNoRelay(t *testing.T) {
 	for _, jitter := range []time.Duration{150 * time.Millisecond, 250 * time.Millisecond} {
 		watchJitteryTower(t, jitter, func(_ time.Duration, relay, observer *station) {
-			require.Equal(t, "IsReplaced", observer.conditions.GetAnomaly(relay.self.ID).IsReplaced, false)
+			require.False(t, observer.conditions.GetAnomaly(relay.self.ID).IsReplaced, "IsReplaced")
 		})
 	}
 }
@@ -32,7 +32,7 @@ func TestJitterOfAWholeTowerReplacesNoRelay(t *testing.T) {
 func TestJitterOfAnIdleTowerLowersNoCapacity(t *testing.T) {
 	for _, jitter := range []time.Duration{70 * time.Millisecond, 150 * time.Millisecond, 250 * time.Millisecond} {
 		watchJitteryTower(t, jitter, func(_ time.Duration, relay, _ *station) {
-			require.Equal(t, "the capacity share", relay.config.Scheduler.GetCapacityShare(), 1)
+			require.EqualValues(t, 1, relay.config.Scheduler.GetCapacityShare(), "the capacity share")
 		})
 	}
 }

@@ -3,9 +3,10 @@ package linkstate
 import (
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/pelham-grid/gonogo/internal/domain/fleet"
 	"github.com/pelham-grid/gonogo/internal/planning/placement"
-	"github.com/pelham-grid/gonogo/internal/require"
 )
 
 func TestFewSamplesOfTheOwnClassDoNotHideTheJitterOfAnother(t *testing.T) {

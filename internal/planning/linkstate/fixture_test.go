@@ -8,6 +8,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/pelham-grid/gonogo/internal/base/clock"
 	"github.com/pelham-grid/gonogo/internal/domain/fleet"
 	"github.com/pelham-grid/gonogo/internal/link/clockoffset"
@@ -16,7 +18,6 @@ import (
 	"github.com/pelham-grid/gonogo/internal/link/transport"
 	"github.com/pelham-grid/gonogo/internal/link/wire"
 	"github.com/pelham-grid/gonogo/internal/planning/placement"
-	"github.com/pelham-grid/gonogo/internal/require"
 )
 
 const (
@@ -99,8 +100,8 @@ func startCluster(t testing.TB) *cluster {
 	c := newCluster(t)
 	c.advance(time.Minute)
 	for _, s := range c.stations {
-		require.Equal(t, "IsMeasured", s.conditions.IsMeasured, true)
-		require.Equal(t, "the number of anomalies", len(s.conditions.Anomalies), 0)
+		require.True(t, s.conditions.IsMeasured, "IsMeasured")
+		require.Zero(t, len(s.conditions.Anomalies), "the number of anomalies")
 	}
 	return c
 }
@@ -114,7 +115,7 @@ func (c *cluster) step(s *station) {
 	for event, found := t.TakeEvent(); found; event, found = t.TakeEvent() {
 		switch event.Kind {
 		case transport.EventAdvert:
-			require.Equal(c, "the validity of an advert", s.ReceiveAdvert(c.now, event.Link, event.Message), true)
+			require.True(c, s.ReceiveAdvert(c.now, event.Link, event.Message), "the validity of an advert")
 		case transport.EventConnected:
 			s.MeasureLink(c.now, event.Link)
 		case transport.EventReachability:

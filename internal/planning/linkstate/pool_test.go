@@ -4,8 +4,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/pelham-grid/gonogo/internal/link/wire"
-	"github.com/pelham-grid/gonogo/internal/require"
 )
 
 func TestPooledClassWeighsRelaysByTheirSamplesAndExcludesAnOutlier(t *testing.T) {
@@ -15,7 +16,7 @@ func TestPooledClassWeighsRelaysByTheirSamplesAndExcludesAnOutlier(t *testing.T)
 	pooled := poolClasses([]*wire.Advert{
 		makeAdvert(4*time.Millisecond, usualSync, 30), makeAdvert(faultDelay, faultDelay, 200), makeAdvert(8*time.Millisecond, usualSync, 10),
 	}, wire.MaxSampleCount)[0]
-	require.Near(t, "the mean", pooled.Mean.Seconds(), 0.005, 1e-6)
-	require.Equal(t, "the sample count", pooled.SampleCount, 40)
-	require.Equal(t, "the sync time", pooled.Sync, usualSync)
+	require.InDelta(t, 0.005, pooled.Mean.Seconds(), 1e-6, "the mean")
+	require.Equal(t, 40, pooled.SampleCount, "the sample count")
+	require.Equal(t, usualSync, pooled.Sync, "the sync time")
 }

@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/pelham-grid/gonogo/internal/require"
+	"github.com/stretchr/testify/require"
 )
 
 // Behind a NAT a relay hears a member only after its own first datagram to it.
@@ -13,7 +13,7 @@ func TestRelayBehindNATContactsItsMembersSoonAfterItsStart(t *testing.T) {
 	relay, member := c.cells[0][0], c.cells[0][2]
 	member.config.Transport.FindLink(relay.self.ID).DelayStart(time.Hour)
 	c.advance(3 * time.Second)
-	require.Equal(t, "HasSession", member.config.Transport.FindLink(relay.self.ID).HasSession(), true)
+	require.True(t, member.config.Transport.FindLink(relay.self.ID).HasSession(), "HasSession")
 }
 
 func TestLossEstimateOfIdleCellEndsWithinSeconds(t *testing.T) {
@@ -25,10 +25,10 @@ func TestLossEstimateOfIdleCellEndsWithinSeconds(t *testing.T) {
 		}
 		c.advance(5 * time.Millisecond)
 	}
-	require.Near(t, "the loss", member.conditions.Loss, 0.19, 0.1)
+	require.InDelta(t, 0.19, member.conditions.Loss, 0.1, "the loss")
 	for _, s := range c.stations {
 		s.isCut = false
 	}
 	c.advance(detectionTime)
-	require.Equal(t, "the loss after its end", member.conditions.Loss, 0)
+	require.Zero(t, member.conditions.Loss, "the loss after its end")
 }

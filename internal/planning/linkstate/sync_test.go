@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/pelham-grid/gonogo/internal/require"
+	"github.com/stretchr/testify/require"
 )
 
 func TestSyncEstimateIgnoresStallsAtTheStartAndFollowsASlowDisk(t *testing.T) {
@@ -23,6 +23,6 @@ func TestSyncEstimateIgnoresStallsAtTheStartAndFollowsASlowDisk(t *testing.T) {
 		for _, elapsed := range test.milliseconds {
 			estimator.addSample(elapsed * time.Millisecond)
 		}
-		require.Near(t, fmt.Sprintf("the estimate in milliseconds after %d", test.milliseconds), estimator.mean.Seconds()*1000, test.expected, test.tolerance)
+		require.InDelta(t, test.expected, estimator.mean.Seconds()*1000, test.tolerance, fmt.Sprintf("the estimate in milliseconds after %d", test.milliseconds))
 	}
 }

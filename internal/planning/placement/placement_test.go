@@ -8,10 +8,11 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/pelham-grid/gonogo/internal/domain/fleet"
 	"github.com/pelham-grid/gonogo/internal/link/scheduler"
 	"github.com/pelham-grid/gonogo/internal/link/wire"
-	"github.com/pelham-grid/gonogo/internal/require"
 )
 
 var (
@@ -72,10 +73,10 @@ func TestEveryMemberHasOneCellOnItsOwnTower(t *testing.T) {
 				relayCount++
 			}
 		}
-		require.Equal(t, "the number of area relays", p.CountAreaRelays(), relayCount)
+		require.Equal(t, relayCount, p.CountAreaRelays(), "the number of area relays")
 		delete(towerShares, fleet.Tower{})
 		for tower, share := range towerShares {
-			require.Near(t, "the sum of a tower's shares", share, scheduler.GetUsableRate(tower.Rate), 1e-3)
+			require.InDelta(t, scheduler.GetUsableRate(tower.Rate), share, 1e-3, "the sum of a tower's shares")
 		}
 	}
 }
@@ -88,11 +89,11 @@ func TestCellsAreCompactAndTheBestLinkRelays(t *testing.T) {
 			s.Link = fastLink
 		}
 	}))
-	require.Equal(t, "the number of area relays", p.CountAreaRelays(), 4)
+	require.Equal(t, 4, p.CountAreaRelays(), "the number of area relays")
 	for _, relay := range p.relays {
-		require.Equal(t, "a relay's link rate", relay.Link.Rate, fastLink.Rate)
+		require.Equal(t, fastLink.Rate, relay.Link.Rate, "a relay's link rate")
 		for _, member := range p.FindServedCell(relay.ID).Members {
-			require.Near(t, "a member's location", member.Location.Y, relay.Location.Y, 100)
+			require.InDelta(t, relay.Location.Y, member.Location.Y, 100, "a member's location")
 		}
 	}
 }
@@ -111,7 +112,7 @@ func TestMeteredStationRelaysOnlyIfNoOtherWillDo(t *testing.T) {
 		if unmeteredCount == 0 {
 			expected = p.CountAreaRelays()
 		}
-		require.Equal(t, fmt.Sprintf("the number of metered relays beside %d unmetered stations", unmeteredCount), len(p.relays)-countUnmetered(p.relays), expected)
+		require.Equal(t, expected, len(p.relays)-countUnmetered(p.relays), fmt.Sprintf("the number of metered relays beside %d unmetered stations", unmeteredCount))
 	}
 }
 
@@ -122,13 +123,13 @@ func TestNearestListsSkipTheStationItselfAndCentres(t *testing.T) {
 		}
 	})
 	p, first := Get(f), f.FindByID(1)
-	require.Equal(t, "the neighbours", p.ListNeighbors(first, 3), []fleet.StationID{4, 5, 6})
-	require.Equal(t, "the number of no neighbours", len(p.ListNeighbors(first, 0)), 0)
-	require.Equal(t, "the nearest relays", p.ListNearestRelays(first, 5), p.relays[1:])
-	require.Equal(t, "the nearest relay", p.ListNearestRelays(f.FindByID(3*minCellSize), 1), p.relays[2:])
+	require.Equal(t, []fleet.StationID{4, 5, 6}, p.ListNeighbors(first, 3), "the neighbours")
+	require.Zero(t, len(p.ListNeighbors(first, 0)), "the number of no neighbours")
+	require.Equal(t, p.relays[1:], p.ListNearestRelays(first, 5), "the nearest relays")
+	require.Equal(t, p.relays[2:], p.ListNearestRelays(f.FindByID(3*minCellSize), 1), "the nearest relay")
 }
 
 func TestFleetOfOnlyACentreHasNoCells(t *testing.T) {
 	p := Get(makeFleet(t, 1, func(_ int, s *fleet.Station) { s.IsCentre, s.Tower = true, fleet.Tower{} }))
-	require.Equal(t, "the numbers of relays and classes", []int{p.CountAreaRelays(), p.CountClasses()}, []int{0, 1})
+	require.Equal(t, []int{0, 1}, []int{p.CountAreaRelays(), p.CountClasses()}, "the numbers of relays and classes")
 }

@@ -4,10 +4,11 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
 	"github.com/pelham-grid/gonogo/internal/domain/fleet"
 	"github.com/pelham-grid/gonogo/internal/link/wire"
-	"github.com/pelham-grid/gonogo/internal/require"
 )
 
 func getCellularLink(int) fleet.Link {
@@ -18,7 +19,7 @@ func TestBackupHubTakesThePlaceOfARefusalWhileTheTowerHasRoom(t *testing.T) {
 	p := newTestPlanner(t, 0, getCellularLink)
 	conditions := makeConditions(p, 0.2, 0)
 	conditions.MessageShare = 0.1 // The tower cannot carry a star for every decision.
-	require.Equal(t, "the backup with time to spare", requirePlan(t, p, makeRequest(p, 30, 50, 20*time.Second), conditions).Pace.Backup, wire.Backup{})
+	require.Equal(t, wire.Backup{}, requirePlan(t, p, makeRequest(p, 30, 50, 20*time.Second), conditions).Pace.Backup, "the backup with time to spare")
 
 	request := makeRequest(p, 30, 50, 12800*time.Millisecond)
 	plan := requirePlan(t, p, request, conditions)

@@ -6,12 +6,13 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/pelham-grid/gonogo/internal/base/clock"
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
 	"github.com/pelham-grid/gonogo/internal/domain/fleet"
 	"github.com/pelham-grid/gonogo/internal/domain/protocol"
 	"github.com/pelham-grid/gonogo/internal/link/wire"
-	"github.com/pelham-grid/gonogo/internal/require"
 )
 
 func makeEarliestRequest(p *Planner, size, rounds int, deadline time.Duration) Request {
@@ -68,9 +69,9 @@ func TestExpectedWaitAndExposureAreMeansOverTheThresholds(t *testing.T) {
 			wait += executeAt / rounds
 			exposure += (executeAt - startAt - float64(threshold)*levelTime) / rounds
 		}
-		require.Near(t, "ExpectedWait", plan.ExpectedWait.Seconds(), wait, 0.01)
-		require.Near(t, "ExpectedExposure", plan.ExpectedExposure.Seconds(), exposure, 0.01)
-		require.Equal(t, fmt.Sprintf("whether a wait of %v is below half of the deadline", plan.ExpectedWait), plan.ExpectedWait < request.Deadline/2, isEarliest)
+		require.InDelta(t, wait, plan.ExpectedWait.Seconds(), 0.01, "ExpectedWait")
+		require.InDelta(t, exposure, plan.ExpectedExposure.Seconds(), 0.01, "ExpectedExposure")
+		require.Equal(t, isEarliest, plan.ExpectedWait < request.Deadline/2, fmt.Sprintf("whether a wait of %v is below half of the deadline", plan.ExpectedWait))
 	}
 }
 
@@ -84,7 +85,7 @@ func TestRequestIsRefusedExactlyBelowMinGo(t *testing.T) {
 		request.Deadline = (requirePlan(t, p, request, conditions).Spec.Deadline * 3 / 4).Truncate(time.Second)
 		request.IsEarliest, request.MinGo = isEarliest, 0.25
 		predictedGo := requirePlan(t, p, request, conditions).Spec.PredictedGo
-		require.Near(t, "the predicted GO in three quarters of the time", predictedGo, 0.77, 0.1)
+		require.InDelta(t, 0.77, predictedGo, 0.1, "the predicted GO in three quarters of the time")
 		request.MinGo = predictedGo
 		requirePlan(t, p, request, conditions)
 		request.MinGo = decision.DefaultMinGo
@@ -103,19 +104,19 @@ func TestCancelTimeDelaysTheLevelsOrIsNamedInTheRefusal(t *testing.T) {
 	usual := requirePlan(t, p, request, conditions)
 	request.CancelTime = cancelTime
 	delayed := requirePlan(t, p, request, conditions)
-	require.Equal(t, "CommitAt", delayed.Spec.CommitAt, cancelTime)
+	require.Equal(t, cancelTime, delayed.Spec.CommitAt, "CommitAt")
 	// The proposal and the votes overlap with cancel_time.
 	const maxOverlap = 4.0
-	require.Near(t, "the added deadline", (delayed.Spec.Deadline - usual.Spec.Deadline).Seconds(), cancelTime.Seconds()-maxOverlap/2, maxOverlap/2)
-	require.Near(t, "the added wait", (delayed.ExpectedWait - usual.ExpectedWait).Seconds(), cancelTime.Seconds()-maxOverlap/2, maxOverlap/2)
+	require.InDelta(t, cancelTime.Seconds()-maxOverlap/2, (delayed.Spec.Deadline - usual.Spec.Deadline).Seconds(), maxOverlap/2, "the added deadline")
+	require.InDelta(t, cancelTime.Seconds()-maxOverlap/2, (delayed.ExpectedWait - usual.ExpectedWait).Seconds(), maxOverlap/2, "the added wait")
 	request.Deadline = cancelTime
 	_, err := p.Plan(request, conditions)
-	require.Equal(t, "the refused field", requireRefusal(t, err, decision.CodeInfeasible).Field, "cancel_time")
+	require.Equal(t, "cancel_time", requireRefusal(t, err, decision.CodeInfeasible).Field, "the refused field")
 }
 
 func TestPlanNamesTheUnreachableMembers(t *testing.T) {
 	p := newTestPlanner(t, 0, getRadioLink)
 	conditions := makeConditions(p, 0, 0)
 	conditions.Anomalies = []wire.Anomaly{{Station: p.self.ID + 2, IsUnreachable: true}, {Station: p.self.ID + 20, IsUnreachable: true}}
-	require.Equal(t, "Unreachable", new(requirePlan(t, p, makeEarliestRequest(p, 5, 20, 0), conditions)).Summarize().Unreachable, []fleet.StationID{p.self.ID + 2})
+	require.Equal(t, []fleet.StationID{p.self.ID + 2}, new(requirePlan(t, p, makeEarliestRequest(p, 5, 20, 0), conditions)).Summarize().Unreachable, "Unreachable")
 }

@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/pelham-grid/gonogo/internal/require"
+	"github.com/stretchr/testify/require"
 )
 
 func TestSurgeLengthensNoUrgentInterval(t *testing.T) {
@@ -16,6 +16,6 @@ func TestSurgeLengthensNoUrgentInterval(t *testing.T) {
 		c := p.newGroup(request, conditions).newAreaCandidate()
 		stormInterval := c.getFastInterval()
 		conditions.MessageShare = 0.6
-		require.Equal(t, fmt.Sprint("whether the interval grows with IsUrgent ", isUrgent), c.getFastInterval() > stormInterval, !isUrgent)
+		require.Equal(t, !isUrgent, c.getFastInterval() > stormInterval, fmt.Sprint("whether the interval grows with IsUrgent ", isUrgent))
 	}
 }

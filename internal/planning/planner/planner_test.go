@@ -10,6 +10,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
 	"github.com/pelham-grid/gonogo/internal/domain/fleet"
 	"github.com/pelham-grid/gonogo/internal/domain/protocol"
@@ -17,7 +19,6 @@ import (
 	"github.com/pelham-grid/gonogo/internal/link/wire"
 	"github.com/pelham-grid/gonogo/internal/planning/admission"
 	"github.com/pelham-grid/gonogo/internal/planning/prediction"
-	"github.com/pelham-grid/gonogo/internal/require"
 )
 
 var seedCount = flag.Uint64("seeds", 60, "random fleets to plan for")
@@ -211,7 +212,7 @@ func TestFreeRoundsAndFreeDeadlineAgree(t *testing.T) {
 	p := newTestPlanner(t, 0, getRadioLink)
 	for _, loss := range []float64{0, 0.2} {
 		deadline := requirePlan(t, p, makeRequest(p, 30, 100, 0), makeConditions(p, loss, 0)).Spec.Deadline
-		require.Near(t, "the rounds for that deadline", float64(requirePlan(t, p, makeRequest(p, 30, 0, deadline), makeConditions(p, loss, 0)).Spec.Rounds), 100, 25)
+		require.InDelta(t, 100, float64(requirePlan(t, p, makeRequest(p, 30, 0, deadline), makeConditions(p, loss, 0)).Spec.Rounds), 25, "the rounds for that deadline")
 	}
 }
 
@@ -227,7 +228,7 @@ func TestRefusalIsBusyOnlyIfAnIdleFleetHasAPlan(t *testing.T) {
 	idle := makeConditions(p, 0, 0)
 	_, err := p.Plan(makeRequest(p, 5, 100, 2*time.Second), idle)
 	nearest := requireRefusal(t, err, decision.CodeInfeasible).Nearest
-	require.Equal(t, "the rounds of the nearest plan", nearest.Rounds, 100)
+	require.Equal(t, 100, nearest.Rounds, "the rounds of the nearest plan")
 	loaded := makeConditions(p, 0, 0)
 	loaded.MessageShare, loaded.DirectShare, loaded.Sharing = 0.7, 1, 50
 	_, err = p.Plan(makeRequest(p, 5, 100, nearest.Deadline), loaded)
@@ -266,7 +267,7 @@ func TestMeteredMembersCarryNoLevelsOfOthers(t *testing.T) {
 			return fleet.Link{Rate: radioLink.Rate, Delay: radioLink.Delay, Metered: isMetered && index >= 3}
 		})
 		topology := requirePlan(t, p, makeRequest(p, 5, 100, 0), makeConditions(p, 0, 0)).Pace.Topology
-		require.Equal(t, fmt.Sprint("whether the route is the area's, if isMetered is ", isMetered), topology == wire.TopologyArea, isMetered)
+		require.Equal(t, isMetered, topology == wire.TopologyArea, fmt.Sprint("whether the route is the area's, if isMetered is ", isMetered))
 	}
 }
 
@@ -292,7 +293,7 @@ func TestSlowStationLengthensOnlyThePlansOfItsGroups(t *testing.T) {
 	if slow := getDeadline(wire.Anomaly{Station: p.self.ID + 1, Delay: extra}); slow < usual+rounds*extra {
 		t.Errorf("the deadline is %v with a slow member, and %v without", slow, usual)
 	}
-	require.Equal(t, "the deadline with a slow non-member", getDeadline(wire.Anomaly{Station: p.self.ID + size, Delay: extra}), usual)
+	require.Equal(t, usual, getDeadline(wire.Anomaly{Station: p.self.ID + size, Delay: extra}), "the deadline with a slow non-member")
 }
 
 func TestStalledSyncDoesNotCloseDecisionsEarly(t *testing.T) {
@@ -300,7 +301,7 @@ func TestStalledSyncDoesNotCloseDecisionsEarly(t *testing.T) {
 	conditions := makeConditions(p, 0, 0)
 	conditions.Classes[0].Sync = 6 * time.Second
 	spec := requirePlan(t, p, makeRequest(p, 5, 5, 5*time.Minute), conditions).Spec
-	require.Equal(t, "close margin", spec.Deadline-spec.CloseAt, 3*time.Second)
+	require.Equal(t, 3*time.Second, spec.Deadline-spec.CloseAt, "close margin")
 }
 
 func TestCloseMarginDoesNotShrinkWithTheRounds(t *testing.T) {
@@ -311,7 +312,7 @@ func TestCloseMarginDoesNotShrinkWithTheRounds(t *testing.T) {
 		spec := requirePlan(t, p, makeRequest(p, 10, rounds, 5*time.Minute), conditions).Spec
 		return spec.Deadline - spec.CloseAt
 	}
-	require.Equal(t, "close margin with 200 rounds", getMargin(200), getMargin(2))
+	require.Equal(t, getMargin(2), getMargin(200), "close margin with 200 rounds")
 }
 
 func TestObservedSlowdownLengthensAFreeDeadlineAndStartsTheLevelsEarlier(t *testing.T) {
@@ -330,11 +331,11 @@ func TestRefusalDoesNotChangeTheNextPlan(t *testing.T) {
 	p := newTestPlanner(t, 0, getCellularLink)
 	request, conditions := makeRequest(p, 30, 100, 22*time.Second), makeConditions(p, 0, 0)
 	expected := requirePlan(t, p, request, conditions).Hubs
-	require.Equal(t, "whether the next plan has the same hubs", slices.Equal(requirePlan(t, p, request, conditions).Hubs, expected), false)
+	require.False(t, slices.Equal(requirePlan(t, p, request, conditions).Hubs, expected), "whether the next plan has the same hubs")
 	p = newTestPlanner(t, 0, getCellularLink)
 	_, err := p.Plan(makeRequest(p, 30, 100, time.Second), conditions)
 	_ = requireRefusal(t, err, decision.CodeInfeasible)
-	require.Equal(t, "the hubs after a refusal", requirePlan(t, p, request, conditions).Hubs, expected)
+	require.Equal(t, expected, requirePlan(t, p, request, conditions).Hubs, "the hubs after a refusal")
 }
 
 func TestLessLossNeverTurnsAStormPlanIntoARefusal(t *testing.T) {

@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/pelham-grid/gonogo/internal/require"
+	"github.com/stretchr/testify/require"
 )
 
 func TestRootNeedsLongRouteLoadLossAndSpareTime(t *testing.T) {
@@ -24,6 +24,6 @@ func TestRootNeedsLongRouteLoadLossAndSpareTime(t *testing.T) {
 		conditions := makeConditions(p, c.loss, 0)
 		conditions.MessageShare = c.messageShare
 		plan := requirePlan(t, p, makeRequest(p, c.size, 50, c.deadline), conditions)
-		require.Equal(t, "HasRoot with "+name, plan.Pace.HasRoot, c.expected)
+		require.Equal(t, c.expected, plan.Pace.HasRoot, "HasRoot with "+name)
 	}
 }

@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/pelham-grid/gonogo/internal/require"
+	"github.com/stretchr/testify/require"
 )
 
 func TestPlanMissesMinGoAfterASteepRiseOfTheSlowdown(t *testing.T) {
@@ -13,7 +13,7 @@ func TestPlanMissesMinGoAfterASteepRiseOfTheSlowdown(t *testing.T) {
 	request.IsEarliest, conditions.Slowdown = true, 1
 	plan := requirePlan(t, p, request, conditions)
 	conditions.Slowdown = 1.05 * minSlowdownRise
-	require.Equal(t, "MeetsMinGo after a rise that the slack covers", plan.Start.MeetsMinGo(conditions), true)
+	require.True(t, plan.Start.MeetsMinGo(conditions), "MeetsMinGo after a rise that the slack covers")
 	conditions.Slowdown = 3
-	require.Equal(t, "MeetsMinGo after a rise by a factor of 3", plan.Start.MeetsMinGo(conditions), false)
+	require.False(t, plan.Start.MeetsMinGo(conditions), "MeetsMinGo after a rise by a factor of 3")
 }

@@ -6,7 +6,7 @@ import (
 	"math/rand/v2"
 	"testing"
 
-	"github.com/pelham-grid/gonogo/internal/require"
+	"github.com/stretchr/testify/require"
 )
 
 const runCount = 20_000
@@ -82,8 +82,8 @@ func TestBoundSlackIsTheLeastThatCoversEveryLevel(t *testing.T) {
 				expected = max(expected, level.BoundSum(count)-count*step)
 			}
 			name := fmt.Sprintf("for %d rounds and a step of %g", rounds, step)
-			require.Near(t, "the slack "+name, slack, expected+0.001, 0.001+1e-9)
-			require.Near(t, "the simulated GO rate "+name, simulateGo(level, rounds, Cutoffs{Slack: slack, Step: step, Last: math.Inf(1)}), 1, 1e-4)
+			require.InDelta(t, expected+0.001, slack, 0.001+1e-9, "the slack "+name)
+			require.InDelta(t, 1, simulateGo(level, rounds, Cutoffs{Slack: slack, Step: step, Last: math.Inf(1)}), 1e-4, "the simulated GO rate "+name)
 		}
 	}
 }

@@ -6,10 +6,11 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/pelham-grid/gonogo/internal/domain/fleet"
 	"github.com/pelham-grid/gonogo/internal/link/scheduler"
 	"github.com/pelham-grid/gonogo/internal/link/wire"
-	"github.com/pelham-grid/gonogo/internal/require"
 )
 
 const testDelay = 0.03
@@ -29,8 +30,8 @@ func makeGroup(hubCount, memberCount int, crossing Crossing, interval float64) *
 func TestLevelTakesTwoHopsThroughOneHubAndThreeThroughSeveral(t *testing.T) {
 	for hubCount, hopCount := range map[int]float64{1: 2, 2: 3, 5: 3} {
 		sample := makeGroup(hubCount, 10, Crossing{Delay: testDelay}, 1e-9).Sample(scheduler.Loss{})
-		require.Near(t, "the mean", sample.Mean, hopCount*2*testDelay, 1e-6)
-		require.Near(t, "the deviation and the waiting", sample.Deviation+sample.Waiting, 0, 1e-6)
+		require.InDelta(t, hopCount*2*testDelay, sample.Mean, 1e-6, "the mean")
+		require.InDelta(t, 0, sample.Deviation+sample.Waiting, 1e-6, "the deviation and the waiting")
 	}
 }
 
@@ -40,9 +41,9 @@ func TestOneMemberWaitsHalfAnIntervalAndOneMoreForEachLostFrame(t *testing.T) {
 		sample := makeGroup(1, 1, Crossing{Delay: testDelay}, interval).Sample(scheduler.Loss{Probability: loss})
 		// Each of two hops has a geometric number of lost frames. Only the hub's has a uniform wait too, since the other is a reply.
 		waiting, deviation := interval*(0.5+2*loss/(1-loss)), interval*math.Sqrt(1.0/12+2*loss/(1-loss)/(1-loss))
-		require.Near(t, "the mean", sample.Mean, 4*testDelay+waiting, 4*sample.Error)
-		require.Near(t, "the waiting", sample.Waiting, waiting, 4*sample.Error)
-		require.Near(t, "the deviation", sample.Deviation, deviation, 0.25*deviation)
+		require.InDelta(t, 4*testDelay+waiting, sample.Mean, 4*sample.Error, "the mean")
+		require.InDelta(t, waiting, sample.Waiting, 4*sample.Error, "the waiting")
+		require.InDelta(t, deviation, sample.Deviation, 0.25*deviation, "the deviation")
 	}
 }
 
@@ -50,7 +51,7 @@ func TestLossFreeLevelTakesAtLeastTheLongestFrameSpacing(t *testing.T) {
 	const interval, slack = 0.08, 0.11
 	g := makeGroup(1, 2, Crossing{Delay: 0.001}, interval)
 	g.Members[0].Slack = slack
-	require.Near(t, "the mean", g.SampleLossFree().Mean, interval+slack+0.0005, 0.0005)
+	require.InDelta(t, interval+slack+0.0005, g.SampleLossFree().Mean, 0.0005, "the mean")
 }
 
 func TestLevelWaitsForTheSlowestMember(t *testing.T) {
@@ -58,14 +59,14 @@ func TestLevelWaitsForTheSlowestMember(t *testing.T) {
 	// The maximum of n uniform waits has a mean of n/(n+1).
 	const expected = interval * memberCount / (memberCount + 1)
 	sample := makeGroup(1, memberCount, Crossing{Delay: testDelay}, interval).Sample(scheduler.Loss{})
-	require.Near(t, "the mean", sample.Mean, 4*testDelay+expected, 4*sample.Error)
+	require.InDelta(t, 4*testDelay+expected, sample.Mean, 4*sample.Error, "the mean")
 }
 
 func TestLossAndFadesOnlySlowLevels(t *testing.T) {
 	g, previous := makeGroup(3, 20, Crossing{Delay: testDelay, Deviation: 0.005, Sync: 0.005}, 0.02), 0.0
 	for _, loss := range []scheduler.Loss{{}, {Probability: 0.1}, {Probability: 0.3}, {Probability: 0.3, Fade: 200 * time.Millisecond}, {Probability: 0.3, Fade: time.Second}} {
 		sample := g.Sample(loss)
-		require.Equal(t, "a second sample", g.Sample(loss), sample)
+		require.Equal(t, sample, g.Sample(loss), "a second sample")
 		if !(sample.Mean > previous) {
 			t.Fatalf("%+v: the mean is %g, after %g", loss, sample.Mean, previous)
 		}
@@ -82,7 +83,7 @@ func TestScaleIntervalsAgreesWithASampleAtTheScaledInterval(t *testing.T) {
 	crossing, loss := Crossing{Delay: testDelay, Deviation: 0.005}, scheduler.Loss{Probability: 0.2}
 	for _, factor := range []float64{0.5, 2} {
 		expected := makeGroup(2, 10, crossing, 0.04*factor).Sample(loss).Mean
-		require.Near(t, "the scaled mean", makeGroup(2, 10, crossing, 0.04).Sample(loss).ScaleIntervals(factor).Mean, expected, 0.1*expected)
+		require.InDelta(t, expected, makeGroup(2, 10, crossing, 0.04).Sample(loss).ScaleIntervals(factor).Mean, 0.1*expected, "the scaled mean")
 	}
 }
 
@@ -114,7 +115,7 @@ func TestPredictedGoIsTheShareOfThresholdsThatIsReached(t *testing.T) {
 	}
 	level := LevelTime{Mean: 0.2, Deviation: 0.05}
 	for seconds, expected := range map[float64]float64{-1: 0, 0: 0, 5: 0.25, 10: 0.5, 40: 1} {
-		require.Near(t, "the GO probability", predictGo(level, seconds), expected, 0.01)
+		require.InDelta(t, expected, predictGo(level, seconds), 0.01, "the GO probability")
 	}
 	for seconds := 1.0; seconds < 40; seconds++ {
 		if earlier, later := predictGo(level, seconds), predictGo(level, seconds+1); later < earlier-1e-9 {
@@ -127,7 +128,7 @@ func TestPredictedGoIsTheShareOfThresholdsThatIsReached(t *testing.T) {
 }
 
 func TestSlackKeepsAFastMemberWithinTheSlowestRoundTrip(t *testing.T) {
-	require.Equal(t, "the slack of a slower member", GetSlack(0.1, 0.2, 10, 0), 0)
+	require.Zero(t, GetSlack(0.1, 0.2, 10, 0), "the slack of a slower member")
 	lossFree, lossy := GetSlack(0.3, 0.1, 10, 0), GetSlack(0.3, 0.1, 10, 0.2)
 	if 0.1+2*lossFree > 0.3+1e-9 || lossy <= 0 || lossy >= lossFree {
 		t.Errorf("the slack is %g without loss and %g with it", lossFree, lossy)
@@ -140,6 +141,6 @@ func TestFewSamplesThatAgreeDoNotShortenTheBound(t *testing.T) {
 		crossing := NewCrossing(link, wire.ClassDelay{Mean: 200 * time.Millisecond, Deviation: 20 * time.Millisecond, SampleCount: sampleCount})
 		return tail.BoundHop(crossing, crossing)
 	}
-	require.Near(t, "the bound after 2 samples", getBound(2), getBound(0), 1e-9)
-	require.Near(t, "the bound after 200 samples", getBound(200), 1.1, 0.05)
+	require.InDelta(t, getBound(0), getBound(2), 1e-9, "the bound after 2 samples")
+	require.InDelta(t, 1.1, getBound(200), 0.05, "the bound after 200 samples")
 }

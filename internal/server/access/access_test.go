@@ -13,7 +13,7 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/pelham-grid/gonogo/internal/require"
+	"github.com/stretchr/testify/require"
 )
 
 func TestFileKeepsTokensAndNoSecret(t *testing.T) {
@@ -23,17 +23,17 @@ func TestFileKeepsTokensAndNoSecret(t *testing.T) {
 	require.NoError(t, UpdateFile(path, func(tokens []Token) ([]Token, error) { return append(tokens, token), nil }))
 	content, err := os.ReadFile(path)
 	require.NoError(t, err)
-	require.Equal(t, "presence of the secret", bytes.Contains(content, []byte(secret)), false)
+	require.False(t, bytes.Contains(content, []byte(secret)), "presence of the secret")
 
 	require.NoError(t, os.WriteFile(path, []byte("\ufeff"+strings.ReplaceAll(string(content), "\n", "\r\n")), 0o644))
 	tokens, err := ReadFile(path)
 	require.NoError(t, err)
-	require.Equal(t, "token", NewGuard(nil, tokens...).FindGrant(secret).Token, token)
+	require.Equal(t, token, NewGuard(nil, tokens...).FindGrant(secret).Token, "token")
 
 	require.NoError(t, UpdateFile(path, func(tokens []Token) ([]Token, error) { return tokens[:0], nil }))
 	tokens, err = ReadFile(path)
 	require.NoError(t, err)
-	require.Equal(t, "count of tokens", len(tokens), 0)
+	require.Zero(t, len(tokens), "count of tokens")
 }
 
 func TestEveryValidNameSurvivesTheFile(t *testing.T) {
@@ -52,9 +52,9 @@ func TestEveryValidNameSurvivesTheFile(t *testing.T) {
 		require.NoError(t, UpdateFile(path, func([]Token) ([]Token, error) { return slices.Collect(maps.Values(tokenByName)), nil }))
 		tokens, err := ReadFile(path)
 		require.NoError(t, err)
-		require.Equal(t, "count of tokens", len(tokens), len(tokenByName))
+		require.Equal(t, len(tokenByName), len(tokens), "count of tokens")
 		for _, token := range tokens {
-			require.Equal(t, "token", token, tokenByName[token.Name])
+			require.Equal(t, tokenByName[token.Name], token, "token")
 		}
 	}
 }
@@ -86,9 +86,9 @@ func TestOnlyChangedTokensAreRevoked(t *testing.T) {
 	changed.Scopes = []Scope{ScopeObserve}
 	guard.SetTokens([]Token{NewDefaultToken("new"), kept, changed})
 	for index, expected := range []bool{true, false, true} {
-		require.Equal(t, "revocation of "+grants[index].Name, grants[index].Revoked.Err() != nil, expected)
+		require.Equal(t, expected, grants[index].Revoked.Err() != nil, "revocation of "+grants[index].Name)
 	}
-	require.Equal(t, "grant of the old default token", guard.FindGrant("old"), nil)
+	require.Nil(t, guard.FindGrant("old"), "grant of the old default token")
 }
 
 func TestFrequentRefusalsAreCountedDelayedAndNotLogged(t *testing.T) {
@@ -98,9 +98,9 @@ func TestFrequentRefusalsAreCountedDelayedAndNotLogged(t *testing.T) {
 		for range refusalBurst + 2 {
 			guard.RecordRefusal(t.Context(), nil)
 		}
-		require.Equal(t, "count", guard.UnauthorizedCount.Load(), refusalBurst+2)
-		require.Equal(t, "delay", time.Since(startedAt), refusalDelay)
-		require.Equal(t, "log lines", strings.Count(log.String(), "\n"), refusalBurst+1)
-		require.Equal(t, "mention of the unlogged refusal", strings.HasSuffix(log.String(), "unlogged_refusals=1\n"), true)
+		require.EqualValues(t, refusalBurst+2, guard.UnauthorizedCount.Load(), "count")
+		require.Equal(t, refusalDelay, time.Since(startedAt), "delay")
+		require.Equal(t, refusalBurst+1, strings.Count(log.String(), "\n"), "log lines")
+		require.True(t, strings.HasSuffix(log.String(), "unlogged_refusals=1\n"), "mention of the unlogged refusal")
 	})
 }

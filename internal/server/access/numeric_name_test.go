@@ -5,7 +5,7 @@ import (
 	"path/filepath"
 	"testing"
 
-	"github.com/pelham-grid/gonogo/internal/require"
+	"github.com/stretchr/testify/require"
 )
 
 func TestUnquotedNumericNameKeepsItsDigits(t *testing.T) {
@@ -13,5 +13,5 @@ func TestUnquotedNumericNameKeepsItsDigits(t *testing.T) {
 	require.NoError(t, os.WriteFile(path, []byte("- {name: 0123, scopes: [operate], sha256: "+computeDigest("secret")+"}\n"), 0o600))
 	tokens, err := ReadFile(path)
 	require.NoError(t, err)
-	require.Equal(t, "name", tokens[0].Name, "0123")
+	require.Equal(t, "0123", tokens[0].Name, "name")
 }

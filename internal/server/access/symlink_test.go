@@ -6,7 +6,7 @@ import (
 	"path/filepath"
 	"testing"
 
-	"github.com/pelham-grid/gonogo/internal/require"
+	"github.com/stretchr/testify/require"
 )
 
 func TestUpdateChangesTheTargetOfASymbolicLink(t *testing.T) {
@@ -18,7 +18,7 @@ func TestUpdateChangesTheTargetOfASymbolicLink(t *testing.T) {
 	require.NoError(t, UpdateFile(link, func([]Token) ([]Token, error) { return nil, nil }))
 	remaining, err := ReadFile(target)
 	require.NoError(t, err)
-	require.Equal(t, "token count of the target", len(remaining), 0)
+	require.Zero(t, len(remaining), "token count of the target")
 
 	require.NoError(t, os.Remove(target))
 	require.ErrorContains(t, UpdateFile(link, addToken), "symbolic link")

@@ -4,10 +4,11 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/pelham-grid/gonogo/client"
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
 	"github.com/pelham-grid/gonogo/internal/domain/protocol"
-	"github.com/pelham-grid/gonogo/internal/require"
 	"github.com/pelham-grid/gonogo/internal/server/api/apitest"
 )
 
@@ -20,7 +21,7 @@ func newFailedView(t *testing.T, serial uint16, edit func(*decision.Record)) dec
 	record.Failed = protocol.AllMembers(len(record.Spec.Members))
 	edit(&record)
 	view := decision.NewView(&record, 1)
-	require.Equal(t, "the attempt forbids a retry", view.MaySwitch(), false)
+	require.False(t, view.MaySwitch(), "the attempt forbids a retry")
 	return view
 }
 
@@ -46,7 +47,7 @@ func TestAttemptThatFailedEverywhereMayHaveMovedEquipment(t *testing.T) {
 			for _, id := range []decision.ID{failed.Spec.ID, retry.Spec.ID} {
 				state, err := station.Client.GetActionState(t.Context(), id.String())
 				require.NoError(t, err)
-				require.Equal(t, "action state", state, expected)
+				require.Equal(t, expected, state, "action state")
 			}
 		})
 	}

@@ -15,12 +15,13 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/pelham-grid/gonogo/client"
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
 	"github.com/pelham-grid/gonogo/internal/domain/fleet"
 	"github.com/pelham-grid/gonogo/internal/domain/protocol"
 	"github.com/pelham-grid/gonogo/internal/link/wire"
-	"github.com/pelham-grid/gonogo/internal/require"
 	"github.com/pelham-grid/gonogo/internal/server/api"
 	"github.com/pelham-grid/gonogo/internal/server/api/apitest"
 	"github.com/pelham-grid/gonogo/internal/station/engine"
@@ -60,19 +61,19 @@ func TestOpenPassesEveryFieldAndVoteIsReported(t *testing.T) {
 	})
 	require.NoError(t, err)
 	station.Update(func(script *apitest.Script) {
-		require.Equal(t, "requests", script.Requests, []decision.Request{{
+		require.Equal(t, []decision.Request{{
 			Members: []string{"east"}, Action: "open 7", Rounds: 50, MaxRisk: 0.02, Test: true, IdempotencyKey: "k",
 			Deadline: 20 * time.Second, RideThrough: 1500 * time.Millisecond, OpenedBy: "default", KeyUse: decision.KeyUseRepeat,
-		}})
+		}}, script.Requests, "requests")
 	})
 	voted, err := station.Client.Vote(t.Context(), strings.ToUpper(opened.ID), client.VoteNo)
 	require.NoError(t, err)
-	require.Equal(t, "decision", voted, client.Decision{
+	require.Equal(t, client.Decision{
 		ID: opened.ID, Initiator: "north", CreatedAt: opened.CreatedAt, Outcome: client.OutcomePending, Vote: client.VoteNo, OpenedBy: "default",
 		Members: []string{"north", "east", "west"}, Action: "open 7", Rounds: 50, SplitBound: 0.02, TotalSplitBound: 0.02, PredictedGo: 0.995, ExecutionMode: client.ExecutionFixed,
 		CommitAt: opened.CreatedAt.Add(12 * time.Second), ActionID: "a000020010000000",
 		VoteBy: opened.CreatedAt.Add(10 * time.Second), ExecuteAt: opened.CreatedAt.Add(20 * time.Second), ExecuteNotAfter: opened.CreatedAt.Add(22 * time.Second),
-	})
+	}, voted, "decision")
 }
 
 func TestDecisionWithoutRecordHasNoBoundOrTimes(t *testing.T) {
@@ -81,7 +82,7 @@ func TestDecisionWithoutRecordHasNoBoundOrTimes(t *testing.T) {
 	station.Store(decision.View{Spec: decision.Spec{ID: id}, Status: decision.StatusExpired})
 	actual, err := station.Client.Get(t.Context(), id.String(), 0)
 	require.NoError(t, err)
-	require.Equal(t, "decision", actual, client.Decision{ID: id.String(), Initiator: "#99", CreatedAt: id.CreatedAt(), Outcome: client.OutcomeExpired})
+	require.Equal(t, client.Decision{ID: id.String(), Initiator: "#99", CreatedAt: id.CreatedAt(), Outcome: client.OutcomeExpired}, actual, "decision")
 }
 
 func TestInvalidRequestsNameTheField(t *testing.T) {
@@ -154,7 +155,7 @@ func TestInvalidRequestsNameTheField(t *testing.T) {
 	if !bytes.Contains(response.body, []byte("must be application/json")) {
 		t.Errorf("form content type: %s", response.body)
 	}
-	station.Update(func(script *apitest.Script) { require.Equal(t, "requests at the backend", len(script.Requests), 0) })
+	station.Update(func(script *apitest.Script) { require.Zero(t, len(script.Requests), "requests at the backend") })
 }
 
 func TestErrorsMapToStatuses(t *testing.T) {
@@ -175,7 +176,7 @@ func TestErrorsMapToStatuses(t *testing.T) {
 	} {
 		station.Update(func(script *apitest.Script) { script.Err = test.err })
 		response := sendRaw(t, station, http.MethodPost, "/v1/decisions", `{"members":["east"],"action":"a"}`)
-		require.Equal(t, "response", []any{response.status, response.header.Get("Retry-After"), strings.TrimSpace(string(response.body))}, []any{test.status, test.retryAfter, test.body})
+		require.Equal(t, []any{test.status, test.retryAfter, test.body}, []any{response.status, response.header.Get("Retry-After"), strings.TrimSpace(string(response.body))}, "response")
 	}
 }
 
@@ -183,7 +184,7 @@ func TestTokenIsRequiredExceptForProbes(t *testing.T) {
 	station := apitest.Start(t)
 	for _, authorization := range []string{"", "Bearer", "Bearer wrong", "Basic " + apitest.Token, "Bearer " + apitest.Token + "x"} {
 		for path, expected := range map[string]int{"/v1/status": 401, "/v1/events": 401, "/metrics": 401, "/healthz": 200, "/readyz": 200, "/openapi.json": 200} {
-			require.Equal(t, path+" with "+authorization, sendRaw(t, station, http.MethodGet, path, "", "Authorization", authorization).status, expected)
+			require.Equal(t, expected, sendRaw(t, station, http.MethodGet, path, "", "Authorization", authorization).status, path+" with "+authorization)
 		}
 	}
 	if _, err := api.NewServer(api.Config{Backend: station, Hub: station.Hub}); err == nil {
@@ -196,7 +197,7 @@ func TestGetWaitsForProposalAndOutcome(t *testing.T) {
 	view := apitest.NewView(time.Now(), 1, decision.StatusPending)
 	id := view.Spec.ID.String()
 	_, err := station.Client.Get(t.Context(), id, 10*time.Millisecond)
-	require.Equal(t, "code after the wait", client.GetErrorCode(err), client.CodeNotFound)
+	require.Equal(t, client.CodeNotFound, client.GetErrorCode(err), "code after the wait")
 	go func() {
 		time.Sleep(30 * time.Millisecond)
 		station.Store(view, decision.EventProposed)
@@ -206,7 +207,7 @@ func TestGetWaitsForProposalAndOutcome(t *testing.T) {
 	}()
 	actual, err := station.Client.Get(t.Context(), id, client.MaxWait)
 	require.NoError(t, err)
-	require.Equal(t, "result", []any{actual.Outcome, actual.Reason, actual.HeldUpBy}, []any{client.OutcomeNoGo, client.ReasonVetoed, []string{"west"}})
+	require.Equal(t, []any{client.OutcomeNoGo, client.ReasonVetoed, []string{"west"}}, []any{actual.Outcome, actual.Reason, actual.HeldUpBy}, "result")
 }
 
 func TestInspectPollsUntilAllMembersAnswer(t *testing.T) {
@@ -222,12 +223,11 @@ func TestInspectPollsUntilAllMembersAnswer(t *testing.T) {
 	addReport(1)
 	partial, err := station.Client.Inspect(t.Context(), view.Spec.ID.String(), time.Millisecond)
 	require.NoError(t, err)
-	require.Equal(t, "partial inspection", []any{partial.Complete, partial.Threshold, partial.Members[1], partial.Members[2]},
-		[]any{false, 7, client.MemberReport{Station: "east"}, client.MemberReport{Station: "west", Answered: true, Level: 8, Outcome: client.OutcomeGo}})
+	require.Equal(t, []any{false, 7, client.MemberReport{Station: "east"}, client.MemberReport{Station: "west", Answered: true, Level: 8, Outcome: client.OutcomeGo}}, []any{partial.Complete, partial.Threshold, partial.Members[1], partial.Members[2]}, "partial inspection")
 	time.AfterFunc(50*time.Millisecond, func() { addReport(2) })
 	complete, err := station.Client.Inspect(t.Context(), view.Spec.ID.String(), client.MaxWait)
 	require.NoError(t, err)
-	require.Equal(t, "complete", complete.Complete, true)
+	require.True(t, complete.Complete, "complete")
 }
 
 func TestListPagesCoverEachMatchOnce(t *testing.T) {
@@ -253,20 +253,20 @@ func TestListPagesCoverEachMatchOnce(t *testing.T) {
 		return ids, pageCount
 	}
 	ids, pageCount := listIDs(client.ListRequest{Limit: 300, Filter: client.Filter{Since: start.Add(9*time.Second + time.Microsecond), Until: start.Add(310 * time.Second)}})
-	require.Equal(t, "time range", []any{ids, pageCount}, []any{all[20:620], 2})
+	require.Equal(t, []any{all[20:620], 2}, []any{ids, pageCount}, "time range")
 	ids, pageCount = listIDs(client.ListRequest{Filter: client.Filter{Outcome: client.OutcomeNoGo}})
-	require.Equal(t, "sparse filter", []any{ids, pageCount}, []any{noGo, 2})
+	require.Equal(t, []any{noGo, 2}, []any{ids, pageCount}, "sparse filter")
 	ids, _ = listIDs(client.ListRequest{Filter: client.Filter{Member: "west", Until: start.Add(2 * time.Second)}})
-	require.Equal(t, "member filter", ids, all[:3])
+	require.Equal(t, all[:3], ids, "member filter")
 	ids, pageCount = listIDs(client.ListRequest{NewestFirst: true, Limit: 299, Filter: client.Filter{Since: start.Add(10 * time.Second), Until: start.Add(310 * time.Second)}})
 	slices.Reverse(ids)
-	require.Equal(t, "time range, newest first", []any{ids, pageCount}, []any{all[20:620], 3})
+	require.Equal(t, []any{all[20:620], 3}, []any{ids, pageCount}, "time range, newest first")
 	ids, _ = listIDs(client.ListRequest{NewestFirst: true, Filter: client.Filter{Outcome: client.OutcomeNoGo}})
-	require.Equal(t, "sparse filter, newest first", ids, []string{noGo[1], noGo[0]})
+	require.Equal(t, []string{noGo[1], noGo[0]}, ids, "sparse filter, newest first")
 
 	var exported bytes.Buffer
 	require.NoError(t, station.Client.Export(t.Context(), client.Filter{}, client.FormatJSONLines, &exported))
-	require.Equal(t, "exported lines", bytes.Count(exported.Bytes(), []byte("\n")), len(all))
+	require.Equal(t, len(all), bytes.Count(exported.Bytes(), []byte("\n")), "exported lines")
 }
 
 func TestStatusReadinessAndDrain(t *testing.T) {
@@ -275,14 +275,13 @@ func TestStatusReadinessAndDrain(t *testing.T) {
 	station.Update(func(script *apitest.Script) {
 		script.Status = engine.Status{NotReadyReason: "starting", Peers: []engine.PeerStatus{{Station: 2, Reachable: true, RoundTrip: time.Second, Loss: 0.2}}}
 	})
-	require.Equal(t, "readiness", client.GetErrorCode(station.Client.CheckReady(t.Context())), client.CodeUnavailable)
-	require.Equal(t, "health", sendRaw(t, station, http.MethodGet, "/healthz", "").status, http.StatusOK)
+	require.Equal(t, client.CodeUnavailable, client.GetErrorCode(station.Client.CheckReady(t.Context())), "readiness")
+	require.Equal(t, http.StatusOK, sendRaw(t, station, http.MethodGet, "/healthz", "").status, "health")
 	_, err := station.Client.Drain(t.Context())
 	require.NoError(t, err)
 	status, err := station.Client.GetStatus(t.Context())
 	require.NoError(t, err)
-	require.Equal(t, "status", []any{status.Station, status.Draining, status.Peers},
-		[]any{"north", true, []client.PeerStatus{{Station: "east", Reachable: true, RoundTrip: client.Duration(time.Second), Loss: 0.2}}})
+	require.Equal(t, []any{"north", true, []client.PeerStatus{{Station: "east", Reachable: true, RoundTrip: client.Duration(time.Second), Loss: 0.2}}}, []any{status.Station, status.Draining, status.Peers}, "status")
 }
 
 func TestOpenAPIDocumentIsCurrent(t *testing.T) {
@@ -305,7 +304,7 @@ func TestCancelNeedsNoBody(t *testing.T) {
 	view := apitest.NewView(time.Now(), 1, decision.StatusPending)
 	station.Store(view)
 	response := sendRaw(t, station, http.MethodPost, "/v1/decisions/"+view.Spec.ID.String()+"/cancel", "", "Content-Type", "")
-	require.Equal(t, "response "+string(response.body), bytes.Contains(response.body, []byte(`"reason":"cancelled"`)), true)
+	require.True(t, bytes.Contains(response.body, []byte(`"reason":"cancelled"`)), "response "+string(response.body))
 }
 
 func TestEarliestUntilIsNotIgnored(t *testing.T) {
@@ -313,7 +312,7 @@ func TestEarliestUntilIsNotIgnored(t *testing.T) {
 	station.Store(apitest.NewView(time.Now(), 1, decision.StatusGo))
 	for _, order := range []string{"oldest", "newest"} {
 		response := sendRaw(t, station, http.MethodGet, "/v1/decisions?until=0001-01-01T00:00:00Z&order="+order, "")
-		require.Equal(t, "page", string(response.body), `{"decisions":[]}`+"\n")
+		require.Equal(t, `{"decisions":[]}`+"\n", string(response.body), "page")
 	}
 }
 
@@ -345,7 +344,7 @@ func TestOpenAPIEnumsListEveryConstant(t *testing.T) {
 		{"Confirmation", "Decision", "confirmation"}, {"Result", "Decision", "result"}, {"EventType", "Event", "type"}, {"ErrorCode", "Error", "code"},
 	} {
 		constants := regexp.MustCompile(`\s`+test.goType+` = "(\w+)"`).FindAllSubmatch(source, -1)
-		require.Equal(t, test.goType+" has constants", len(constants) > 0, true)
+		require.True(t, len(constants) > 0, test.goType+" has constants")
 		for _, constant := range constants {
 			if !slices.Contains(document.Components.Schemas[test.schema].Properties[test.property].Enum, string(constant[1])) {
 				t.Errorf("the enum of %s.%s in the client package lacks %q", test.schema, test.property, constant[1])

@@ -15,10 +15,12 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/pelham-grid/gonogo/client"
+	"github.com/pelham-grid/gonogo/internal/base/testutil"
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
 	"github.com/pelham-grid/gonogo/internal/domain/fleet/fleettest"
-	"github.com/pelham-grid/gonogo/internal/require"
 	"github.com/pelham-grid/gonogo/internal/server/api"
 	"github.com/pelham-grid/gonogo/internal/server/api/apitest"
 )
@@ -121,7 +123,7 @@ func (a *arrivalTest) readResponse() {
 	defer response.Body.Close()
 	_, err = io.Copy(io.Discard, response.Body)
 	require.NoError(a.t, err)
-	require.Equal(a.t, "status", response.StatusCode, http.StatusCreated)
+	require.Equal(a.t, http.StatusCreated, response.StatusCode, "status")
 	<-a.pausePoints
 }
 
@@ -183,7 +185,7 @@ func TestEndOfTLSDoesNotMoveTheTimeOfAWaitingRetry(t *testing.T) {
 	require.NoError(t, secured.Close())
 	time.Sleep(arrivalPause) // The end of the connection reaches the server's socket.
 	a.pause.Unlock()
-	require.WaitUntil(t, "the server has read the retry", func() bool { return !getLastRequestArrival(a.station).IsZero() })
+	testutil.WaitUntil(t, "the server has read the retry", func() bool { return !getLastRequestArrival(a.station).IsZero() })
 	requireArrival(t, a.station, time.Time{}, sentAt)
 }
 
@@ -210,7 +212,7 @@ func TestResentRetryHasTheTimeOfItsFirstSend(t *testing.T) {
 
 	for _, age := range []string{"-1s", "soon"} {
 		response := sendRaw(t, station, http.MethodPost, "/v1/decisions", `{"members": ["east"], "action": "close 7"}`, "Gonogo-Request-Age", age)
-		require.Equal(t, "status for the age "+age, response.status, http.StatusBadRequest)
+		require.Equal(t, http.StatusBadRequest, response.status, "status for the age "+age)
 	}
 }
 
@@ -224,7 +226,7 @@ func TestRepeatOfARetryHasTheTimeOfTheFirstSendUntilThatIsAnswered(t *testing.T)
 		station.Update(func(script *apitest.Script) { script.Err = nil })
 		for _, expected := range []bool{keepsTime, false} {
 			sendRaw(t, station, http.MethodPost, "/v1/decisions", body)
-			require.Equal(t, "a repeat has the first time after "+string(code), time.Since(getLastRequestArrival(station)) > time.Hour, expected)
+			require.Equal(t, expected, time.Since(getLastRequestArrival(station)) > time.Hour, "a repeat has the first time after "+string(code))
 		}
 	}
 }
@@ -239,7 +241,7 @@ func TestRepeatOfARetryWhoseCallerHasGoneHasTheTimeOfTheFirstSend(t *testing.T) 
 	require.NoError(t, a.connection.Close())
 	time.Sleep(arrivalPause)
 	a.pause.Unlock()
-	require.WaitUntil(t, "the server has read the first send", func() bool { return !getLastRequestArrival(a.station).IsZero() })
+	testutil.WaitUntil(t, "the server has read the first send", func() bool { return !getLastRequestArrival(a.station).IsZero() })
 
 	a.station.Update(func(script *apitest.Script) { script.Err = nil })
 	var err error

@@ -6,8 +6,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
+	"github.com/pelham-grid/gonogo/internal/base/testutil"
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
-	"github.com/pelham-grid/gonogo/internal/require"
 	"github.com/pelham-grid/gonogo/internal/server/access"
 	"github.com/pelham-grid/gonogo/internal/server/api/apitest"
 )
@@ -51,17 +53,17 @@ func TestEachScopePermitsOnlyItsOperations(t *testing.T) {
 			}
 		}
 	}
-	require.Equal(t, "count of forbidden requests", station.Guard.ForbiddenCount.Load(), forbiddenCount)
+	require.Equal(t, forbiddenCount, station.Guard.ForbiddenCount.Load(), "count of forbidden requests")
 	station.Update(func(script *apitest.Script) {
 		opened := script.Requests[slices.IndexFunc(script.Requests, func(request decision.Request) bool { return request.Action != "" })]
-		require.Equal(t, "OpenedBy", opened.OpenedBy, "operate user")
+		require.Equal(t, "operate user", opened.OpenedBy, "OpenedBy")
 	})
 }
 
 func TestControllerStreamNeedsItsScopeAndEndsOnRevocation(t *testing.T) {
 	const path = "/v1/events?role=controller"
 	station := apitest.Start(t)
-	require.Equal(t, "status", sendRaw(t, station, http.MethodGet, path, "", "Authorization", grantScope(t, station, access.ScopeOperate)).status, http.StatusForbidden)
+	require.Equal(t, http.StatusForbidden, sendRaw(t, station, http.MethodGet, path, "", "Authorization", grantScope(t, station, access.ScopeOperate)).status, "status")
 
 	request, err := http.NewRequestWithContext(t.Context(), http.MethodGet, "http://"+station.Address+path, nil)
 	require.NoError(t, err)
@@ -70,9 +72,9 @@ func TestControllerStreamNeedsItsScopeAndEndsOnRevocation(t *testing.T) {
 	response, err := http.DefaultClient.Do(request)
 	require.NoError(t, err)
 	defer response.Body.Close()
-	require.Equal(t, "status", response.StatusCode, http.StatusOK)
+	require.Equal(t, http.StatusOK, response.StatusCode, "status")
 	station.Guard.SetTokens(nil)
-	require.WaitUntil(t, "the stream has ended", func() bool {
+	testutil.WaitUntil(t, "the stream has ended", func() bool {
 		_, err := response.Body.Read(make([]byte, 4096))
 		return err != nil && station.Hub.CountListeners("controller") == 0
 	})

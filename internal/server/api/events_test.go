@@ -11,11 +11,12 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/pelham-grid/gonogo/client"
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
 	"github.com/pelham-grid/gonogo/internal/domain/fleet"
 	"github.com/pelham-grid/gonogo/internal/domain/protocol"
-	"github.com/pelham-grid/gonogo/internal/require"
 	"github.com/pelham-grid/gonogo/internal/server/api/apitest"
 )
 
@@ -38,7 +39,7 @@ func requireEvents(t *testing.T, stream *client.Stream, expectedIDs ...string) {
 	for _, expected := range expectedIDs {
 		event, err := stream.Next()
 		require.NoError(t, err)
-		require.Equal(t, "event ID", event.ID, expected)
+		require.Equal(t, expected, event.ID, "event ID")
 	}
 }
 
@@ -60,7 +61,7 @@ func requireConfirmed(t *testing.T, station *apitest.Station, expected ...decisi
 	t.Helper()
 	var confirmed []decision.ID
 	station.Update(func(script *apitest.Script) { confirmed = script.Confirmed })
-	require.Equal(t, "confirmed executes", confirmed, expected)
+	require.Equal(t, expected, confirmed, "confirmed executes")
 }
 
 func TestDefaultRoleNeverTakesExecute(t *testing.T) {
@@ -157,10 +158,10 @@ func TestSlowListenerLosesNoOutcome(t *testing.T) {
 	for len(unseen) > 0 {
 		event, err := stream.Next()
 		require.NoError(t, err)
-		require.Equal(t, "first delivery of "+event.ID, unseen[event.ID], true)
+		require.True(t, unseen[event.ID], "first delivery of "+event.ID)
 		delete(unseen, event.ID)
 	}
-	require.Equal(t, "disconnect count", disconnectCount, 1)
+	require.Equal(t, 1, disconnectCount, "disconnect count")
 }
 
 func TestObserversCannotLockOutTheController(t *testing.T) {
@@ -170,11 +171,11 @@ func TestObserversCannotLockOutTheController(t *testing.T) {
 	}
 	extra := station.Client.NewStream(t.Context(), client.StreamOptions{})
 	defer extra.Close()
-	require.Equal(t, "code", client.GetErrorCode(extra.Connect()), client.CodeBusy)
+	require.Equal(t, client.CodeBusy, client.GetErrorCode(extra.Connect()), "code")
 	connectStream(t, station, client.StreamOptions{Role: client.RoleController})
 	status, err := station.Client.GetStatus(t.Context())
 	require.NoError(t, err)
-	require.Equal(t, "listeners", []int{status.Observers, status.Controllers}, []int{64, 1})
+	require.Equal(t, []int{64, 1}, []int{status.Observers, status.Controllers}, "listeners")
 }
 
 func TestIdleStreamSendsKeepalivesAndCloseFlushes(t *testing.T) {
@@ -198,13 +199,13 @@ func TestIdleStreamSendsKeepalivesAndCloseFlushes(t *testing.T) {
 		}
 	}
 	require.NoError(t, lines.Err())
-	require.Equal(t, "fields", fields, []string{":", "start:", "elapsed:", "id:", "", ":", "elapsed:", "id:", "", "elapsed:", "id:", "event:", "data:", ""})
+	require.Equal(t, []string{":", "start:", "elapsed:", "id:", "", ":", "elapsed:", "id:", "", "elapsed:", "id:", "event:", "data:", ""}, fields, "fields")
 }
 
 func TestHeadRequestIsNoController(t *testing.T) {
 	station := apitest.Start(t)
 	station.Store(newDueView(1), decision.EventExecute)
-	require.Equal(t, "status", sendRaw(t, station, http.MethodHead, "/v1/events?role=controller", "").status, http.StatusMethodNotAllowed)
+	require.Equal(t, http.StatusMethodNotAllowed, sendRaw(t, station, http.MethodHead, "/v1/events?role=controller", "").status, "status")
 	requireConfirmed(t, station)
 }
 
@@ -216,7 +217,7 @@ func TestStreamForbidsProxyBuffering(t *testing.T) {
 		}
 		station.Hub.Close()
 	}()
-	require.Equal(t, "X-Accel-Buffering", sendRaw(t, station, http.MethodGet, "/v1/events", "").header.Get("X-Accel-Buffering"), "no")
+	require.Equal(t, "no", sendRaw(t, station, http.MethodGet, "/v1/events", "").header.Get("X-Accel-Buffering"), "X-Accel-Buffering")
 }
 
 func TestExecuteSurvivesAStepOfTheWallClock(t *testing.T) {
@@ -252,7 +253,7 @@ func TestAbandonedControllerStreamsCannotLockOutTheController(t *testing.T) {
 		connectStream(t, station, client.StreamOptions{Role: client.RoleController})
 	}
 	requireNoPendingEvent(t, station, connectStream(t, station, client.StreamOptions{Role: client.RoleController}))
-	require.Equal(t, "controller count", station.Hub.CountListeners(client.RoleController), 64)
+	require.Equal(t, 64, station.Hub.CountListeners(client.RoleController), "controller count")
 }
 
 func TestIdleConnectionsCannotLockOutTheController(t *testing.T) {

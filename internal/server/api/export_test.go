@@ -10,10 +10,11 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/pelham-grid/gonogo/client"
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
 	"github.com/pelham-grid/gonogo/internal/domain/fleet"
-	"github.com/pelham-grid/gonogo/internal/require"
 	"github.com/pelham-grid/gonogo/internal/server/api/apitest"
 )
 
@@ -32,9 +33,9 @@ func TestCSVExportKeepsActionsAsText(t *testing.T) {
 	require.NoError(t, station.Client.Export(t.Context(), client.Filter{}, client.FormatCSV, &exported))
 	rows, err := csv.NewReader(&exported).ReadAll()
 	require.NoError(t, err)
-	require.Equal(t, "row count", len(rows), len(actions)+1)
+	require.Equal(t, len(actions)+1, len(rows), "row count")
 	for i, action := range actions {
-		require.Equal(t, "action", rows[i+1][slices.Index(rows[0], "action")], action[1])
+		require.Equal(t, action[1], rows[i+1][slices.Index(rows[0], "action")], "action")
 	}
 }
 
@@ -50,13 +51,13 @@ func TestCSVExportSaysWhoActedAndWhen(t *testing.T) {
 	require.NoError(t, station.Client.Export(t.Context(), client.Filter{Confirmation: client.ConfirmationFailed}, client.FormatCSV, &exported))
 	rows, err := csv.NewReader(&exported).ReadAll()
 	require.NoError(t, err)
-	require.Equal(t, "row count", len(rows), 2)
+	require.Equal(t, 2, len(rows), "row count")
 	for column, expected := range map[string]string{
 		"opened_by": "desk 1", "cancelled_by": "'=desk 2", "note": "'-cold", "commit_at": "1970-01-01T00:00:12.000Z",
 		"voted_at": "1970-01-01T00:00:01.000Z", "result": "switched", "result_at": "1970-01-01T00:00:21.000Z",
 		"confirmation": "failed", "failed_by": "east", "unreported": "west", "total_split_bound": "0.02",
 	} {
-		require.Equal(t, column, rows[1][slices.Index(rows[0], column)], expected)
+		require.Equal(t, expected, rows[1][slices.Index(rows[0], column)], column)
 	}
 }
 
@@ -80,7 +81,7 @@ func TestCSVExportLinksTheAttemptsOfOneAction(t *testing.T) {
 	for _, row := range rows[1:] {
 		isFirstAction, isSecondAction = append(isFirstAction, row[column] == rows[1][column]), append(isSecondAction, row[column] == rows[2][column])
 	}
-	require.Equal(t, "rows of the two actions", [][]bool{isFirstAction, isSecondAction}, [][]bool{{true, false, false, false}, {false, true, true, true}})
+	require.Equal(t, [][]bool{{true, false, false, false}, {false, true, true, true}}, [][]bool{isFirstAction, isSecondAction}, "rows of the two actions")
 }
 
 func TestFailedExportNamesTheCause(t *testing.T) {

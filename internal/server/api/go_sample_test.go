@@ -10,9 +10,11 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
+	"github.com/pelham-grid/gonogo/internal/base/testutil"
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
 	"github.com/pelham-grid/gonogo/internal/domain/protocol"
-	"github.com/pelham-grid/gonogo/internal/require"
 	"github.com/pelham-grid/gonogo/internal/server/api/apitest"
 )
 
@@ -23,11 +25,11 @@ func buildGoSamples(t *testing.T) string {
 	template, err := os.ReadFile("testdata/go_sample.go.txt")
 	require.NoError(t, err)
 	blocks := regexp.MustCompile("(?s)```go\n(.*?)```").FindAllStringSubmatch(string(page), -1)
-	require.Equal(t, "count of Go blocks", len(blocks), 2)
+	require.Equal(t, 2, len(blocks), "count of Go blocks")
 	source := strings.NewReplacer(
 		"STREAM_SAMPLE", strings.Replace(blocks[0][1], `"127.0.0.1:7480"`, "os.Args[1]", 1), "INTERLOCKS_SAMPLE", blocks[1][1],
 	).Replace(string(template))
-	require.Equal(t, "the sample uses the test's address", strings.Contains(source, "os.Args[1]"), true)
+	require.True(t, strings.Contains(source, "os.Args[1]"), "the sample uses the test's address")
 	executablePath := filepath.Join(t.TempDir(), "sample")
 	require.NoError(t, os.WriteFile(executablePath+".go", []byte(source), 0o600))
 	if output, err := exec.CommandContext(t.Context(), "go", "build", "-o", executablePath, executablePath+".go").CombinedOutput(); err != nil {
@@ -51,7 +53,7 @@ func TestGoSampleSavesBeforeItSwitches(t *testing.T) {
 	station.Update(func(script *apitest.Script) { script.WindowEnd = time.Now().Add(time.Hour) })
 	station.Store(newDueView(1), decision.EventExecute)
 	station.Store(newDueView(2), decision.EventExecute)
-	require.Equal(t, "output with an unwritable state", runSample("missing/state.json"), "not saved")
+	require.Equal(t, "not saved", runSample("missing/state.json"), "output with an unwritable state")
 	first, second := runSample("state.json"), runSample("state.json")
 	if first == second || !strings.HasPrefix(first, "command ") || !strings.HasPrefix(second, "command ") {
 		t.Errorf("expected one command for each decision across a crash, got %q and %q", first, second)
@@ -64,20 +66,20 @@ func TestGoSampleCancelsAYesThatItsInterlockRefuses(t *testing.T) {
 	process := exec.CommandContext(t.Context(), executablePath, station.Address, apitest.Token, filepath.Join(t.TempDir(), "state.json"))
 	require.NoError(t, process.Start())
 	t.Cleanup(func() { _ = process.Wait() }) // The end of the test kills it.
-	require.WaitUntil(t, "the sample has connected with an interlock", func() bool {
+	testutil.WaitUntil(t, "the sample has connected with an interlock", func() bool {
 		isConnected, hasInterlock := station.Hub.GetControllerState()
 		return isConnected && hasInterlock
 	})
 	view := apitest.NewView(time.Now(), 1, decision.StatusPending)
 	view.Vote = protocol.VoteYes
 	station.Store(view, decision.EventProposed)
-	require.WaitUntil(t, "the decision is cancelled", func() bool {
+	testutil.WaitUntil(t, "the decision is cancelled", func() bool {
 		current, err := station.Get(t.Context(), view.Spec.ID)
 		return err == nil && current.Reason == decision.ReasonCancelled
 	})
 	accepted := apitest.NewView(time.Now(), 2, decision.StatusPending)
 	station.Store(accepted, decision.EventProposed)
-	require.WaitUntil(t, "the next proposal has a yes", func() bool {
+	testutil.WaitUntil(t, "the next proposal has a yes", func() bool {
 		current, err := station.Get(t.Context(), accepted.Spec.ID)
 		return err == nil && current.Vote == protocol.VoteYes
 	})

@@ -6,9 +6,10 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/pelham-grid/gonogo/client"
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
-	"github.com/pelham-grid/gonogo/internal/require"
 	"github.com/pelham-grid/gonogo/internal/server/api/apitest"
 )
 
@@ -20,10 +21,10 @@ func TestListAndExportSayThatDecisionsMayBeLost(t *testing.T) {
 	})
 	page, err := station.Client.List(t.Context(), client.ListRequest{})
 	require.NoError(t, err)
-	require.Equal(t, "Incomplete names the damage", strings.Contains(page.Incomplete, message), true)
+	require.True(t, strings.Contains(page.Incomplete, message), "Incomplete names the damage")
 	var exported strings.Builder
 	require.ErrorContains(t, station.Client.Export(t.Context(), client.Filter{}, client.FormatCSV, &exported), message)
-	require.Equal(t, "the export has what precedes the error", strings.HasPrefix(exported.String(), "id,"), true)
+	require.True(t, strings.HasPrefix(exported.String(), "id,"), "the export has what precedes the error")
 }
 
 func TestExportWaitsForTheHistoryCheckBeforeItsScan(t *testing.T) {
@@ -44,7 +45,7 @@ func TestExportWaitsForTheHistoryCheckBeforeItsScan(t *testing.T) {
 		}
 		station.Update(func(script *apitest.Script) { script.CheckHistoryGap = check })
 		err := station.Client.Export(t.Context(), client.Filter{}, client.FormatCSV, &strings.Builder{})
-		require.Equal(t, "the success of an export after "+name, err == nil, test.isExported)
+		require.Equal(t, test.isExported, err == nil, "the success of an export after "+name)
 	}
 }
 

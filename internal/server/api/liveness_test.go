@@ -11,9 +11,11 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/pelham-grid/gonogo/client"
+	"github.com/pelham-grid/gonogo/internal/base/testutil"
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
-	"github.com/pelham-grid/gonogo/internal/require"
 	"github.com/pelham-grid/gonogo/internal/server/api/apitest"
 )
 
@@ -49,7 +51,7 @@ func (c plainController) readField(t *testing.T, name string) string {
 
 func waitForControllerCount(t *testing.T, station *apitest.Station, expected int) {
 	t.Helper()
-	require.WaitUntil(t, fmt.Sprint("the controller count is ", expected), func() bool { return station.Hub.CountListeners(client.RoleController) == expected })
+	testutil.WaitUntil(t, fmt.Sprint("the controller count is ", expected), func() bool { return station.Hub.CountListeners(client.RoleController) == expected })
 }
 
 func TestControllerCountsOnlyWhileItReadsEvents(t *testing.T) {
@@ -66,7 +68,7 @@ func TestControllerCountsOnlyWhileItReadsEvents(t *testing.T) {
 	waitForControllerCount(t, station, 1)
 	view := newDueView(1)
 	station.Store(view, decision.EventExecute)
-	require.Equal(t, "first event after the heartbeats", (<-received).ID, formatEventID(view, "execute"))
+	require.Equal(t, formatEventID(view, "execute"), (<-received).ID, "first event after the heartbeats")
 }
 
 func TestControllerWithoutHeartbeatsIsRefused(t *testing.T) {
@@ -77,7 +79,7 @@ func TestControllerWithoutHeartbeatsIsRefused(t *testing.T) {
 	response, err := http.DefaultClient.Do(request)
 	require.NoError(t, err)
 	defer response.Body.Close()
-	require.Equal(t, "status", response.StatusCode, http.StatusBadRequest)
+	require.Equal(t, http.StatusBadRequest, response.StatusCode, "status")
 	var refusal client.Error
 	require.NoError(t, json.NewDecoder(response.Body).Decode(&refusal))
 	require.ErrorContains(t, &refusal, "Gonogo-Heartbeat: true")
@@ -94,8 +96,8 @@ func TestOnlyARecentHeartbeatCounts(t *testing.T) {
 	} {
 		body, err := json.Marshal(heartbeat)
 		require.NoError(t, err)
-		require.Equal(t, "status for "+string(body), sendRaw(t, station, http.MethodPost, "/v1/heartbeat", string(body)).status, expected)
-		require.Equal(t, "controller count", station.Hub.CountListeners(client.RoleController), 0)
+		require.Equal(t, expected, sendRaw(t, station, http.MethodPost, "/v1/heartbeat", string(body)).status, "status for "+string(body))
+		require.Zero(t, station.Hub.CountListeners(client.RoleController), "controller count")
 	}
 }
 
@@ -109,7 +111,7 @@ func TestClosedConnectionIsNoticedBeforeItsHandlerReturns(t *testing.T) {
 		controller.readField(t, "data")
 		controller.Close()
 		waitForControllerCount(t, station, 0)
-		require.Equal(t, "noticed before the heartbeat timeout", time.Since(startedAt) < client.HeartbeatTimeout, true)
+		require.True(t, time.Since(startedAt) < client.HeartbeatTimeout, "noticed before the heartbeat timeout")
 	})
 	connectPlainController(t, station).readField(t, "data")
 	requireConfirmed(t, station, view.Spec.ID)
@@ -139,7 +141,7 @@ func TestExecuteIsWrittenOnlyInsideItsWindow(t *testing.T) {
 	station.Update(func(script *apitest.Script) { script.WindowEnd, script.Confirmed = time.Now(), nil })
 	station.Store(newDueView(2), decision.EventExecute)
 	for controller.lines.Scan() {
-		require.Equal(t, "presence of a late execute", controller.lines.Text() == "event: execute", false)
+		require.False(t, controller.lines.Text() == "event: execute", "presence of a late execute")
 	}
 	requireConfirmed(t, station)
 }

@@ -5,9 +5,10 @@ import (
 	"net/netip"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
 	"github.com/pelham-grid/gonogo/internal/domain/fleet"
-	"github.com/pelham-grid/gonogo/internal/require"
 )
 
 // namesBackend is a Backend with only a fleet, and a NameHistory with one past name for each station.
@@ -42,6 +43,6 @@ func TestMembersThatWouldShareAPastNameHaveTheirCurrentNames(t *testing.T) {
 	} {
 		backend := namesBackend{stations: stations, pastNames: test.past}
 		s := &server{Config: Config{Backend: backend, NameHistory: backend}}
-		require.Equal(t, "names", s.getGroupNames(&spec).formatStations(spec.Members), test.expected)
+		require.Equal(t, test.expected, s.getGroupNames(&spec).formatStations(spec.Members), "names")
 	}
 }

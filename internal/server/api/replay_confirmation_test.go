@@ -4,10 +4,11 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
 	"github.com/pelham-grid/gonogo/internal/domain/fleet"
 	"github.com/pelham-grid/gonogo/internal/domain/protocol"
-	"github.com/pelham-grid/gonogo/internal/require"
 )
 
 func TestReplayHasCompletedThatPrecedesConfirmTimeout(t *testing.T) {
@@ -17,8 +18,8 @@ func TestReplayHasCompletedThatPrecedesConfirmTimeout(t *testing.T) {
 		Group: protocol.GroupAllGo, Confirmation: decision.ConfirmationCompleted,
 	}, 1)
 	events := regenerateEvents(&view, createdAt.Add(9*time.Minute))
-	require.Equal(t, "event count", len(events), 1)
-	require.Equal(t, "event type", events[0].Type, decision.EventCompleted)
+	require.Equal(t, 1, len(events), "event count")
+	require.Equal(t, decision.EventCompleted, events[0].Type, "event type")
 }
 
 func TestReplayHasTheFailedAlarmOfEachFurtherMember(t *testing.T) {
@@ -33,8 +34,8 @@ func TestReplayHasTheFailedAlarmOfEachFurtherMember(t *testing.T) {
 		}
 		return members
 	}
-	require.Equal(t, "members after one failure", listMembers(2), []fleet.StationID{0})
-	require.Equal(t, "members after two failures", listMembers(2, 3), []fleet.StationID{0, 2, 3})
+	require.Equal(t, []fleet.StationID{0}, listMembers(2), "members after one failure")
+	require.Equal(t, []fleet.StationID{0, 2, 3}, listMembers(2, 3), "members after two failures")
 	view.Spec.Members, view.Resolution = []fleet.StationID{1, 2, 3}, &decision.Resolution{KnownFailed: protocol.OnlyMember(1)}
-	require.Equal(t, "members after a resolution that covers the first", listMembers(2, 3), []fleet.StationID{0, 3})
+	require.Equal(t, []fleet.StationID{0, 3}, listMembers(2, 3), "members after a resolution that covers the first")
 }

@@ -4,9 +4,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
 	"github.com/pelham-grid/gonogo/internal/domain/protocol"
-	"github.com/pelham-grid/gonogo/internal/require"
 )
 
 func TestReplayHasEventsThatEndAnAlarmLate(t *testing.T) {
@@ -20,6 +21,6 @@ func TestReplayHasEventsThatEndAnAlarmLate(t *testing.T) {
 		for _, event := range regenerateEvents(&view, createdAt.Add(time.Hour)) {
 			types = append(types, event.Type)
 		}
-		require.Equal(t, "replayed events", types, expected)
+		require.Equal(t, expected, types, "replayed events")
 	}
 }

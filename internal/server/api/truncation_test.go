@@ -5,18 +5,18 @@ import (
 	"testing"
 
 	"github.com/danielgtaylor/huma/v2"
+	"github.com/stretchr/testify/require"
 
 	"github.com/pelham-grid/gonogo/client"
-	"github.com/pelham-grid/gonogo/internal/require"
 	"github.com/pelham-grid/gonogo/internal/server/api/apitest"
 )
 
 func TestWholeExportEndsWithTheRequestedLine(t *testing.T) {
 	response := sendRaw(t, apitest.Start(t), http.MethodGet, "/v1/export", "", client.ExportEndHeader, "whole")
-	require.Equal(t, "header and body", []string{response.header.Get(client.ExportEndHeader), string(response.body)}, []string{"whole", "whole\n"})
+	require.Equal(t, []string{"whole", "whole\n"}, []string{response.header.Get(client.ExportEndHeader), string(response.body)}, "header and body")
 }
 
 func TestLateRequestBodyInvitesARepeat(t *testing.T) {
 	apitest.Start(t)
-	require.Equal(t, "status", huma.NewError(http.StatusRequestTimeout, "request body read timeout").GetStatus(), http.StatusServiceUnavailable)
+	require.Equal(t, http.StatusServiceUnavailable, huma.NewError(http.StatusRequestTimeout, "request body read timeout").GetStatus(), "status")
 }

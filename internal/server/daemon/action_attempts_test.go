@@ -5,8 +5,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/pelham-grid/gonogo/client"
-	"github.com/pelham-grid/gonogo/internal/require"
+	"github.com/pelham-grid/gonogo/internal/base/testutil"
 	"github.com/pelham-grid/gonogo/internal/server/api/apitest"
 )
 
@@ -55,7 +57,7 @@ func (f *failingFleet) runAttempt(key, retryOf string, memberCount int, isAccept
 	opened, err := f.members[0].Open(f.t.Context(), apitest.ExtendDeadline(f.t, f.members[0].Client, request))
 	require.NoError(f.t, err)
 	for _, node := range append(f.members[:memberCount:memberCount], f.centres[0]) {
-		require.WaitUntil(f.t, "the attempt has ended", func() bool {
+		testutil.WaitUntil(f.t, "the attempt has ended", func() bool {
 			current, err := node.Get(f.t.Context(), opened.ID, 0)
 			return err == nil && (isAccepted && len(current.FailedBy) == memberCount || !isAccepted && current.Group == client.GroupAllNoGo)
 		})
@@ -73,7 +75,7 @@ func TestEveryAttemptCountsTheOneThatFailedEverywhere(t *testing.T) {
 		for _, id := range []string{first, failed, sibling} {
 			state, err := node.GetActionState(t.Context(), id)
 			require.NoError(t, err)
-			require.Equal(t, "action state", state, client.ActionState{MaySwitch: true, Attempt: failed})
+			require.Equal(t, client.ActionState{MaySwitch: true, Attempt: failed}, state, "action state")
 		}
 	}
 }
@@ -85,7 +87,7 @@ func TestAddedMemberCountsTheAttemptThatFailedEverywhere(t *testing.T) {
 	retry := f.runAttempt("second", failed, 3, false)
 	state, err := f.members[2].GetActionState(t.Context(), retry)
 	require.NoError(t, err)
-	require.Equal(t, "action state", state, client.ActionState{MaySwitch: true, Attempt: failed})
+	require.Equal(t, client.ActionState{MaySwitch: true, Attempt: failed}, state, "action state")
 	// That answer does not prevent GO in a further retry.
 	f.runAttempt("third", retry, 3, true)
 }

@@ -5,8 +5,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/pelham-grid/gonogo/client"
-	"github.com/pelham-grid/gonogo/internal/require"
 )
 
 // runVotingController votes YES on every proposal, takes every execute, and never reports a result.
@@ -38,7 +39,7 @@ func TestAlarmMetricLastsUntilALateResultArrives(t *testing.T) {
 
 	overdue, err := stations[0].WaitForConfirmation(t.Context(), opened.ID)
 	require.NoError(t, err)
-	require.Equal(t, "confirmation", []any{overdue.Confirmation, overdue.Unreported}, []any{client.ConfirmationUnconfirmed, []string{"s1"}})
+	require.Equal(t, []any{client.ConfirmationUnconfirmed, []string{"s1"}}, []any{overdue.Confirmation, overdue.Unreported}, "confirmation")
 	stations[0].waitForMetric(t, `gonogo_open_alarms\{alarm="unconfirmed"\} 1`)
 	stations[1].waitForMetric(t, `gonogo_live_decisions 0`)
 
@@ -61,7 +62,7 @@ func TestContradictoryResultIsCounted(t *testing.T) {
 	require.NoError(t, err)
 	stations[0].waitForMetric(t, "gonogo_conflicting_results_total 0")
 	_, err = stations[0].ReportResult(t.Context(), opened.ID, client.ResultFailed)
-	require.Equal(t, "error code", client.GetErrorCode(err), client.CodeConflict)
+	require.Equal(t, client.CodeConflict, client.GetErrorCode(err), "error code")
 	stations[0].waitForMetric(t, "gonogo_conflicting_results_total 1")
 }
 
@@ -95,8 +96,8 @@ func TestContradictoryResultIsSavedBeforeItsRefusal(t *testing.T) {
 			station.waitForMetric(t, `gonogo_sync_in_progress_seconds (0\.)?[1-9][\d.]*`)
 			answerCount := len(result)
 			station.isStalled.Store(false)
-			require.Equal(t, "answers before the sync", answerCount, 0)
-			require.Equal(t, "error code", client.GetErrorCode(<-result), client.CodeConflict)
+			require.Zero(t, answerCount, "answers before the sync")
+			require.Equal(t, client.CodeConflict, client.GetErrorCode(<-result), "error code")
 		})
 	}
 }

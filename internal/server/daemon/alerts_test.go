@@ -7,7 +7,7 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/pelham-grid/gonogo/internal/require"
+	"github.com/stretchr/testify/require"
 )
 
 func TestAlertRulesPassTheirTests(t *testing.T) {
@@ -28,7 +28,7 @@ func TestEveryAlertIsTestedAndExplained(t *testing.T) {
 		content, err := os.ReadFile(path)
 		require.NoError(t, err)
 		for _, match := range regexp.MustCompile(`alert: (\w+)`).FindAllStringSubmatch(string(rules), -1) {
-			require.Equal(t, match[1]+" is in "+path, strings.Contains(string(content), match[1]), true)
+			require.True(t, strings.Contains(string(content), match[1]), match[1]+" is in "+path)
 		}
 	}
 }

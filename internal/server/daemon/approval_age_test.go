@@ -4,8 +4,9 @@ import (
 	"context"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/pelham-grid/gonogo/client"
-	"github.com/pelham-grid/gonogo/internal/require"
 	"github.com/pelham-grid/gonogo/internal/server/api/apitest"
 )
 
@@ -37,9 +38,9 @@ func TestYesApprovesOnlyIfItsCheckBeganAfterTheControllersReturn(t *testing.T) {
 			}
 			refusal, err := interlocks.Vote(t.Context(), opened, []string{"Q1"}, func(context.Context) error { return connect() })
 			require.NoError(t, err)
-			require.Equal(t, "refusal", refusal, "")
+			require.Zero(t, refusal, "refusal")
 			ended := apitest.WaitForSavedOutcome(t, returning.Client, opened.ID)
-			require.Equal(t, "outcome", ended.Outcome, expected)
+			require.Equal(t, expected, ended.Outcome, "outcome")
 		})
 	}
 }

@@ -6,8 +6,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/pelham-grid/gonogo/client"
-	"github.com/pelham-grid/gonogo/internal/require"
 	"github.com/pelham-grid/gonogo/internal/server/api/apitest"
 )
 
@@ -39,7 +40,7 @@ func openWithOwnVote(t *testing.T, check func(client.Decision) error) client.Dec
 	stations[1].runController(t)
 	opened, err := stations[0].Open(t.Context(), stations[0].makeOpenRequest(t, "s1"))
 	require.NoError(t, err)
-	require.Equal(t, "vote of the opening request", opened.Vote, client.VoteYes)
+	require.Equal(t, client.VoteYes, opened.Vote, "vote of the opening request")
 	apitest.WaitForSavedOutcome(t, stations[1].Client, opened.ID)
 	ended, err := stations[1].WaitForConfirmation(t.Context(), opened.ID)
 	require.NoError(t, err)
@@ -51,11 +52,11 @@ func TestInterlockCancelsAnOpeningYesAfterCommitAt(t *testing.T) {
 		time.Sleep(time.Until(proposal.CommitAt) + 100*time.Millisecond)
 		return errors.New("the earthing switch is closed")
 	})
-	require.Equal(t, "outcome", ended.Outcome, client.OutcomeNoGo)
+	require.Equal(t, client.OutcomeNoGo, ended.Outcome, "outcome")
 }
 
 func TestInterlockApprovesAnOpeningYes(t *testing.T) {
-	require.Equal(t, "confirmation", openWithOwnVote(t, func(client.Decision) error { return nil }).Confirmation, client.ConfirmationCompleted)
+	require.Equal(t, client.ConfirmationCompleted, openWithOwnVote(t, func(client.Decision) error { return nil }).Confirmation, "confirmation")
 }
 
 func TestReturnedControllerMustApproveAgain(t *testing.T) {
@@ -78,7 +79,7 @@ func TestReturnedControllerMustApproveAgain(t *testing.T) {
 				return nil
 			})
 			ended := apitest.WaitForSavedOutcome(t, returning.Client, opened.ID)
-			require.Equal(t, "outcome", ended.Outcome, expected)
+			require.Equal(t, expected, ended.Outcome, "outcome")
 		})
 	}
 }

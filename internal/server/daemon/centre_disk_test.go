@@ -13,9 +13,10 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"github.com/stretchr/testify/require"
 
 	"github.com/pelham-grid/gonogo/client"
-	"github.com/pelham-grid/gonogo/internal/require"
+	"github.com/pelham-grid/gonogo/internal/base/testutil"
 )
 
 // startCentreWithFaults gives each write to a file of the centre's history the error of inject.
@@ -30,7 +31,7 @@ func startCentreWithFaults(t *testing.T, config Config, inject func() error) *cl
 	}))
 	go func() { exited <- Run(t.Context(), config, options) }()
 	t.Cleanup(func() { require.NoError(t, <-exited) })
-	require.WaitUntil(t, "the centre listens", func() bool { return len(listening) > 0 })
+	testutil.WaitUntil(t, "the centre listens", func() bool { return len(listening) > 0 })
 	token, err := loadToken(&config)
 	require.NoError(t, err)
 	centre, err := client.New(client.Config{Address: (<-listening).String(), Token: token})
@@ -42,7 +43,7 @@ func startCentreWithFaults(t *testing.T, config Config, inject func() error) *cl
 // waitForCentreFault waits until the status and the list of alarms both name cause or, if that is empty, until the centre is ready.
 func waitForCentreFault(t *testing.T, centre *client.Client, cause string) {
 	t.Helper()
-	require.WaitUntil(t, "the centre's fault is "+cause, func() bool {
+	testutil.WaitUntil(t, "the centre's fault is "+cause, func() bool {
 		status, err := centre.GetStatus(t.Context())
 		require.NoError(t, err)
 		list, err := centre.ListAlarms(t.Context(), 0)
@@ -79,11 +80,11 @@ func TestCentreWithAFaultyDiskSaysSoCancelsAndResumes(t *testing.T) {
 			waitForCentreFault(t, centre, cause)
 			cancelled, err := centre.Cancel(t.Context(), id, "crew on the line")
 			require.NoError(t, err)
-			require.Equal(t, "reason", cancelled.Reason, client.ReasonCancelled)
+			require.Equal(t, client.ReasonCancelled, cancelled.Reason, "reason")
 
 			isFaulty.Store(false)
 			waitForCentreFault(t, centre, "")
-			require.WaitUntil(t, "the centre lists the cancelled decision", func() bool {
+			testutil.WaitUntil(t, "the centre lists the cancelled decision", func() bool {
 				page, err := centre.List(t.Context(), client.ListRequest{})
 				require.NoError(t, err)
 				return len(page.Decisions) == 1 && page.Decisions[0].Reason == client.ReasonCancelled

@@ -5,8 +5,10 @@ import (
 	"syscall"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/pelham-grid/gonogo/client"
-	"github.com/pelham-grid/gonogo/internal/require"
+	"github.com/pelham-grid/gonogo/internal/base/testutil"
 )
 
 func TestDrainDeliversQueuedReports(t *testing.T) {
@@ -20,7 +22,7 @@ func TestDrainDeliversQueuedReports(t *testing.T) {
 	}
 	members[1].signals <- syscall.SIGTERM
 	require.NoError(t, members[1].waitForExit(t))
-	require.WaitUntil(t, "the centre has each outcome of the drained member", func() bool {
+	testutil.WaitUntil(t, "the centre has each outcome of the drained member", func() bool {
 		page, err := centres[0].List(t.Context(), client.ListRequest{})
 		require.NoError(t, err)
 		reportedCount := 0

@@ -8,9 +8,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/pelham-grid/gonogo/client"
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
-	"github.com/pelham-grid/gonogo/internal/require"
 )
 
 // describeAcceptance returns the code and field of a refusal, or "accepted".
@@ -84,7 +85,7 @@ func TestCentresAndStationsAcceptTheSameRequests(t *testing.T) {
 			if !strings.HasPrefix(atStation[0], test.expected) {
 				t.Errorf("%s: the station answers %q, expected %q", body, atStation[0], test.expected)
 			}
-			require.Equal(t, fmt.Sprintf("answers of the centre to %s", body), describeAnswers(centres[0]), atStation)
+			require.Equal(t, atStation, describeAnswers(centres[0]), fmt.Sprintf("answers of the centre to %s", body))
 		}
 	}
 }

@@ -18,12 +18,13 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"github.com/stretchr/testify/require"
 
 	"github.com/pelham-grid/gonogo/client"
+	"github.com/pelham-grid/gonogo/internal/base/testutil"
 	"github.com/pelham-grid/gonogo/internal/centre/database"
 	"github.com/pelham-grid/gonogo/internal/domain/fleet"
 	"github.com/pelham-grid/gonogo/internal/domain/fleet/fleettest"
-	"github.com/pelham-grid/gonogo/internal/require"
 	"github.com/pelham-grid/gonogo/internal/server/api/apitest"
 )
 
@@ -46,7 +47,7 @@ func makeCentreRequest(deadline time.Duration) client.OpenRequest {
 // openAtCentre repeats the request while its member has only just started, as an operator would.
 func (s *testStation) openAtCentre(t *testing.T, request client.OpenRequest) (opened client.Decision) {
 	t.Helper()
-	require.WaitUntil(t, "the centre has opened the decision", func() bool {
+	testutil.WaitUntil(t, "the centre has opened the decision", func() bool {
 		var err error
 		opened, err = s.Open(t.Context(), request)
 		if _, isIndeterminate := errors.AsType[*client.IndeterminateError](err); !isIndeterminate {
@@ -64,7 +65,7 @@ func (s *testStation) stop(t *testing.T) {
 
 func (s *testStation) waitForMemberResults(t *testing.T, id string) (found client.Decision) {
 	t.Helper()
-	require.WaitUntil(t, "every member's result is at the centre", func() bool {
+	testutil.WaitUntil(t, "every member's result is at the centre", func() bool {
 		page, err := s.List(t.Context(), client.ListRequest{Filter: client.Filter{Member: "s1"}})
 		require.NoError(t, err)
 		if index := slices.IndexFunc(page.Decisions, func(d client.Decision) bool { return d.ID == id }); index >= 0 {
@@ -85,39 +86,39 @@ func TestCentresOpenOnceAndRecordEveryMember(t *testing.T) {
 	opened := centres[0].openAtCentre(t, request)
 	for _, centre := range centres {
 		repeated := centre.openAtCentre(t, request)
-		require.Equal(t, "repetition", []any{repeated.ID, repeated.Repeated}, []any{opened.ID, true})
+		require.Equal(t, []any{opened.ID, true}, []any{repeated.ID, repeated.Repeated}, "repetition")
 	}
 	request.Members = []string{"s1", "s2"}
 	_, err := centres[0].Open(t.Context(), request)
-	require.Equal(t, "error for the key with another initiator", client.GetErrorCode(err), client.CodeConflict)
+	require.Equal(t, client.CodeConflict, client.GetErrorCode(err), "error for the key with another initiator")
 
 	confirmed, err := centres[1].WaitForConfirmation(t.Context(), opened.ID)
 	require.NoError(t, err)
-	require.Equal(t, "decision", []any{confirmed.Outcome, confirmed.Confirmation, confirmed.OpenedBy}, []any{client.OutcomeGo, client.ConfirmationCompleted, "default@s3"})
+	require.Equal(t, []any{client.OutcomeGo, client.ConfirmationCompleted, "default@s3"}, []any{confirmed.Outcome, confirmed.Confirmation, confirmed.OpenedBy}, "decision")
 	inspection, err := centres[0].Inspect(t.Context(), opened.ID, testTimeout)
 	for ; client.GetErrorCode(err) == client.CodeTooEarly; inspection, err = centres[0].Inspect(t.Context(), opened.ID, testTimeout) {
 		time.Sleep(100 * time.Millisecond)
 	}
 	require.NoError(t, err)
-	require.Equal(t, "level of the last member", inspection.Members[2].Level, inspection.Threshold+1)
+	require.Equal(t, inspection.Threshold+1, inspection.Members[2].Level, "level of the last member")
 
 	// A centre that has lost its disk gets the history again.
 	expected := centres[0].waitForMemberResults(t, opened.ID)
 	centres[0].stop(t)
 	require.NoError(t, os.RemoveAll(centres[0].config.DataDirectory))
 	replaced := startStation(t, centres[0].config)
-	require.Equal(t, "decision at the replaced centre", replaced.waitForMemberResults(t, opened.ID), expected)
+	require.Equal(t, expected, replaced.waitForMemberResults(t, opened.ID), "decision at the replaced centre")
 	for index, member := range members {
 		own, err := member.Get(t.Context(), opened.ID, 0)
 		require.NoError(t, err)
-		require.Equal(t, "times", []time.Time{expected.MemberStates[index].VotedAt, expected.MemberStates[index].ResultAt}, []time.Time{own.VotedAt, own.ResultAt})
+		require.Equal(t, []time.Time{own.VotedAt, own.ResultAt}, []time.Time{expected.MemberStates[index].VotedAt, expected.MemberStates[index].ResultAt}, "times")
 	}
 	var export bytes.Buffer
 	require.NoError(t, replaced.Export(t.Context(), client.Filter{}, client.FormatCSV, &export))
 	rows, err := csv.NewReader(&export).ReadAll()
 	require.NoError(t, err)
-	require.Equal(t, "rows", len(rows), 2)
-	require.Equal(t, "times of results", strings.Count(rows[1][slices.Index(rows[0], "members_result_at")], "Z"), len(members))
+	require.Equal(t, 2, len(rows), "rows")
+	require.Equal(t, len(members), strings.Count(rows[1][slices.Index(rows[0], "members_result_at")], "Z"), "times of results")
 }
 
 func TestCentreCancelsThroughAnotherMemberWhenTheInitiatorIsDown(t *testing.T) {
@@ -126,19 +127,18 @@ func TestCentreCancelsThroughAnotherMemberWhenTheInitiatorIsDown(t *testing.T) {
 	members[0].runController(t)
 	members[1].runController(t)
 	_, err := centres[1].Open(t.Context(), makeCentreRequest(time.Hour))
-	require.Equal(t, "error at the observing centre", client.GetErrorCode(err), client.CodeForbidden)
+	require.Equal(t, client.CodeForbidden, client.GetErrorCode(err), "error at the observing centre")
 	request := makeCentreRequest(time.Hour)
 	request.VoteTime = client.Duration(10 * time.Minute)
 	opened := centres[0].openAtCentre(t, request)
-	require.WaitUntil(t, "the centre shows the missing vote", func() bool {
+	testutil.WaitUntil(t, "the centre shows the missing vote", func() bool {
 		pending, err := centres[1].Get(t.Context(), opened.ID, 0)
 		return err == nil && slices.Equal(pending.MissingVotes, []string{"s2"})
 	})
 	members[0].stop(t)
 	cancelled, err := centres[0].Cancel(t.Context(), opened.ID, "crew on site")
 	require.NoError(t, err)
-	require.Equal(t, "decision", []any{cancelled.Outcome, cancelled.Reason, cancelled.Note, cancelled.CancelledBy},
-		[]any{client.OutcomeNoGo, client.ReasonCancelled, "crew on site", "default@s3"})
+	require.Equal(t, []any{client.OutcomeNoGo, client.ReasonCancelled, "crew on site", "default@s3"}, []any{cancelled.Outcome, cancelled.Reason, cancelled.Note, cancelled.CancelledBy}, "decision")
 }
 
 func TestCentreRaisesAndClosesAlarms(t *testing.T) {
@@ -153,7 +153,7 @@ func TestCentreRaisesAndClosesAlarms(t *testing.T) {
 
 	waitForAlarms := func(expected ...client.AlarmType) {
 		t.Helper()
-		require.WaitUntil(t, "the centre has the expected alarms", func() bool {
+		testutil.WaitUntil(t, "the centre has the expected alarms", func() bool {
 			list, err := centre.ListAlarms(t.Context(), 0)
 			return err == nil && slices.EqualFunc(list.Alarms, expected, func(alarm client.Alarm, alarmType client.AlarmType) bool {
 				return alarm.Type == alarmType && slices.Equal(alarm.Stations, []string{"s2"})
@@ -167,11 +167,11 @@ func TestCentreRaisesAndClosesAlarms(t *testing.T) {
 	centre.waitForMetric(t, `gonogo_open_alarms{alarm="failed"} 1`)
 	acknowledged, err := centre.AcknowledgeAlarms(t.Context(), opened.ID, 2)
 	require.NoError(t, err)
-	require.Equal(t, "acknowledged_by", acknowledged.AcknowledgedBy, "default")
+	require.Equal(t, "default", acknowledged.AcknowledgedBy, "acknowledged_by")
 	waitForAlarms()
 
 	_, err = members[0].ListAlarms(t.Context(), 0)
-	require.Equal(t, "error at a station", client.GetErrorCode(err), client.CodeNotFound)
+	require.Equal(t, client.CodeNotFound, client.GetErrorCode(err), "error at a station")
 }
 
 func TestCentreExportsWhatTheAlertsAndItsManualName(t *testing.T) {
@@ -183,10 +183,10 @@ func TestCentreExportsWhatTheAlertsAndItsManualName(t *testing.T) {
 	manual, manualErr := os.ReadFile("../../../docs/operating/centre.md")
 	require.NoError(t, errors.Join(alertsErr, manualErr))
 	for _, name := range regexp.MustCompile(`gonogo_\w+`).FindAllString(string(alerts), -1) {
-		require.Equal(t, name+" is exported", strings.Contains(page, "\n"+name), true)
+		require.True(t, strings.Contains(page, "\n"+name), name+" is exported")
 	}
 	for _, match := range regexp.MustCompile(`# TYPE gonogo_centre_(\w+)`).FindAllStringSubmatch(page, -1) {
-		require.Equal(t, match[1]+" is documented", strings.Contains(string(manual), "`"+match[1]), true)
+		require.True(t, strings.Contains(string(manual), "`"+match[1]), match[1]+" is documented")
 	}
 }
 
@@ -195,7 +195,7 @@ func TestCentreKeepsTheNamesOfADecisionsTime(t *testing.T) {
 	members, centres := startFleetWithCentres(t, false)
 	centre := centres[0]
 	members[0].openVetoed(t, "before", "s1", "s2")
-	require.WaitUntil(t, "the centre has the decision", func() bool { return len(centre.exportMembersColumn(t, "s1")) == 1 })
+	testutil.WaitUntil(t, "the centre has the decision", func() bool { return len(centre.exportMembersColumn(t, "s1")) == 1 })
 	declared, err := fleet.Load(centre.config.FleetFile)
 	require.NoError(t, err)
 	changed := slices.Delete(slices.Clone(declared.Stations()), 2, 3)
@@ -206,10 +206,10 @@ func TestCentreKeepsTheNamesOfADecisionsTime(t *testing.T) {
 	centre.stop(t)
 	centre = startStation(t, centre.config)
 	members[0].openVetoed(t, "after", "s1")
-	require.WaitUntil(t, "the centre has both decisions", func() bool {
+	testutil.WaitUntil(t, "the centre has both decisions", func() bool {
 		return slices.Equal(centre.exportMembersColumn(t, "renamed"), []string{"s0 s1 s2", "s0 renamed"})
 	})
-	require.Equal(t, "export for the removed station", centre.exportMembersColumn(t, "s2"), []string{"s0 s1 s2"})
+	require.Equal(t, []string{"s0 s1 s2"}, centre.exportMembersColumn(t, "s2"), "export for the removed station")
 }
 
 // startCentreOnStalledDisk restarts a centre whose history cannot flush its log until isStalled is cleared.
@@ -227,7 +227,7 @@ func startCentreOnStalledDisk(t *testing.T, config Config, options Options) (isS
 		return nil
 	}))
 	go func() { result <- Run(t.Context(), config, options) }()
-	require.WaitUntil(t, "a flush has stalled", isWaiting.Load)
+	testutil.WaitUntil(t, "a flush has stalled", isWaiting.Load)
 	return isStalled, result
 }
 
@@ -244,11 +244,11 @@ func TestCentreThatWaitsForItsDiskStopsOnSIGTERM(t *testing.T) {
 	signals := make(chan os.Signal, 1)
 	isStalled, exited := startCentreOnStalledDisk(t, config, Options{Signals: signals})
 	signals <- syscall.SIGTERM
-	require.WaitUntil(t, "the centre has exited", func() bool { return len(exited) > 0 })
-	require.ErrorIs(t, "error", <-exited, errStoppedWhileOpening)
+	testutil.WaitUntil(t, "the centre has exited", func() bool { return len(exited) > 0 })
+	require.ErrorIs(t, <-exited, errStoppedWhileOpening, "error")
 
 	isStalled.Store(false)
-	require.WaitUntil(t, "the abandoned history is closed and opens again", func() bool {
+	testutil.WaitUntil(t, "the abandoned history is closed and opens again", func() bool {
 		history, err := database.Open(database.Options{Directory: filepath.Join(config.DataDirectory, centreDirectoryName)})
 		return err == nil && history.Close() == nil
 	})
@@ -268,7 +268,7 @@ func TestSIGHUPDuringTheStartIsApplied(t *testing.T) {
 	centre, err := client.New(client.Config{Address: (<-listening).String(), Token: token})
 	require.NoError(t, err)
 	defer centre.Close()
-	require.WaitUntil(t, "the centre lists the 2 remaining stations", func() bool {
+	testutil.WaitUntil(t, "the centre lists the 2 remaining stations", func() bool {
 		listed, err := centre.ListStations(t.Context())
 		require.NoError(t, err)
 		return len(listed.Stations) == 2

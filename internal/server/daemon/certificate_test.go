@@ -7,8 +7,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/pelham-grid/gonogo/client"
-	"github.com/pelham-grid/gonogo/internal/require"
 )
 
 func TestStationWithAnExpiredCertificateRunsAndIsNotReady(t *testing.T) {
@@ -41,7 +42,7 @@ func TestReloadNeverReplacesAValidCertificateByAnExpiredOne(t *testing.T) {
 	require.ErrorContains(t, certificate.reload(), "expired")
 	served, err := os.ReadFile(config.GetServedCertificateFile())
 	require.NoError(t, err)
-	require.Equal(t, "served certificate", []any{served, certificate.getExpirySeconds(), certificate.getFault()}, []any{first, float64(notAfter.Unix()), nil})
+	require.Equal(t, []any{first, float64(notAfter.Unix()), nil}, []any{served, certificate.getExpirySeconds(), certificate.getFault()}, "served certificate")
 
 	now = notAfter.Add(time.Second)
 	require.ErrorContains(t, certificate.getFault(), "expired")

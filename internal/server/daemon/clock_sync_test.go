@@ -6,9 +6,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
-
-	"github.com/pelham-grid/gonogo/internal/require"
 )
 
 // The states are those that each daemon's source passes to adjtimex. The kernel adds 500 µs a second to Maxerror.
@@ -26,7 +25,7 @@ func TestIsSynchronized(t *testing.T) {
 		"timesyncd after a step":  {unix.Timex{Status: unix.STA_NANO, Maxerror: 500}, true},
 		"timesyncd slewing":       {unix.Timex{Status: unix.STA_PLL | unix.STA_NANO, Maxerror: 500, Offset: 1e6}, true},
 	} {
-		require.Equal(t, name, isSynchronized(&test.state), test.expected)
+		require.Equal(t, test.expected, isSynchronized(&test.state), name)
 	}
 }
 

@@ -4,7 +4,7 @@ import (
 	"path/filepath"
 	"testing"
 
-	"github.com/pelham-grid/gonogo/internal/require"
+	"github.com/stretchr/testify/require"
 )
 
 func TestConfigNumbersAreDecimalOrRefused(t *testing.T) {
@@ -15,7 +15,7 @@ func TestConfigNumbersAreDecimalOrRefused(t *testing.T) {
 		t.Run(text, func(t *testing.T) {
 			config, err := loadConfigText(t, t.TempDir(), minimalConfig+text+"\ndefault_risk: 1e-3\n")
 			require.NoError(t, err)
-			require.Equal(t, "retention and risk", []any{config.RetentionDays, config.DefaultRisk}, []any{365, 0.001})
+			require.Equal(t, []any{365, 0.001}, []any{config.RetentionDays, config.DefaultRisk}, "retention and risk")
 		})
 	}
 	for _, text := range []string{
@@ -34,5 +34,5 @@ func TestConfigKeepsTextThatLooksNumeric(t *testing.T) {
 	config, err := loadConfigText(t, t.TempDir(), "station: 007\nfleet_file: 1.10\nkey_file: 0x1f\ndata_directory: 0123\n")
 	require.NoError(t, err)
 	actual := []string{config.Station, filepath.Base(config.FleetFile), filepath.Base(config.KeyFile), filepath.Base(config.DataDirectory)}
-	require.Equal(t, "name and paths", actual, []string{"007", "1.10", "0x1f", "0123"})
+	require.Equal(t, []string{"007", "1.10", "0x1f", "0123"}, actual, "name and paths")
 }

@@ -9,7 +9,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/pelham-grid/gonogo/internal/require"
+	"github.com/stretchr/testify/require"
+
 	"github.com/pelham-grid/gonogo/internal/storage/store"
 )
 
@@ -50,7 +51,7 @@ func TestConfigVariantsLoadAlike(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			config, err := loadConfigText(t, directory, text)
 			require.NoError(t, err)
-			require.Equal(t, "config", config, expected)
+			require.Equal(t, expected, config, "config")
 		})
 	}
 }
@@ -90,10 +91,10 @@ func TestSampleConfigShowsTheDefaults(t *testing.T) {
 	require.NoError(t, err)
 	defaults := DefaultConfig()
 	defaults.DataDirectory = config.DataDirectory
-	require.Equal(t, "settings", config.getSettings(), defaults.getSettings())
-	require.Equal(t, "log", config.Log, defaults.Log)
-	require.Equal(t, "API address", config.API.ListenAddress, defaults.API.ListenAddress)
-	require.Equal(t, "token file", config.GetTokenFile(), defaults.GetTokenFile())
+	require.Equal(t, defaults.getSettings(), config.getSettings(), "settings")
+	require.Equal(t, defaults.Log, config.Log, "log")
+	require.Equal(t, defaults.API.ListenAddress, config.API.ListenAddress, "API address")
+	require.Equal(t, defaults.GetTokenFile(), config.GetTokenFile(), "token file")
 }
 
 func TestCheckConfigReadsNamedFiles(t *testing.T) {
@@ -136,7 +137,7 @@ func TestStationNameKeepsItsSourceText(t *testing.T) {
 	for text, expected := range map[string]string{"007": "007", "1.50": "1.50", "True": "True", "0x1F": "0x1F", `"Plant #2"`: "Plant #2"} {
 		config, err := loadConfigText(t, t.TempDir(), strings.Replace(minimalConfig, "s0", text, 1))
 		require.NoError(t, err)
-		require.Equal(t, "station", config.Station, expected)
+		require.Equal(t, expected, config.Station, "station")
 	}
 }
 

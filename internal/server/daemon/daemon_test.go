@@ -22,12 +22,13 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"github.com/stretchr/testify/require"
 
 	"github.com/pelham-grid/gonogo/client"
 	"github.com/pelham-grid/gonogo/internal/base/clock"
+	"github.com/pelham-grid/gonogo/internal/base/testutil"
 	"github.com/pelham-grid/gonogo/internal/domain/fleet"
 	"github.com/pelham-grid/gonogo/internal/domain/fleet/fleettest"
-	"github.com/pelham-grid/gonogo/internal/require"
 	"github.com/pelham-grid/gonogo/internal/server/api/apitest"
 	"github.com/pelham-grid/gonogo/internal/storage/store"
 )
@@ -164,7 +165,7 @@ func (s *testStation) getPage(t *testing.T, path string) (status int, body strin
 func (s *testStation) waitForMetric(t *testing.T, pattern string) {
 	t.Helper()
 	line := regexp.MustCompile("(?m)^" + pattern + "$")
-	require.WaitUntil(t, "the metrics show "+pattern, func() bool {
+	testutil.WaitUntil(t, "the metrics show "+pattern, func() bool {
 		_, body := s.getPage(t, "/metrics")
 		return line.MatchString(body)
 	})
@@ -207,7 +208,7 @@ func startReadyStations(t *testing.T, configs []Config) []*testStation {
 		stations = append(stations, startStation(t, config))
 	}
 	for _, station := range stations {
-		require.WaitUntil(t, station.config.Station+" is ready", func() bool { return station.CheckReady(t.Context()) == nil })
+		testutil.WaitUntil(t, station.config.Station+" is ready", func() bool { return station.CheckReady(t.Context()) == nil })
 	}
 	return stations
 }
@@ -224,8 +225,8 @@ func requireExecution(t *testing.T, executed <-chan string, opened client.Decisi
 	t.Helper()
 	select {
 	case id := <-executed:
-		require.Equal(t, "executed decision", id, opened.ID)
-		require.Equal(t, "execution before execute_at", time.Now().Before(opened.ExecuteAt), false)
+		require.Equal(t, opened.ID, id, "executed decision")
+		require.False(t, time.Now().Before(opened.ExecuteAt), "execution before execute_at")
 	case <-time.After(max(time.Until(opened.ExecuteAt), 0) + testTimeout):
 		t.Fatalf("timeout waiting for the execution of %s at %v", opened.ID, opened.ExecuteAt)
 	}
@@ -260,17 +261,17 @@ func TestGroupExecutesThroughDrainAndKeepsOutcomeOverRestart(t *testing.T) {
 	for _, station := range stations {
 		page, err := station.List(t.Context(), client.ListRequest{})
 		require.NoError(t, err)
-		require.Equal(t, "listed count", len(page.Decisions), 1)
+		require.Equal(t, 1, len(page.Decisions), "listed count")
 		stored, err := station.Get(t.Context(), opened.ID, 0)
 		require.NoError(t, err)
-		require.Equal(t, "outcome", stored.Outcome, client.OutcomeGo)
-		require.Equal(t, "execution", stored.Execution, client.ExecutionExecuted)
-		require.Equal(t, "result", stored.Result, client.ResultSwitched)
+		require.Equal(t, client.OutcomeGo, stored.Outcome, "outcome")
+		require.Equal(t, client.ExecutionExecuted, stored.Execution, "execution")
+		require.Equal(t, client.ResultSwitched, stored.Result, "result")
 	}
-	require.WaitUntil(t, "s0 is ready", func() bool { return stations[0].CheckReady(t.Context()) == nil })
+	testutil.WaitUntil(t, "s0 is ready", func() bool { return stations[0].CheckReady(t.Context()) == nil })
 	repeated, err := stations[0].Open(t.Context(), request)
 	require.NoError(t, err)
-	require.Equal(t, "ID for a repeated idempotency key", repeated.ID, opened.ID)
+	require.Equal(t, opened.ID, repeated.ID, "ID for a repeated idempotency key")
 }
 
 func TestOpenWaitsForTheDiskWhileTheStationAnswers(t *testing.T) {
@@ -299,9 +300,9 @@ func TestOpenWaitsForTheDiskWhileTheStationAnswers(t *testing.T) {
 				opened, err = station.Open(t.Context(), request)
 				result <- err
 			}()
-			require.WaitUntil(t, "the station writes the decision", fault.Load)
+			testutil.WaitUntil(t, "the station writes the decision", fault.Load)
 			station.waitForMetric(t, test.metric)
-			require.Equal(t, "answers before the sync", len(result), 0)
+			require.Zero(t, len(result), "answers before the sync")
 			fault.Store(false)
 			require.NoError(t, <-result)
 			requireExecution(t, executed, opened)
@@ -319,8 +320,8 @@ func TestSecondSignalInterruptsDrain(t *testing.T) {
 	station.signals <- syscall.SIGTERM
 	station.waitForMetric(t, "gonogo_draining 1")
 	station.signals <- syscall.SIGINT
-	require.Equal(t, "result is ErrInterrupted", errors.Is(station.waitForExit(t), ErrInterrupted), true)
-	require.WaitUntil(t, "the store is closed", func() bool {
+	require.True(t, errors.Is(station.waitForExit(t), ErrInterrupted), "result is ErrInterrupted")
+	testutil.WaitUntil(t, "the store is closed", func() bool {
 		reopened, _, err := store.Open(store.Options{Directory: station.config.DataDirectory, Station: 1})
 		return err == nil && reopened.Close() == nil
 	})
@@ -335,7 +336,7 @@ func TestReloadReplacesGoodFilesAndKeepsBadOnesOut(t *testing.T) {
 		_, err := station.Plan(t.Context(), client.PlanRequest{Members: []string{"s2"}})
 		return client.GetErrorCode(err)
 	}
-	require.Equal(t, "error for an undeclared member", planWithNewStation(), client.CodeInvalid)
+	require.Equal(t, client.CodeInvalid, planWithNewStation(), "error for an undeclared member")
 
 	require.NoError(t, os.WriteFile(configs[0].FleetFile, []byte("garbage"), 0o600))
 	station.signals <- syscall.SIGHUP
@@ -355,7 +356,7 @@ func TestReloadReplacesGoodFilesAndKeepsBadOnesOut(t *testing.T) {
 	require.NoError(t, os.WriteFile(configs[0].GetTokenFile(), []byte(station.token), 0o600))
 	station.signals <- syscall.SIGHUP
 	station.waitForMetric(t, "gonogo_last_reload_successful 1")
-	require.Equal(t, "error for the old token", planWithNewStation(), client.CodeUnauthorized)
+	require.Equal(t, client.CodeUnauthorized, planWithNewStation(), "error for the old token")
 }
 
 func TestReloadReplacesCertificate(t *testing.T) {
@@ -370,24 +371,24 @@ func TestReloadReplacesCertificate(t *testing.T) {
 		_, err = secure.GetStatus(t.Context())
 		return err == nil
 	}
-	require.Equal(t, "first certificate is served", isTrusted(), true)
+	require.True(t, isTrusted(), "first certificate is served")
 	pool = writeCertificate(t, &configs[0], time.Now().Add(time.Hour))
-	require.Equal(t, "second certificate is served before the reload", isTrusted(), false)
+	require.False(t, isTrusted(), "second certificate is served before the reload")
 	station.signals <- syscall.SIGHUP
-	require.WaitUntil(t, "the second certificate is served", isTrusted)
+	testutil.WaitUntil(t, "the second certificate is served", isTrusted)
 }
 
 func TestDefaultsAndMetrics(t *testing.T) {
 	t.Parallel()
 	configs, declared := createFleet(t, 2)
 	station := startStation(t, configs[0])
-	require.Equal(t, "UDP address", station.udpAddress, declared[0].Address)
+	require.Equal(t, declared[0].Address, station.udpAddress, "UDP address")
 	info, err := os.Stat(configs[0].GetTokenFile())
 	require.NoError(t, err)
-	require.Equal(t, "token file mode", info.Mode().Perm(), 0o600)
+	require.EqualValues(t, 0o600, info.Mode().Perm(), "token file mode")
 	status, _ := station.getPage(t, "/debug/pprof/")
-	require.Equal(t, "pprof status", status, http.StatusNotFound)
-	require.Equal(t, "second Run is ErrLocked", errors.Is(Run(t.Context(), configs[0], Options{}), store.ErrLocked), true)
+	require.Equal(t, http.StatusNotFound, status, "pprof status")
+	require.True(t, errors.Is(Run(t.Context(), configs[0], Options{}), store.ErrLocked), "second Run is ErrLocked")
 
 	unknownPeer, err := net.Dial("udp", station.udpAddress.String())
 	require.NoError(t, err)
@@ -406,9 +407,9 @@ func TestDefaultsAndMetrics(t *testing.T) {
 	// TestCentreExportsWhatTheAlertsAndItsManualName covers the rest of the file.
 	stationAlerts, _, _ := strings.Cut(string(alerts), "- name: gonogo-centre")
 	for _, name := range regexp.MustCompile(`gonogo_\w+`).FindAllString(stationAlerts, -1) {
-		require.Equal(t, name+" is exported", strings.Contains(page, "\n"+name), true)
+		require.True(t, strings.Contains(page, "\n"+name), name+" is exported")
 	}
 	for _, match := range regexp.MustCompile(`# TYPE gonogo_(\w+)`).FindAllStringSubmatch(page, -1) {
-		require.Equal(t, match[1]+" is documented", strings.Contains(string(manual), "`"+match[1]), true)
+		require.True(t, strings.Contains(string(manual), "`"+match[1]), match[1]+" is documented")
 	}
 }

@@ -4,9 +4,11 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/pelham-grid/gonogo/client"
+	"github.com/pelham-grid/gonogo/internal/base/testutil"
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
-	"github.com/pelham-grid/gonogo/internal/require"
 	"github.com/pelham-grid/gonogo/internal/server/api/apitest"
 	"github.com/pelham-grid/gonogo/internal/station/engine"
 )
@@ -17,7 +19,7 @@ func TestLateRefusalReachesTheOpeningCall(t *testing.T) {
 	d := &driver{answers: map[decision.ID]*pendingAnswer{id: pending}}
 	d.deliverAnswers([]engine.Answer{{ID: decision.ID{2}}, {ID: id, Err: refusal}})
 	_, err := d.waitForAnswer(t.Context(), id, pending)
-	require.Equal(t, "error and waiter count", []any{err, len(d.answers)}, []any{refusal, 0})
+	require.Equal(t, []any{refusal, 0}, []any{err, len(d.answers)}, "error and waiter count")
 }
 
 func TestMemberWhoseControllerLeftHoldsTheGroupBack(t *testing.T) {
@@ -38,14 +40,14 @@ func requireNoGoAfterControllerFault(t *testing.T, injectFault func(*client.Stre
 	stations[1].waitForMetric(t, "gonogo_controllers 0")
 	opened, err := stations[0].Open(t.Context(), stations[0].makeOpenRequest(t, "s1"))
 	require.NoError(t, err)
-	require.WaitUntil(t, "s1 has voted", func() bool {
+	testutil.WaitUntil(t, "s1 has voted", func() bool {
 		_, err := stations[1].Vote(t.Context(), opened.ID, client.VoteYes)
 		return err == nil
 	})
 	for index, station := range stations {
 		decided := apitest.WaitForSavedOutcome(t, station.Client, opened.ID)
-		require.Equal(t, "outcome", decided.Outcome, client.OutcomeNoGo)
-		require.Equal(t, "blames its own controller", decided.Reason == client.ReasonNoController, index == 1)
+		require.Equal(t, client.OutcomeNoGo, decided.Outcome, "outcome")
+		require.Equal(t, index == 1, decided.Reason == client.ReasonNoController, "blames its own controller")
 	}
 }
 
@@ -62,5 +64,5 @@ func TestClockStepAfterGoDoesNotDropExecute(t *testing.T) {
 	requireExecution(t, executed, opened)
 	confirmed, err := stations[1].WaitForConfirmation(t.Context(), opened.ID)
 	require.NoError(t, err)
-	require.Equal(t, "confirmation", confirmed.Confirmation, client.ConfirmationCompleted)
+	require.Equal(t, client.ConfirmationCompleted, confirmed.Confirmation, "confirmation")
 }

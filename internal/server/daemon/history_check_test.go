@@ -6,11 +6,13 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/pelham-grid/gonogo/client"
+	"github.com/pelham-grid/gonogo/internal/base/testutil"
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
 	"github.com/pelham-grid/gonogo/internal/domain/fleet"
 	"github.com/pelham-grid/gonogo/internal/domain/protocol"
-	"github.com/pelham-grid/gonogo/internal/require"
 	"github.com/pelham-grid/gonogo/internal/storage/store"
 )
 
@@ -37,13 +39,13 @@ func TestExportAtAReplacedDiskFailsAndAtANewStationSucceeds(t *testing.T) {
 	exportHistory := func(station *testStation, filter client.Filter) error {
 		return station.Export(t.Context(), filter, client.FormatCSV, &strings.Builder{})
 	}
-	require.WaitUntil(t, "the export of s1 names its lack", func() bool {
+	testutil.WaitUntil(t, "the export of s1 names its lack", func() bool {
 		err := exportHistory(stations[1], client.Filter{})
 		return err != nil && strings.Contains(err.Error(), "lacks decisions that another node holds")
 	})
 	page, err := stations[1].List(t.Context(), client.ListRequest{})
 	require.NoError(t, err)
-	require.Equal(t, "Incomplete is set", page.Incomplete != "", true)
-	require.WaitUntil(t, "s1 exports the time after the loss", func() bool { return exportHistory(stations[1], client.Filter{Since: time.Now()}) == nil })
-	require.WaitUntil(t, "s2 exports its history", func() bool { return exportHistory(stations[2], client.Filter{}) == nil })
+	require.True(t, page.Incomplete != "", "Incomplete is set")
+	testutil.WaitUntil(t, "s1 exports the time after the loss", func() bool { return exportHistory(stations[1], client.Filter{Since: time.Now()}) == nil })
+	testutil.WaitUntil(t, "s2 exports its history", func() bool { return exportHistory(stations[2], client.Filter{}) == nil })
 }

@@ -15,13 +15,14 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"github.com/stretchr/testify/require"
 
 	"github.com/pelham-grid/gonogo/client"
+	"github.com/pelham-grid/gonogo/internal/base/testutil"
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
 	"github.com/pelham-grid/gonogo/internal/domain/fleet"
 	"github.com/pelham-grid/gonogo/internal/domain/fleet/fleettest"
 	"github.com/pelham-grid/gonogo/internal/domain/protocol"
-	"github.com/pelham-grid/gonogo/internal/require"
 	"github.com/pelham-grid/gonogo/internal/storage/store"
 )
 
@@ -63,7 +64,7 @@ func TestHistoryKeepsTheNamesOfItsTime(t *testing.T) {
 	declared[1].Name = "renamed"
 	fleettest.Save(t, configs[0].FleetFile, declared[:2])
 	station.signals <- syscall.SIGHUP
-	require.WaitUntil(t, "the new name is stored", func() bool {
+	testutil.WaitUntil(t, "the new name is stored", func() bool {
 		_, err := station.List(t.Context(), client.ListRequest{Filter: client.Filter{Member: "renamed"}})
 		return err == nil
 	})
@@ -73,7 +74,7 @@ func TestHistoryKeepsTheNamesOfItsTime(t *testing.T) {
 	for range 2 {
 		decomposedOldName := strings.Replace(oldName, "É", "E\u0301", 1)
 		for member, expected := range map[string][]string{decomposedOldName: {before}, removedName: {before}, "renamed": {before, after}} {
-			require.Equal(t, "export for "+member, station.exportMembersColumn(t, member), expected)
+			require.Equal(t, expected, station.exportMembersColumn(t, member), "export for "+member)
 		}
 		station.cancel()
 		require.NoError(t, station.waitForExit(t))
@@ -88,7 +89,7 @@ func TestRepeatedOpenIsMarked(t *testing.T) {
 	first, firstErr := station.Open(t.Context(), request)
 	second, secondErr := station.Open(t.Context(), request)
 	require.NoError(t, errors.Join(firstErr, secondErr))
-	require.Equal(t, "answers", []any{first.Repeated, second.Repeated, second.ID}, []any{false, true, first.ID})
+	require.Equal(t, []any{false, true, first.ID}, []any{first.Repeated, second.Repeated, second.ID}, "answers")
 }
 
 func TestFullDiskIsNamedAndHistoryStaysReadable(t *testing.T) {
@@ -100,14 +101,14 @@ func TestFullDiskIsNamedAndHistoryStaysReadable(t *testing.T) {
 	laterRequest.IdempotencyKey = "order-2"
 	station.isFull.Store(true)
 	go func() { _, _ = station.Open(t.Context(), request) }() // Its write fails until the test ends.
-	require.WaitUntil(t, "the status names the full disk", func() bool {
+	testutil.WaitUntil(t, "the status names the full disk", func() bool {
 		status, err := station.GetStatus(t.Context())
 		return err == nil && !status.Ready && strings.HasPrefix(status.DiskFault, "the disk is full")
 	})
 	station.waitForMetric(t, "gonogo_disk_faulty 1")
 	_, err := station.Open(t.Context(), laterRequest)
-	require.Equal(t, "error of Open with a full disk", client.GetErrorCode(err), client.CodeUnavailable)
-	require.Equal(t, "export", station.exportMembersColumn(t, "s1"), []string{"s0 s1"})
+	require.Equal(t, client.CodeUnavailable, client.GetErrorCode(err), "error of Open with a full disk")
+	require.Equal(t, []string{"s0 s1"}, station.exportMembersColumn(t, "s1"), "export")
 	station.isFull.Store(false)
 }
 
@@ -146,14 +147,14 @@ func seedArchive(t *testing.T, config Config) (ids []string) {
 		}
 		previousTableCount := tableCount.Load()
 		require.NoError(t, stored.Write(&batch))
-		require.WaitUntil(t, "the archiver writes a table", func() bool { return tableCount.Load() > previousTableCount })
+		testutil.WaitUntil(t, "the archiver writes a table", func() bool { return tableCount.Load() > previousTableCount })
 	}
 	require.NoError(t, stored.Close())
 	stored = openStore()
 	archiveReadCount.Store(0)
 	_, isFound, err := stored.FindRecord(makeID(oldCount - 1))
 	require.NoError(t, errors.Join(err, stored.Close()))
-	require.Equal(t, "the oldest decisions are read from the archive", isFound && archiveReadCount.Load() > 0, true)
+	require.True(t, isFound && archiveReadCount.Load() > 0, "the oldest decisions are read from the archive")
 	for index := range oldCount {
 		ids = append(ids, makeID(index).String())
 	}
@@ -175,7 +176,7 @@ func TestStalledArchiveReadStopsOnlyTheRequestsThatNeedIt(t *testing.T) {
 	}
 	opened, err := stations[1].Open(t.Context(), stations[1].makeOpenRequest(t, "s0", "s2"))
 	require.NoError(t, err)
-	require.WaitUntil(t, "s0 has voted", func() bool {
+	testutil.WaitUntil(t, "s0 has voted", func() bool {
 		current, err := stations[0].Get(t.Context(), opened.ID, 0)
 		return err == nil && current.Vote == client.VoteYes
 	})
@@ -188,14 +189,14 @@ func TestStalledArchiveReadStopsOnlyTheRequestsThatNeedIt(t *testing.T) {
 			break
 		}
 	}
-	require.Equal(t, "error of a get", client.GetErrorCode(err), client.CodeUnavailable)
+	require.Equal(t, client.CodeUnavailable, client.GetErrorCode(err), "error of a get")
 	_, err = stations[0].List(t.Context(), client.ListRequest{})
-	require.Equal(t, "error of a list", client.GetErrorCode(err), client.CodeUnavailable)
+	require.Equal(t, client.CodeUnavailable, client.GetErrorCode(err), "error of a list")
 	for _, executed := range executions {
 		requireExecution(t, executed, opened)
 	}
 	stations[0].isReadStalled.Store(false)
-	require.WaitUntil(t, "the old decision is readable", func() bool {
+	testutil.WaitUntil(t, "the old decision is readable", func() bool {
 		stored, err := stations[0].Get(t.Context(), oldID, 0)
 		return err == nil && stored.Outcome == client.OutcomeNoGo
 	})

@@ -8,15 +8,17 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/pelham-grid/gonogo/client"
+	"github.com/pelham-grid/gonogo/internal/base/testutil"
 	"github.com/pelham-grid/gonogo/internal/domain/fleet/fleettest"
-	"github.com/pelham-grid/gonogo/internal/require"
 )
 
 // waitForReadinessOfFirstStation waits until the centre shows s0 as ready, or else with expectedReason.
 func (s *testStation) waitForReadinessOfFirstStation(t *testing.T, expectedReason string) {
 	t.Helper()
-	require.WaitUntil(t, "the centre's not_ready_reason of s0 is "+expectedReason, func() bool {
+	testutil.WaitUntil(t, "the centre's not_ready_reason of s0 is "+expectedReason, func() bool {
 		list, err := s.ListStations(t.Context())
 		require.NoError(t, err)
 		return slices.ContainsFunc(list.Stations, func(state client.StationState) bool {

@@ -12,11 +12,12 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/pelham-grid/gonogo/client"
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
 	"github.com/pelham-grid/gonogo/internal/domain/fleet"
 	"github.com/pelham-grid/gonogo/internal/domain/fleet/fleettest"
-	"github.com/pelham-grid/gonogo/internal/require"
 	"github.com/pelham-grid/gonogo/internal/station/engine"
 )
 
@@ -27,7 +28,7 @@ func TestSocketSendsFromFleetAddressUnlessBoundToAnother(t *testing.T) {
 		sender.sendDatagrams([]engine.Datagram{{Address: receiver.getLocalAddress(), Payload: []byte{1}}})
 		_, source, err := receiver.connection.ReadFromUDPAddrPort(make([]byte, 1))
 		require.NoError(t, err)
-		require.Equal(t, "source of a socket on "+listenAddress, source.Addr().String(), expected)
+		require.Equal(t, expected, source.Addr().String(), "source of a socket on "+listenAddress)
 	}
 }
 
@@ -84,7 +85,7 @@ func TestServiceUnitAgreesWithCheckConfig(t *testing.T) {
 		}
 	}
 	hidesPaths := regexp.MustCompile(`(?m)^(ProtectSystem|ProtectHome|PrivateTmp|DynamicUser|ReadOnlyPaths|InaccessiblePaths)=`)
-	require.Equal(t, "the setting that hides a data directory which CheckConfig accepts", hidesPaths.FindString(unit), "")
+	require.Zero(t, hidesPaths.FindString(unit), "the setting that hides a data directory which CheckConfig accepts")
 	timeout, err := time.ParseDuration(regexp.MustCompile(`TimeoutStartSec=(\d+m)in`).FindStringSubmatch(unit)[1])
 	if err != nil || timeout <= maxClockWaitUptime {
 		t.Errorf("TimeoutStartSec is %v (%v), expected more than %v", timeout, err, maxClockWaitUptime)
@@ -123,7 +124,7 @@ func TestStationSendsFromItsFleetAddress(t *testing.T) {
 	}()
 	_, source, err := peer.connection.ReadFromUDPAddrPort(make([]byte, 1))
 	require.NoError(t, err)
-	require.Equal(t, "source", source, netip.AddrPortFrom(stations[0].Address.Addr(), station.udpAddress.Port()))
+	require.Equal(t, netip.AddrPortFrom(stations[0].Address.Addr(), station.udpAddress.Port()), source, "source")
 }
 
 func TestClonesAreLoggedOncePerChange(t *testing.T) {
@@ -136,6 +137,5 @@ func TestClonesAreLoggedOncePerChange(t *testing.T) {
 		logClones(slog.New(slog.NewTextHandler(&output, nil)), declared, previous, current)
 		previous = current
 	}
-	require.Equal(t, "levels and stations", regexp.MustCompile(`ERROR|INFO|stations=.*`).FindAllString(output.String(), -1),
-		[]string{"ERROR", "stations=s1", "ERROR", "stations=s0,s1", "INFO"})
+	require.Equal(t, []string{"ERROR", "stations=s1", "ERROR", "stations=s0,s1", "INFO"}, regexp.MustCompile(`ERROR|INFO|stations=.*`).FindAllString(output.String(), -1), "levels and stations")
 }

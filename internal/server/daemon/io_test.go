@@ -7,8 +7,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/pelham-grid/gonogo/internal/base/clock"
-	"github.com/pelham-grid/gonogo/internal/require"
+	"github.com/pelham-grid/gonogo/internal/base/testutil"
 	"github.com/pelham-grid/gonogo/internal/station/engine"
 )
 
@@ -35,7 +37,7 @@ func TestSocketDeliversBatchesAndSkipsRefusedDatagrams(t *testing.T) {
 			}
 			datagrams[refusedIndex].Payload = make([]byte, 1<<17)
 			sender.sendDatagrams(datagrams)
-			require.Equal(t, "send errors", sender.sendErrors.Load(), 1)
+			require.EqualValues(t, 1, sender.sendErrors.Load(), "send errors")
 
 			next := 0
 			require.NoError(t, receiver.receiveBatches(func(count int) bool {
@@ -44,13 +46,13 @@ func TestSocketDeliversBatchesAndSkipsRefusedDatagrams(t *testing.T) {
 						next++
 					}
 					from, payload := receiver.getDatagram(index)
-					require.Equal(t, "source", from, sender.getLocalAddress())
-					require.Equal(t, "payload", string(payload), string(datagrams[next].Payload))
+					require.Equal(t, sender.getLocalAddress(), from, "source")
+					require.Equal(t, string(datagrams[next].Payload), string(payload), "payload")
 					next++
 				}
 				return next < len(datagrams)
 			}))
-			require.Equal(t, "allocations per send", testing.AllocsPerRun(10, func() { sender.sendDatagrams(datagrams[:2]) }), 0)
+			require.Zero(t, testing.AllocsPerRun(10, func() { sender.sendDatagrams(datagrams[:2]) }), "allocations per send")
 		})
 	}
 }
@@ -58,7 +60,7 @@ func TestSocketDeliversBatchesAndSkipsRefusedDatagrams(t *testing.T) {
 func TestSocketCountsKernelDrops(t *testing.T) {
 	socket := openTestSocket(t, "127.0.0.1:0")
 	require.NoError(t, socket.connection.SetReadBuffer(1))
-	require.WaitUntil(t, "the kernel drops a datagram", func() bool {
+	testutil.WaitUntil(t, "the kernel drops a datagram", func() bool {
 		socket.sendDatagrams([]engine.Datagram{{Address: socket.getLocalAddress(), Payload: make([]byte, 1200)}})
 		drops, err := socket.readKernelDrops()
 		require.NoError(t, err)
@@ -93,7 +95,7 @@ func TestTimerExpiresRepeatedlyAndNeverEarly(t *testing.T) {
 		timer.setExpiry(now, now+time.Hour)
 		timer.setExpiry(now, due)
 	})
-	require.Equal(t, "expiry count", count, expectedCount)
+	require.Equal(t, expectedCount, count, "expiry count")
 }
 
 func TestLogQueueDropsLinesInsteadOfBlocking(t *testing.T) {
@@ -110,5 +112,5 @@ func TestLogQueueDropsLinesInsteadOfBlocking(t *testing.T) {
 	}()
 	written, err := io.ReadAll(reader)
 	require.NoError(t, err)
-	require.Equal(t, "written and dropped lines", len(written)+int(queue.droppedLines.Load()), lineCount)
+	require.Equal(t, lineCount, len(written)+int(queue.droppedLines.Load()), "written and dropped lines")
 }

@@ -4,8 +4,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/pelham-grid/gonogo/client"
-	"github.com/pelham-grid/gonogo/internal/require"
 	"github.com/pelham-grid/gonogo/internal/server/api/apitest"
 )
 
@@ -20,7 +21,7 @@ func TestNoGoFollowsUnsavedOnceALateSyncEnds(t *testing.T) {
 	initiator.isStalled.Store(true)
 	atDeadline, err := initiator.WaitForOutcome(t.Context(), opened.ID)
 	require.NoError(t, err)
-	require.Equal(t, "outcome during the stall", atDeadline.Outcome, client.OutcomeUnsaved)
+	require.Equal(t, client.OutcomeUnsaved, atDeadline.Outcome, "outcome during the stall")
 	time.AfterFunc(200*time.Millisecond, func() { initiator.isStalled.Store(false) })
-	require.Equal(t, "outcome", apitest.WaitForSavedOutcome(t, initiator.Client, opened.ID).Outcome, client.OutcomeNoGo)
+	require.Equal(t, client.OutcomeNoGo, apitest.WaitForSavedOutcome(t, initiator.Client, opened.ID).Outcome, "outcome")
 }

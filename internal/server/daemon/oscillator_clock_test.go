@@ -4,9 +4,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
-
-	"github.com/pelham-grid/gonogo/internal/require"
 )
 
 func TestOscillatorClockIgnoresSlewAndCountsSuspend(t *testing.T) {
@@ -18,13 +17,13 @@ func TestOscillatorClockIgnoresSlewAndCountsSuspend(t *testing.T) {
 	)
 	for _, slew = range []time.Duration{0, 4 * time.Second, -4 * time.Second} {
 		raw += 2 * time.Minute
-		require.Equal(t, "time after a slew", oscillator.readTime(), raw)
+		require.Equal(t, raw, oscillator.readTime(), "time after a slew")
 	}
 	suspended = time.Hour
-	require.Equal(t, "time after a suspend", oscillator.readTime(), raw+time.Hour)
+	require.Equal(t, raw+time.Hour, oscillator.readTime(), "time after a suspend")
 	preemption = time.Second
 	reading := oscillator.readTime()
-	require.Equal(t, "time after a preemption between two readings", reading, raw+time.Hour)
+	require.Equal(t, raw+time.Hour, reading, "time after a preemption between two readings")
 }
 
 func TestRuntimeClockIsKernelMonotonicClock(t *testing.T) {

@@ -19,7 +19,7 @@ func NotifySignals() <-chan os.Signal {
 }
 
 // TuneRuntime sets up a process that runs one station, for few wakeups. The environment variable
-// GOMAXPROCS overrides its single processor. See journal/daemon.md.
+// GOMAXPROCS overrides its single processor. See journal/decisions/daemon.md.
 func TuneRuntime() {
 	if os.Getenv("GOMAXPROCS") == "" {
 		runtime.GOMAXPROCS(1)

@@ -5,10 +5,12 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/pelham-grid/gonogo/client"
+	"github.com/pelham-grid/gonogo/internal/base/testutil"
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
 	"github.com/pelham-grid/gonogo/internal/domain/protocol"
-	"github.com/pelham-grid/gonogo/internal/require"
 )
 
 func TestDenialCoversARetryInAnotherMembersQueue(t *testing.T) {
@@ -29,7 +31,7 @@ func TestDenialCoversARetryInAnotherMembersQueue(t *testing.T) {
 	var retryErr error
 	opening.Go(func() { retry, _, retryErr = opener.driver.Open(t.Context(), request) })
 	time.Sleep(10 * time.Millisecond) // The times of requests are compared in whole milliseconds.
-	require.WaitUntil(t, "the partner denies the action", func() bool {
+	testutil.WaitUntil(t, "the partner denies the action", func() bool {
 		state, err := partner.GetActionState(t.Context(), first)
 		return err == nil && state == client.ActionState{}
 	})
@@ -44,10 +46,10 @@ func TestDenialCoversARetryInAnotherMembersQueue(t *testing.T) {
 	default:
 		require.NoError(t, retryErr)
 		// The opener has stalled for so long that it counted as silent, so the partner withdraws from the retry.
-		require.WaitUntil(t, "the retry has ended", func() bool {
+		testutil.WaitUntil(t, "the retry has ended", func() bool {
 			retry, err = opener.driver.Get(t.Context(), retry.Spec.ID)
 			return err == nil && (retry.Group == protocol.GroupAllGo || retry.Group == protocol.GroupAllNoGo)
 		})
-		require.Equal(t, "group of the retry", retry.Group, protocol.GroupAllNoGo)
+		require.Equal(t, protocol.GroupAllNoGo, retry.Group, "group of the retry")
 	}
 }

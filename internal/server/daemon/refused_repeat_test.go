@@ -3,9 +3,11 @@ package daemon
 import (
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/pelham-grid/gonogo/internal/base/clock"
+	"github.com/pelham-grid/gonogo/internal/base/testutil"
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
-	"github.com/pelham-grid/gonogo/internal/require"
 	"github.com/pelham-grid/gonogo/internal/station/engine"
 )
 
@@ -26,7 +28,7 @@ func TestRelaysBusyIsFollowedByALookupOfTheCallersKey(t *testing.T) {
 				_, _, err := station.driver.Open(t.Context(), request)
 				result <- err
 			}()
-			require.WaitUntil(t, "the station writes the decision", station.isStalled.Load)
+			testutil.WaitUntil(t, "the station writes the decision", station.isStalled.Load)
 			require.NoError(t, station.driver.callEngine(func(clock.Now) error {
 				for id := range station.driver.answers {
 					station.driver.deliverAnswers([]engine.Answer{{ID: id, Err: busy}})
@@ -35,7 +37,7 @@ func TestRelaysBusyIsFollowedByALookupOfTheCallersKey(t *testing.T) {
 			}))
 			station.isStalled.Store(false)
 			err := <-result
-			require.Equal(t, "error code", decision.GetErrorCode(err), expected)
+			require.Equal(t, expected, decision.GetErrorCode(err), "error code")
 			require.ErrorContains(t, err, "a relay has no capacity")
 		})
 	}

@@ -6,11 +6,11 @@ import (
 	"time"
 
 	"github.com/pelham-grid/gonogo/client"
+	"github.com/pelham-grid/gonogo/internal/base/testutil"
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
 	"github.com/pelham-grid/gonogo/internal/domain/fleet"
 	"github.com/pelham-grid/gonogo/internal/domain/fleet/fleettest"
 	"github.com/pelham-grid/gonogo/internal/domain/protocol"
-	"github.com/pelham-grid/gonogo/internal/require"
 )
 
 func TestDecisionOfARelayOnlyHolderIsReportedAndFetched(t *testing.T) {
@@ -27,15 +27,15 @@ func TestDecisionOfARelayOnlyHolderIsReportedAndFetched(t *testing.T) {
 		Durable: protocol.Durable{Vote: protocol.VoteNo, Outcome: protocol.OutcomeNoGo}, Group: protocol.GroupAllNoGo, Finished: true,
 	})
 	stations := startReadyStations(t, configs)
-	require.WaitUntil(t, "the export of s1 names the decision", func() bool {
+	testutil.WaitUntil(t, "the export of s1 names the decision", func() bool {
 		err := stations[1].Export(t.Context(), client.Filter{}, client.FormatCSV, &strings.Builder{})
 		return err != nil && strings.Contains(err.Error(), id.String())
 	})
-	require.WaitUntil(t, "s1 fetches the decision", func() bool {
+	testutil.WaitUntil(t, "s1 fetches the decision", func() bool {
 		_, err := stations[1].Get(t.Context(), id.String(), 0)
 		return err == nil
 	})
-	require.WaitUntil(t, "the export of s1 succeeds with the decision", func() bool {
+	testutil.WaitUntil(t, "the export of s1 succeeds with the decision", func() bool {
 		var exported strings.Builder
 		return stations[1].Export(t.Context(), client.Filter{}, client.FormatCSV, &exported) == nil && strings.Contains(exported.String(), id.String())
 	})

@@ -9,10 +9,12 @@ import (
 	"syscall"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/pelham-grid/gonogo/client"
+	"github.com/pelham-grid/gonogo/internal/base/testutil"
 	"github.com/pelham-grid/gonogo/internal/domain/fleet"
 	"github.com/pelham-grid/gonogo/internal/domain/fleet/fleettest"
-	"github.com/pelham-grid/gonogo/internal/require"
 	"github.com/pelham-grid/gonogo/internal/server/access"
 	"github.com/pelham-grid/gonogo/internal/storage/store"
 )
@@ -22,7 +24,7 @@ func (s *testStation) waitForTokenCode(t *testing.T, secret string, expected cli
 	caller, err := client.New(client.Config{Address: s.apiAddress.String(), Token: secret})
 	require.NoError(t, err)
 	defer caller.Close()
-	require.WaitUntil(t, "the token's error code is "+string(expected), func() bool {
+	testutil.WaitUntil(t, "the token's error code is "+string(expected), func() bool {
 		_, err := caller.DescribeToken(t.Context())
 		return client.GetErrorCode(err) == expected && (err == nil) == (expected == "")
 	})
@@ -43,7 +45,7 @@ func TestReloadReplacesADeletedDefaultToken(t *testing.T) {
 	require.NoError(t, os.Remove(configs[0].GetTokenFile()))
 	station.signals <- syscall.SIGHUP
 	station.waitForTokenCode(t, station.token, client.CodeUnauthorized)
-	require.WaitUntil(t, "a new token is generated", func() bool {
+	testutil.WaitUntil(t, "a new token is generated", func() bool {
 		station.token, _ = loadToken(&configs[0])
 		return station.token != ""
 	})
@@ -86,7 +88,7 @@ func TestStalledSyncDelaysNoRevocationAndNoSignal(t *testing.T) {
 				require.NoError(t, err) // The drain may need no write.
 			}
 			node.isStalled.Store(false)
-			require.WaitUntil(t, "the store is closed", func() bool {
+			testutil.WaitUntil(t, "the store is closed", func() bool {
 				reopened, _, err := store.Open(store.Options{Directory: node.config.DataDirectory, Station: 1})
 				return err == nil && reopened.Close() == nil
 			})
@@ -134,7 +136,7 @@ func TestReloadMovesEveryStationToItsNewPort(t *testing.T) {
 	for index, station := range stations {
 		station.reloadFleet(t)
 		_, err := net.ListenUDP("udp", net.UDPAddrFromAddrPort(declared[index].Address))
-		require.ErrorIs(t, "binding the new port", err, syscall.EADDRINUSE)
+		require.ErrorIs(t, err, syscall.EADDRINUSE, "binding the new port")
 		executions = append(executions, station.runController(t))
 	}
 	// The stations still measure their new paths, so the plan for a given deadline can change between two calls.

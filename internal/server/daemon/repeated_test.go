@@ -3,9 +3,11 @@ package daemon
 import (
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/pelham-grid/gonogo/internal/base/clock"
+	"github.com/pelham-grid/gonogo/internal/base/testutil"
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
-	"github.com/pelham-grid/gonogo/internal/require"
 )
 
 func TestRepeatIsMarkedWhileItsDecisionIsBeingWritten(t *testing.T) {
@@ -15,23 +17,23 @@ func TestRepeatIsMarkedWhileItsDecisionIsBeingWritten(t *testing.T) {
 	member := stations[0]
 	first, isRepeat, err := member.driver.Open(t.Context(), request)
 	require.NoError(t, err)
-	require.Equal(t, "the first request is a repeat", isRepeat, false)
+	require.False(t, isRepeat, "the first request is a repeat")
 	member.armedFault.Store(&member.isStalled)
 	require.NoError(t, member.driver.callEngine(func(now clock.Now) error {
 		_ = member.driver.engine.Cancel(now, first.Spec.ID, "", "", &decision.Cancellation{}) // It votes NO, and waits for the other member.
 		return nil
 	}))
-	require.WaitUntil(t, "the station writes its vote", member.isStalled.Load)
+	testutil.WaitUntil(t, "the station writes its vote", member.isStalled.Load)
 	result := make(chan bool, 1)
 	go func() {
 		_, isRepeat, err := member.driver.Open(t.Context(), request)
 		result <- isRepeat && err == nil
 	}()
-	require.WaitUntil(t, "the second request waits for that write", func() bool {
+	testutil.WaitUntil(t, "the second request waits for that write", func() bool {
 		member.driver.mutex.Lock()
 		defer member.driver.mutex.Unlock()
 		return member.driver.answers[first.Spec.ID] != nil
 	})
 	member.isStalled.Store(false)
-	require.Equal(t, "the second request is a repeat", <-result, true)
+	require.True(t, <-result, "the second request is a repeat")
 }

@@ -8,9 +8,11 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/pelham-grid/gonogo/internal/base/clock"
+	"github.com/pelham-grid/gonogo/internal/base/testutil"
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
-	"github.com/pelham-grid/gonogo/internal/require"
 )
 
 // countBlockedCalls returns how many goroutines are blocked inside method of a driver, and how many of them at the engine's mutex.
@@ -44,14 +46,14 @@ func TestOneCostlyRequestAtATimeWaitsForTheEngine(t *testing.T) {
 			for range callerCount {
 				callers.Go(func() { call(t.Context()) })
 			}
-			require.WaitUntil(t, "every call of "+method+" is blocked", func() bool {
+			testutil.WaitUntil(t, "every call of "+method+" is blocked", func() bool {
 				blockedCount, atMutexCount = countBlockedCalls(method)
 				return blockedCount == callerCount
 			})
 			return nil
 		}))
 		callers.Wait()
-		require.Equal(t, "calls of "+method+" that wait for the engine's mutex", atMutexCount, 1)
+		require.Equal(t, 1, atMutexCount, "calls of "+method+" that wait for the engine's mutex")
 	}
 }
 
@@ -61,6 +63,6 @@ func TestHandoverOfExecuteOvertakesQueuedInputs(t *testing.T) {
 	d.queueMutex.Lock() // As a queue that never ends.
 	defer d.queueMutex.Unlock()
 	go func() { isDone <- d.DeliverExecute(t.Context(), decision.ID{1}, func(time.Time) error { return nil }) }()
-	require.WaitUntil(t, "the handover has returned", func() bool { return len(isDone) > 0 })
+	testutil.WaitUntil(t, "the handover has returned", func() bool { return len(isDone) > 0 })
 	require.NoError(t, <-isDone)
 }

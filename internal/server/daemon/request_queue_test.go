@@ -8,10 +8,12 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/pelham-grid/gonogo/client"
 	"github.com/pelham-grid/gonogo/internal/base/clock"
+	"github.com/pelham-grid/gonogo/internal/base/testutil"
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
-	"github.com/pelham-grid/gonogo/internal/require"
 )
 
 func TestDecisionExecutesWhileRequestsQueue(t *testing.T) {
@@ -20,7 +22,7 @@ func TestDecisionExecutesWhileRequestsQueue(t *testing.T) {
 	executions := []<-chan string{stations[0].runController(t), stations[1].runController(t)}
 	opened, err := stations[0].Open(t.Context(), stations[0].makeOpenRequest(t, "s1"))
 	require.NoError(t, err)
-	require.WaitUntil(t, "the second member has voted", func() bool {
+	testutil.WaitUntil(t, "the second member has voted", func() bool {
 		shown, err := stations[1].Get(t.Context(), opened.ID, 0)
 		return err == nil && shown.Vote == client.VoteYes
 	})
@@ -80,7 +82,7 @@ func TestCancellationThatOvertakesAQueuedRetryCoversIt(t *testing.T) {
 	request.Vote = client.VoteNo
 	vetoed, err := stations[0].Open(t.Context(), request)
 	require.NoError(t, err)
-	require.WaitUntil(t, "the second member knows of the veto", func() bool {
+	testutil.WaitUntil(t, "the second member knows of the veto", func() bool {
 		shown, err := stations[1].Get(t.Context(), vetoed.ID, 0)
 		return err == nil && shown.Group == client.GroupAllNoGo
 	})
@@ -92,7 +94,7 @@ func TestCancellationThatOvertakesAQueuedRetryCoversIt(t *testing.T) {
 		stations[0].driver.queueMutex.Lock()
 		defer stations[0].driver.queueMutex.Unlock()
 		caller.Go(func() { retry, retryErr = stations[0].Open(t.Context(), request) })
-		require.WaitUntil(t, "the retry is queued", func() bool {
+		testutil.WaitUntil(t, "the retry is queued", func() bool {
 			_, queuedCount := countBlockedCalls("Open")
 			return queuedCount == 1
 		})
@@ -102,5 +104,5 @@ func TestCancellationThatOvertakesAQueuedRetryCoversIt(t *testing.T) {
 	require.NoError(t, errors.Join(err, retryErr))
 	retry, err = stations[0].Get(t.Context(), retry.ID, testTimeout)
 	require.NoError(t, err)
-	require.Equal(t, "the retry's reason", retry.Reason, client.ReasonCancelled)
+	require.Equal(t, client.ReasonCancelled, retry.Reason, "the retry's reason")
 }

@@ -7,14 +7,16 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/pelham-grid/gonogo/client"
-	"github.com/pelham-grid/gonogo/internal/require"
+	"github.com/pelham-grid/gonogo/internal/base/testutil"
 	"github.com/pelham-grid/gonogo/internal/server/api/apitest"
 )
 
 func (s *testStation) waitForResolution(t *testing.T, id string) (found client.Decision) {
 	t.Helper()
-	require.WaitUntil(t, "the decision is resolved, and no alarm is open", func() bool {
+	testutil.WaitUntil(t, "the decision is resolved, and no alarm is open", func() bool {
 		status, err := s.GetStatus(t.Context())
 		require.NoError(t, err)
 		found, _ = s.Get(t.Context(), id, 0)
@@ -54,14 +56,14 @@ func TestResolutionReachesEveryMemberAndCentre(t *testing.T) {
 
 	request := client.ResolveRequest{Note: "checked on site", ManualResults: []client.ManualResult{{Station: "s1", Result: client.ResultSwitched}, {Station: "s2", Result: client.ResultFailed}}}
 	_, err := centres[1].Resolve(t.Context(), id, request)
-	require.Equal(t, "error at the observing centre", client.GetErrorCode(err), client.CodeForbidden)
+	require.Equal(t, client.CodeForbidden, client.GetErrorCode(err), "error at the observing centre")
 	resolved, err := centres[0].Resolve(t.Context(), id, request)
 	require.NoError(t, err)
 	expected := resolved.Resolution
-	require.Equal(t, "last undelivered member", expected.Undelivered[len(expected.Undelivered)-1], "s2")
+	require.Equal(t, "s2", expected.Undelivered[len(expected.Undelivered)-1], "last undelivered member")
 	expected.Undelivered = nil
-	require.WaitUntil(t, "a controller has the resolved event", func() bool { return len(resolvedEvents) > 0 })
-	require.Equal(t, "resolution in the event", (<-resolvedEvents).Decision.Resolution, expected)
+	testutil.WaitUntil(t, "a controller has the resolved event", func() bool { return len(resolvedEvents) > 0 })
+	require.Equal(t, expected, (<-resolvedEvents).Decision.Resolution, "resolution in the event")
 
 	// The centre gets the resolution back from the members, and delivers it to the one that was down.
 	centres[0].stop(t)
@@ -69,10 +71,10 @@ func TestResolutionReachesEveryMemberAndCentre(t *testing.T) {
 	centres[0], members[2] = startStation(t, centres[0].config), startStation(t, members[2].config)
 	for _, node := range append(members, centres...) {
 		found := node.waitForResolution(t, id)
-		require.Equal(t, "resolution and confirmation", []any{found.Resolution, found.Confirmation}, []any{expected, client.ConfirmationUnconfirmed})
+		require.Equal(t, []any{expected, client.ConfirmationUnconfirmed}, []any{found.Resolution, found.Confirmation}, "resolution and confirmation")
 		var export bytes.Buffer
 		require.NoError(t, node.Export(t.Context(), client.Filter{}, client.FormatCSV, &export))
 		cells := ",default@s3," + expected.ResolvedAt.Format("2006-01-02T15:04:05.000Z") + ",checked on site,s1,s2"
-		require.Equal(t, cells+" is exported", strings.Contains(export.String(), cells), true)
+		require.True(t, strings.Contains(export.String(), cells), cells+" is exported")
 	}
 }

@@ -4,7 +4,7 @@ import (
 	"testing"
 
 	"github.com/pelham-grid/gonogo/client"
-	"github.com/pelham-grid/gonogo/internal/require"
+	"github.com/pelham-grid/gonogo/internal/base/testutil"
 )
 
 // With 10 rounds, 20 uniform thresholds have fewer than 3 values with a probability below 1e-12.
@@ -13,7 +13,7 @@ func TestThresholdVariesBetweenDecisions(t *testing.T) {
 	station := startReadyFleet(t, 2)[0]
 	ids := make([]string, 20)
 	for index := range ids {
-		require.WaitUntil(t, "the request is admitted", func() bool {
+		testutil.WaitUntil(t, "the request is admitted", func() bool {
 			request := station.makeOpenRequest(t, "s1")
 			request.IdempotencyKey, request.Vote = "", client.VoteNo
 			opened, err := station.Open(t.Context(), request)
@@ -23,7 +23,7 @@ func TestThresholdVariesBetweenDecisions(t *testing.T) {
 	}
 	thresholds := map[int]bool{}
 	for _, id := range ids {
-		require.WaitUntil(t, "the decision can be inspected", func() bool {
+		testutil.WaitUntil(t, "the decision can be inspected", func() bool {
 			inspection, err := station.Inspect(t.Context(), id, 0)
 			if err == nil {
 				thresholds[inspection.Threshold] = true

@@ -4,8 +4,10 @@ import (
 	"os"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/pelham-grid/gonogo/client"
-	"github.com/pelham-grid/gonogo/internal/require"
+	"github.com/pelham-grid/gonogo/internal/base/testutil"
 )
 
 func TestFailedAlarmOnAFullDiskOutlastsTheProcess(t *testing.T) {
@@ -21,7 +23,7 @@ func TestFailedAlarmOnAFullDiskOutlastsTheProcess(t *testing.T) {
 	require.NoError(t, err)
 
 	full.isFull.Store(true)
-	require.WaitUntil(t, "s1 accepts the result", func() bool {
+	testutil.WaitUntil(t, "s1 accepts the result", func() bool {
 		_, err := other.ReportResult(t.Context(), opened.ID, client.ResultFailed)
 		return err == nil
 	})
@@ -34,8 +36,8 @@ func TestFailedAlarmOnAFullDiskOutlastsTheProcess(t *testing.T) {
 	restarted := startStation(t, full.config)
 	restored, err := restarted.Get(t.Context(), opened.ID, 0)
 	require.NoError(t, err)
-	require.Equal(t, "confirmation", []any{restored.Confirmation, restored.FailedBy}, []any{client.ConfirmationFailed, []string{"s1"}})
-	require.WaitUntil(t, "the saved alarm has left shared memory", func() bool {
+	require.Equal(t, []any{client.ConfirmationFailed, []string{"s1"}}, []any{restored.Confirmation, restored.FailedBy}, "confirmation")
+	testutil.WaitUntil(t, "the saved alarm has left shared memory", func() bool {
 		_, err := os.Stat(newUnsavedAlarmFile(&full.config, nil).path)
 		return os.IsNotExist(err)
 	})
@@ -49,7 +51,7 @@ func TestUnsavedAlarmFileFollowsTheDirectoryAndNotItsPath(t *testing.T) {
 	first, second := t.TempDir(), t.TempDir()
 	require.NoError(t, os.Symlink(first, second+"/link"))
 	expected := findPath(second, first)
-	require.Equal(t, "file for a relative path", findPath(first, "."), expected)
-	require.Equal(t, "file for a symbolic link", findPath(second, "link"), expected)
-	require.Equal(t, "another directory shares the file", findPath(second, ".") == expected, false)
+	require.Equal(t, expected, findPath(first, "."), "file for a relative path")
+	require.Equal(t, expected, findPath(second, "link"), "file for a symbolic link")
+	require.False(t, findPath(second, ".") == expected, "another directory shares the file")
 }

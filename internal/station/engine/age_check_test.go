@@ -7,8 +7,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
-	"github.com/pelham-grid/gonogo/internal/require"
 	"github.com/pelham-grid/gonogo/internal/testbed/scenario"
 	"github.com/pelham-grid/gonogo/internal/testbed/sim"
 )
@@ -166,7 +167,7 @@ func TestRandomTowerPauseProvenAfterExecutionRaisesAlarm(t *testing.T) {
 		f.hooks.OnSend = nil
 		f.advance(3 * time.Minute)
 		for _, member := range trial.local {
-			require.Equal(f.t, "execution", f.getView(member, trial.id).Execution, decision.ExecutionMissed)
+			require.Equal(f.t, decision.ExecutionMissed, f.getView(member, trial.id).Execution, "execution")
 		}
 	})
 }

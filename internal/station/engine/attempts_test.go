@@ -4,9 +4,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
 	"github.com/pelham-grid/gonogo/internal/domain/protocol"
-	"github.com/pelham-grid/gonogo/internal/require"
 	"github.com/pelham-grid/gonogo/internal/testbed/scenario"
 )
 
@@ -23,7 +24,7 @@ func TestRestartWithSlowClockProvesNoRetrySafe(t *testing.T) {
 	f.restartStations(100*time.Millisecond, member)
 	f.advance(30 * time.Second)
 	view := f.getView(member, id)
-	require.Equal(t, "vote, status and group", []any{view.Vote, view.Status, view.Group}, []any{protocol.VoteYes, decision.StatusRecovering, protocol.GroupNone})
+	require.Equal(t, []any{protocol.VoteYes, decision.StatusRecovering, protocol.GroupNone}, []any{view.Vote, view.Status, view.Group}, "vote, status and group")
 	f.advance(2 * time.Minute)
-	require.Equal(t, "status after the outage", f.getView(member, id).Status, decision.StatusAbstained)
+	require.Equal(t, decision.StatusAbstained, f.getView(member, id).Status, "status after the outage")
 }

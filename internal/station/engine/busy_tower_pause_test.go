@@ -8,8 +8,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
-	"github.com/pelham-grid/gonogo/internal/require"
 )
 
 var busyTowerScale = flag.Int("busy-tower-scale", 1, "factor for the numbers of decisions at a paused tower")
@@ -80,7 +81,7 @@ func (b busyTower) countExecutions(t *testing.T) (outsideWindowCount, absentCoun
 		}))
 	}
 	t.Logf("of %d decisions, %d have executed; %d executions were outside the window, and %d absent", len(trials), executedCount, outsideWindowCount, absentCount)
-	require.Equal(t, "all decisions have executed, or a scaled run has had refusals", executedCount == len(trials) || *busyTowerScale > 1 && executedCount > 0, true)
+	require.True(t, executedCount == len(trials) || *busyTowerScale > 1 && executedCount > 0, "all decisions have executed, or a scaled run has had refusals")
 	return outsideWindowCount, absentCount
 }
 
@@ -101,7 +102,7 @@ func TestPausedTowerWithManyDecisionsDoesNotExecuteLate(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			outsideWindowCount, _ := test.countExecutions(t)
-			require.Equal(t, "executions outside the window", outsideWindowCount, 0)
+			require.Zero(t, outsideWindowCount, "executions outside the window")
 		})
 	}
 }
@@ -118,8 +119,8 @@ func TestTowerWithManyDecisionsThatResumesInTimeExecutesAll(t *testing.T) {
 			t.Parallel()
 			test.lead = 9 * time.Second
 			outsideWindowCount, absentCount := test.countExecutions(t)
-			require.Equal(t, "executions outside the window", outsideWindowCount, 0)
-			require.Equal(t, "absent executions", absentCount, 0)
+			require.Zero(t, outsideWindowCount, "executions outside the window")
+			require.Zero(t, absentCount, "absent executions")
 		})
 	}
 }

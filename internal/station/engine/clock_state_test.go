@@ -4,9 +4,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/pelham-grid/gonogo/internal/base/clock"
 	"github.com/pelham-grid/gonogo/internal/link/clockoffset"
-	"github.com/pelham-grid/gonogo/internal/require"
 )
 
 // The standby shares the member's error, so no majority is against the member's clock.
@@ -16,5 +17,5 @@ func TestStandbyWithSameErrorDoesNotConfirmClock(t *testing.T) {
 	e.clocks.AddSample(now, 1, relay, 100*time.Millisecond)
 	e.clocks.AddSample(now, 2, clockoffset.Sample{UnixMillis: now.Wall.UnixMilli()}, 100*time.Millisecond)
 	state, _ := e.classifyClock(now)
-	require.Equal(t, "clock state", state, clockDisputed)
+	require.Equal(t, clockDisputed, state, "clock state")
 }

@@ -5,10 +5,11 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/pelham-grid/gonogo/internal/base/clock"
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
 	"github.com/pelham-grid/gonogo/internal/domain/protocol"
-	"github.com/pelham-grid/gonogo/internal/require"
 	"github.com/pelham-grid/gonogo/internal/station/engine"
 	"github.com/pelham-grid/gonogo/internal/testbed/history"
 	"github.com/pelham-grid/gonogo/internal/testbed/scenario"
@@ -137,9 +138,9 @@ func TestAlarmsThatHaveEndedStayOnDisk(t *testing.T) {
 
 	f.requireConfirmation(0, late, decision.ConfirmationCompleted)
 	record, _ := f.ReadRecord(0, late)
-	require.Equal(t, "WasUnsaved and WasUnconfirmed after a late result", []bool{record.WasUnsaved, record.WasUnconfirmed}, []bool{false, true})
+	require.Equal(t, []bool{false, true}, []bool{record.WasUnsaved, record.WasUnconfirmed}, "WasUnsaved and WasUnconfirmed after a late result")
 	record, _ = f.ReadRecord(3, stalled)
-	require.Equal(t, "WasUnsaved and WasUnconfirmed after a stall", []bool{record.WasUnsaved, record.WasUnconfirmed}, []bool{true, false})
+	require.Equal(t, []bool{true, false}, []bool{record.WasUnsaved, record.WasUnconfirmed}, "WasUnsaved and WasUnconfirmed after a stall")
 }
 
 // The write that follows execute reaches the disk in some of the runs, and no result settles the others.
@@ -177,7 +178,7 @@ func TestRestartedMemberReportsItsResultOnTheRoute(t *testing.T) {
 		request.Rounds, request.Deadline = 20, 20*time.Second
 		id := f.open(0, request)
 		f.advanceToCommit(id, 2*time.Second)
-		require.Equal(t, "group before the restart", f.getView(restarted, id).Group, protocol.GroupAllGo)
+		require.Equal(t, protocol.GroupAllGo, f.getView(restarted, id).Group, "group before the restart")
 		f.Kill(restarted, time.Second, scenario.DiskKeep)
 		f.advanceToDeadline(id, 2*time.Second)
 		for _, member := range members {
@@ -204,7 +205,7 @@ func TestConflictingResultIsSavedAndStopsRetries(t *testing.T) {
 		f.advance(5 * time.Second)
 		f.Kill(1, time.Second, scenario.DiskKeep)
 		f.advance(30 * time.Second)
-		require.Equal(t, "ConflictingResultBy", toIndexes(f.getView(1, id).ConflictingResultBy), []int{1})
+		require.Equal(t, []int{1}, toIndexes(f.getView(1, id).ConflictingResultBy), "ConflictingResultBy")
 		request := f.buildRequest(members...)
 		request.RetryOf = id
 		_, err := f.tryOpen(1, request)
@@ -240,7 +241,7 @@ func TestEvidenceOfSwitchingStopsOpenAndLaterRetries(t *testing.T) {
 			request.RetryOf, request.Deadline = id, 30*time.Second
 			retry := f.open(0, request)
 			f.advance(2 * time.Second)
-			require.Equal(t, "vote in the retry", f.getView(1, retry).Vote, protocol.VoteYes)
+			require.Equal(t, protocol.VoteYes, f.getView(1, retry).Vote, "vote in the retry")
 			if isManual {
 				f.callEngine(1, func(now clock.Now, e *engine.Engine) {
 					require.NoError(t, e.ResolveAsCentre(now, id, &decision.Resolution{By: "operator", At: now.Wall, Switched: protocol.OnlyMember(2)}))

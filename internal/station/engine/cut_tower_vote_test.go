@@ -6,8 +6,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
-	"github.com/pelham-grid/gonogo/internal/require"
 	"github.com/pelham-grid/gonogo/internal/testbed/scenario"
 	"github.com/pelham-grid/gonogo/internal/testbed/sim"
 )
@@ -48,7 +49,7 @@ func requireOneProposalInCutTower(t *testing.T, downCount int) {
 		f.advance(6 * time.Second)
 		f.hooks.OnSend = nil
 		f.advance(time.Minute)
-		require.Equal(t, fmt.Sprint("proposed events with seed ", seed), f.countEvents(lost, id, decision.EventProposed), 1)
+		require.Equal(t, 1, f.countEvents(lost, id, decision.EventProposed), fmt.Sprint("proposed events with seed ", seed))
 	}
 }
 

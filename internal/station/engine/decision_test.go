@@ -5,10 +5,11 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/pelham-grid/gonogo/internal/base/clock"
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
 	"github.com/pelham-grid/gonogo/internal/domain/protocol"
-	"github.com/pelham-grid/gonogo/internal/require"
 	"github.com/pelham-grid/gonogo/internal/station/engine"
 	"github.com/pelham-grid/gonogo/internal/testbed/scenario"
 	"github.com/pelham-grid/gonogo/internal/testbed/sim"
@@ -187,14 +188,14 @@ func TestInitiatorSendsNoOfferBeforeItsSync(t *testing.T) {
 				return sim.Verdict{}
 			}
 			f.advance(stall - 20*time.Millisecond)
-			require.Equal(t, "stations with events or relayed decisions", len(f.events)+f.getStatus(initiator).RelayedDecisions, 0)
+			require.Zero(t, len(f.events)+f.getStatus(initiator).RelayedDecisions, "stations with events or relayed decisions")
 			f.hooks.OnSend = nil
 			err := f.waitForAnswer(id)
 			if f.advance(testDeadline); err == nil || stall < time.Second {
 				f.requireExecuted(id, 0, 1, 2)
 			} else {
 				f.requireNoGo(initiator, id, decision.ReasonRefused, initiator)
-				require.Equal(t, "executions of the refused decision", len(f.executeTimes[id]), 0)
+				require.Zero(t, len(f.executeTimes[id]), "executions of the refused decision")
 			}
 		}
 	}
@@ -254,7 +255,7 @@ func TestUncertainResultIsAlwaysFollowedByReconciled(t *testing.T) {
 				if uncertainCount++; f.countEvents(victim, id, decision.EventReconciled) != 1 {
 					t.Errorf("datagrams held until %v before the deadline: an uncertain result had no reconciled event", lead)
 				}
-				require.Equal(t, "WasUncertain, which a replay of reconciled needs", f.getView(victim, id).WasUncertain, true)
+				require.True(t, f.getView(victim, id).WasUncertain, "WasUncertain, which a replay of reconciled needs")
 			}
 		}
 	}

@@ -4,8 +4,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
-	"github.com/pelham-grid/gonogo/internal/require"
 	"github.com/pelham-grid/gonogo/internal/station/engine"
 	"github.com/pelham-grid/gonogo/internal/testbed/scenario"
 	"github.com/pelham-grid/gonogo/internal/testbed/sim"
@@ -24,14 +25,14 @@ func TestLaterDrainsDoNotTurnCrashIntoDrain(t *testing.T) {
 	crashed, drained := missDecision(scenario.FaultKill), missDecision(scenario.FaultDrain)
 	missDecision(scenario.FaultDrain)
 	for id, expected := range map[decision.ID]decision.Status{crashed: decision.StatusAbstained, drained: decision.StatusNoGo} {
-		require.Equal(t, "status at the first request", f.getView(members[1], id).Status, decision.StatusRecovering)
+		require.Equal(t, decision.StatusRecovering, f.getView(members[1], id).Status, "status at the first request")
 		f.advance(5 * time.Second)
-		require.Equal(t, "status", f.getView(members[1], id).Status, expected)
+		require.Equal(t, expected, f.getView(members[1], id).Status, "status")
 	}
 }
 
 func TestDecisionThatShorterRetentionDeletedIsExpired(t *testing.T) {
 	id := decision.NewID(sim.Epoch.Add(-48*time.Hour), 1, [decision.IDRandomBytes]byte{})
 	f := startFleet(t, 2, func(_ int, config *engine.Config) { config.Recovered.PrunedUntil = id.CreatedAt() })
-	require.Equal(t, "status", f.getView(1, id).Status, decision.StatusExpired)
+	require.Equal(t, decision.StatusExpired, f.getView(1, id).Status, "status")
 }

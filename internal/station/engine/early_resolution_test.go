@@ -5,9 +5,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/pelham-grid/gonogo/internal/base/clock"
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
-	"github.com/pelham-grid/gonogo/internal/require"
 	"github.com/pelham-grid/gonogo/internal/station/engine"
 	"github.com/pelham-grid/gonogo/internal/testbed/scenario"
 )
@@ -18,7 +19,7 @@ func TestMemberThatAwaitsResultsSavesAResolution(t *testing.T) {
 	f.advanceToDeadline(id, -10*time.Millisecond)
 	f.applyFault(scenario.FaultSpec{Kind: scenario.FaultPause, For: time.Minute}, 2)
 	f.advance(3 * time.Second)
-	require.Equal(t, "confirmation", f.getView(1, id).Confirmation, decision.ConfirmationPending)
+	require.Equal(t, decision.ConfirmationPending, f.getView(1, id).Confirmation, "confirmation")
 	resolution := &decision.Resolution{By: "operator", Failed: 0b100, KnownSwitched: 0b011}
 	// A centre repeats an unanswered call, and gives up after a refusal.
 	for range 2 {
@@ -29,7 +30,7 @@ func TestMemberThatAwaitsResultsSavesAResolution(t *testing.T) {
 		})
 		f.advance(300 * time.Millisecond)
 	}
-	require.Equal(t, "resolution", f.getView(1, id).Resolution, resolution)
+	require.Equal(t, resolution, f.getView(1, id).Resolution, "resolution")
 	f.advance(30 * time.Second)
-	require.Equal(t, "open alarms", f.getStatus(1).OpenAlarms, decision.AlarmCounts{})
+	require.Equal(t, decision.AlarmCounts{}, f.getStatus(1).OpenAlarms, "open alarms")
 }

@@ -7,9 +7,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
 	"github.com/pelham-grid/gonogo/internal/planning/placement"
-	"github.com/pelham-grid/gonogo/internal/require"
 	"github.com/pelham-grid/gonogo/internal/testbed/scenario"
 	"github.com/pelham-grid/gonogo/internal/testbed/sim"
 )
@@ -124,7 +125,7 @@ func TestGuaranteedPlansCoverUnusualMembers(t *testing.T) {
 					members[0], members[1] = cells[1][5], cells[1][6]
 				}
 				goCount, admittedCount := f.countGo(20, members...)
-				require.Equal(t, "the number of GO decisions", goCount, admittedCount)
+				require.Equal(t, admittedCount, goCount, "the number of GO decisions")
 			})
 		}
 	}

@@ -7,8 +7,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
-	"github.com/pelham-grid/gonogo/internal/require"
 	"github.com/pelham-grid/gonogo/internal/testbed/scenario"
 	"github.com/pelham-grid/gonogo/internal/testbed/sim"
 )
@@ -45,7 +46,7 @@ func (f *testFleet) countTimeAlarms(member int, id decision.ID) int {
 func (f *testFleet) requireNoTimeAlarm(trial towerTrial) {
 	f.t.Helper()
 	for _, member := range trial.members {
-		require.Equal(f.t, fmt.Sprint("missed and time_unverified events at station ", member), f.countTimeAlarms(member, trial.id), 0)
+		require.Zero(f.t, f.countTimeAlarms(member, trial.id), fmt.Sprint("missed and time_unverified events at station ", member))
 	}
 }
 
@@ -91,7 +92,7 @@ func TestRandomRestartAfterTimelyExecutionRaisesNoTimeAlarm(t *testing.T) {
 		f.requireNoTimeAlarm(trial)
 		for _, member := range trial.members {
 			record, _ := f.ReadRecord(member, trial.id)
-			require.Equal(f.t, "IsTimeUnverified", record.IsTimeUnverified, false)
+			require.False(f.t, record.IsTimeUnverified, "IsTimeUnverified")
 			f.requireConfirmation(member, trial.id, decision.ConfirmationCompleted)
 		}
 	})
@@ -197,7 +198,7 @@ func TestPauseAfterVerifiedExecutionRaisesNoTimeAlarm(t *testing.T) {
 	f.advanceToDeadline(id, 6*time.Second)
 	f.PauseMachine(members[1], 4*time.Second)
 	f.advance(time.Minute)
-	require.Equal(t, "execution", f.getView(members[1], id).Execution, decision.ExecutionExecuted)
+	require.Equal(t, decision.ExecutionExecuted, f.getView(members[1], id).Execution, "execution")
 }
 
 // The new process corrects its timers before it learns of the execution, which ran by the saved ones.

@@ -6,9 +6,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
 	"github.com/pelham-grid/gonogo/internal/domain/fleet"
-	"github.com/pelham-grid/gonogo/internal/require"
 	"github.com/pelham-grid/gonogo/internal/testbed/scenario"
 )
 
@@ -42,7 +43,7 @@ func TestAlarmIsPromptBetweenFleetFiles(t *testing.T) {
 			f.setControllerConnected(members[missedIndex], false)
 			f.applyFault(scenario.FaultSpec{Kind: scenario.FaultControllerOutage, For: time.Hour}, members[missedIndex])
 			f.advance(time.Second + decision.ExecuteWindow + 5*time.Second)
-			require.Equal(t, "missed_by", toIndexes(f.getView(members[1-missedIndex], id).MissedBy), members[missedIndex:missedIndex+1])
+			require.Equal(t, members[missedIndex:missedIndex+1], toIndexes(f.getView(members[1-missedIndex], id).MissedBy), "missed_by")
 		})
 	}
 }

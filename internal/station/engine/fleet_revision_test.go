@@ -8,10 +8,11 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/pelham-grid/gonogo/internal/base/clock"
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
 	"github.com/pelham-grid/gonogo/internal/domain/fleet"
-	"github.com/pelham-grid/gonogo/internal/require"
 	"github.com/pelham-grid/gonogo/internal/station/engine"
 	"github.com/pelham-grid/gonogo/internal/testbed/scenario"
 )
@@ -106,7 +107,7 @@ func TestAlarmReachesMemberWithAnotherFleetFile(t *testing.T) {
 			f.setControllerConnected(members[missedIndex], false)
 			f.applyFault(scenario.FaultSpec{Kind: scenario.FaultControllerOutage, For: time.Hour}, members[missedIndex])
 			f.advance(30 * time.Second)
-			require.Equal(t, "missed_by", toIndexes(f.getView(members[1-missedIndex], id).MissedBy), members[missedIndex:missedIndex+1])
+			require.Equal(t, members[missedIndex:missedIndex+1], toIndexes(f.getView(members[1-missedIndex], id).MissedBy), "missed_by")
 		}
 	}
 }

@@ -5,10 +5,11 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/pelham-grid/gonogo/internal/base/clock"
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
 	"github.com/pelham-grid/gonogo/internal/domain/protocol"
-	"github.com/pelham-grid/gonogo/internal/require"
 	"github.com/pelham-grid/gonogo/internal/station/engine"
 	"github.com/pelham-grid/gonogo/internal/testbed/scenario"
 )
@@ -55,7 +56,7 @@ func TestKeyOfFormat1SwitchesNothingAgainAtAnotherMember(t *testing.T) {
 			request.IdempotencyKey = "order-7"
 			repeatID := f.open(1, request)
 			f.advance(time.Minute)
-			require.Equal(t, "executions of the repeat", len(f.executeTimes[repeatID]), 0)
+			require.Zero(t, len(f.executeTimes[repeatID]), "executions of the repeat")
 			f.requireNoGo(1, repeatID, decision.ReasonDuplicate, 0)
 
 			var switchingID decision.ID
@@ -65,8 +66,8 @@ func TestKeyOfFormat1SwitchesNothingAgainAtAnotherMember(t *testing.T) {
 					break
 				}
 			}
-			require.Equal(t, "attempt that the caller is told has switched", switchingID, firstID)
-			require.Equal(t, "result of a later repeat at the first initiator", f.open(0, request), firstID)
+			require.Equal(t, firstID, switchingID, "attempt that the caller is told has switched")
+			require.Equal(t, firstID, f.open(0, request), "result of a later repeat at the first initiator")
 
 			otherKey, otherAction := request, request
 			otherKey.IdempotencyKey, otherAction.Action = "order-8", "open Q1"
@@ -81,13 +82,13 @@ func TestKeyOfFormat1SwitchesNothingAgainAtAnotherMember(t *testing.T) {
 
 func TestKeyOfFormat1SwitchesOnceIfItsDecisionIsStillLive(t *testing.T) {
 	f, firstID := startFleetWithFormat1Key(t, 0x01, 5*time.Minute, 270*time.Second)
-	require.Equal(t, "execution of the first decision", f.getView(0, firstID).Execution, decision.ExecutionScheduled)
+	require.Equal(t, decision.ExecutionScheduled, f.getView(0, firstID).Execution, "execution of the first decision")
 	request := f.buildRequest(0, 1, 2)
 	request.IdempotencyKey = "order-7"
 	repeatID := f.open(1, request)
 	f.advance(6 * time.Minute)
 	f.requireExecuted(firstID, 0, 1, 2)
-	require.Equal(t, "executions of the repeat", len(f.executeTimes[repeatID]), 0)
+	require.Zero(t, len(f.executeTimes[repeatID]), "executions of the repeat")
 }
 
 func TestKeyOfFormat1OpensNothingWhileItsInitiatorIsDown(t *testing.T) {

@@ -5,8 +5,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
-	"github.com/pelham-grid/gonogo/internal/require"
 )
 
 func TestFurtherFailureHasItsOwnEventAtAStation(t *testing.T) {
@@ -21,7 +22,7 @@ func TestFurtherFailureHasItsOwnEventAtAStation(t *testing.T) {
 		for _, member := range []int{1, 2} {
 			require.NoError(t, f.reportResult(member, id, decision.ResultFailed))
 			f.advance(delay)
-			require.Equal(t, fmt.Sprint("failed events with a delay of ", delay), f.countEvents(0, id, decision.EventFailed), member)
+			require.Equal(t, member, f.countEvents(0, id, decision.EventFailed), fmt.Sprint("failed events with a delay of ", delay))
 		}
 	}
 }

@@ -4,9 +4,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/pelham-grid/gonogo/internal/base/clock"
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
-	"github.com/pelham-grid/gonogo/internal/require"
 	"github.com/pelham-grid/gonogo/internal/station/engine"
 	"github.com/pelham-grid/gonogo/internal/testbed/history"
 	"github.com/pelham-grid/gonogo/internal/testbed/scenario"
@@ -31,7 +32,7 @@ func TestOnlyAWrittenExecuteCountsAsExecuted(t *testing.T) {
 		f.advanceToDeadline(id, time.Second)
 		f.callEngine(1, func(now clock.Now, e *engine.Engine) {
 			for range test.beginCount {
-				require.Near(t, "seconds left of the window", e.BeginExecuteDelivery(now, id).Seconds(), 1, 0.01)
+				require.InDelta(t, 1, e.BeginExecuteDelivery(now, id).Seconds(), 0.01, "seconds left of the window")
 			}
 			for _, isWritten := range test.writeResults {
 				e.FinishExecuteDelivery(now, id, isWritten)
@@ -39,8 +40,8 @@ func TestOnlyAWrittenExecuteCountsAsExecuted(t *testing.T) {
 		})
 		f.advanceToDeadline(id, decision.ExecuteWindow+time.Second)
 		f.callEngine(1, func(now clock.Now, e *engine.Engine) {
-			require.Equal(t, "time left after the window", e.BeginExecuteDelivery(now, id), 0)
+			require.Zero(t, e.BeginExecuteDelivery(now, id), "time left after the window")
 		})
-		require.Equal(t, "execution after "+name, f.getView(1, id).Execution, test.expected)
+		require.Equal(t, test.expected, f.getView(1, id).Execution, "execution after "+name)
 	}
 }

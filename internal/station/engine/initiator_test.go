@@ -4,9 +4,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
 	"github.com/pelham-grid/gonogo/internal/domain/protocol"
-	"github.com/pelham-grid/gonogo/internal/require"
 	"github.com/pelham-grid/gonogo/internal/testbed/history"
 	"github.com/pelham-grid/gonogo/internal/testbed/scenario"
 	"github.com/pelham-grid/gonogo/internal/testbed/sim"
@@ -110,9 +111,9 @@ func TestRetryOfMissedAttemptWaitsForEveryResult(t *testing.T) {
 			require.NoError(t, f.reportResult(member, request.RetryOf, result))
 			f.advance(2 * time.Second)
 		}
-		require.Equal(t, "both are in FailedBy", len(f.getView(0, request.RetryOf).FailedBy) == 2, lastResult == decision.ResultFailed)
+		require.Equal(t, lastResult == decision.ResultFailed, len(f.getView(0, request.RetryOf).FailedBy) == 2, "both are in FailedBy")
 		_, err := f.tryOpen(0, request)
-		require.Equal(t, "the retry is opened after "+string(lastResult), err == nil, lastResult == decision.ResultFailed)
+		require.Equal(t, lastResult == decision.ResultFailed, err == nil, "the retry is opened after "+string(lastResult))
 	}
 }
 
@@ -126,5 +127,5 @@ func TestStepOfAllClocksPastRetentionRepeatsNoAction(t *testing.T) {
 		f.stepClock(station, 365*24*time.Hour)
 	}
 	f.advance(time.Minute)
-	require.Equal(t, "repeated decision", f.open(1, request), id)
+	require.Equal(t, id, f.open(1, request), "repeated decision")
 }

@@ -5,8 +5,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
-	"github.com/pelham-grid/gonogo/internal/require"
 	"github.com/pelham-grid/gonogo/internal/testbed/sim"
 )
 
@@ -45,7 +46,7 @@ func TestJitterThatStartsUnderLoadIsNoCongestion(t *testing.T) {
 				f, cells := startUniformFleet(t, seed, test.stationCount, 2)
 				f.setLinkFault(linkFault{jitter: test.jitter}, cells[0]...)
 				goCount := f.countGoAfterLoad(cells[0], test.loadInterval)
-				require.Equal(t, fmt.Sprintf("the number of GO decisions of seed %d", seed), goCount, 10)
+				require.Equal(t, 10, goCount, fmt.Sprintf("the number of GO decisions of seed %d", seed))
 			}
 		})
 	}
@@ -60,7 +61,7 @@ func TestPlansRecoverAfterJitterUnderLoad(t *testing.T) {
 	f.advance(30 * time.Second)
 	f.setLinkFault(linkFault{})
 	f.advance(15 * time.Second)
-	require.Near(t, "the shortest deadline", f.findShortestDeadline(cells[0][1], request).Seconds(), before.Seconds(), before.Seconds()/5)
+	require.InDelta(t, before.Seconds(), f.findShortestDeadline(cells[0][1], request).Seconds(), before.Seconds()/5, "the shortest deadline")
 }
 
 // No overtaken frame shows this jitter, so it looks like a queue.
@@ -86,7 +87,7 @@ func TestJitterThatKeepsOrderIsNoCongestion(t *testing.T) {
 					return verdict
 				}
 				goCount := f.countGoAfterLoad(cells[0], test.loadInterval)
-				require.Equal(t, fmt.Sprintf("the number of GO decisions of seed %d", seed), goCount, 10)
+				require.Equal(t, 10, goCount, fmt.Sprintf("the number of GO decisions of seed %d", seed))
 			}
 		})
 	}

@@ -5,8 +5,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/pelham-grid/gonogo/internal/base/testutil"
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
-	"github.com/pelham-grid/gonogo/internal/require"
 )
 
 // An advert lists four slow paths, and the relay refuses the first offer across any other.
@@ -28,5 +28,5 @@ func TestKnownIssueIdleFleetIsBusyAcrossAFifthSlowPath(t *testing.T) {
 		}
 		f.advance(15 * time.Second)
 	}
-	require.KnownIssue(t, violation)
+	testutil.RequireKnownIssue(t, violation)
 }

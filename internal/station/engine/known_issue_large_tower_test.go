@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/pelham-grid/gonogo/internal/require"
+	"github.com/pelham-grid/gonogo/internal/base/testutil"
 )
 
 // The two round trips that an order needs fit into its window, but the orders take turns.
@@ -15,5 +15,5 @@ func TestKnownIssuePausedLargeTowerMissesOrdersOnASlowPath(t *testing.T) {
 	if missedCount := countMissedAfterLargeTowerPause(t, 140*time.Millisecond); missedCount > 0 {
 		violation = fmt.Errorf("%d executions were missed, although the tower resumed before their windows", missedCount)
 	}
-	require.KnownIssue(t, violation)
+	testutil.RequireKnownIssue(t, violation)
 }

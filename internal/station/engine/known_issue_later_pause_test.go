@@ -5,7 +5,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/pelham-grid/gonogo/internal/require"
+	"github.com/stretchr/testify/require"
+
+	"github.com/pelham-grid/gonogo/internal/base/testutil"
 )
 
 // The cut-off member compares its timers only after the pause, which the other members' relay has shared.
@@ -18,12 +20,12 @@ func TestKnownIssuePauseBeforeACutOffMemberComparesRaisesAFalseAlarm(t *testing.
 	f.hooks.OnSend = nil
 	remote := trial.members[2]
 	for timeoutAt := f.Now() + time.Minute; f.countResults(remote, trial.id) < len(trial.members); f.advance(5 * time.Millisecond) {
-		require.Equal(t, "the wait for the results has timed out", f.Now() > timeoutAt, false)
+		require.False(t, f.Now() > timeoutAt, "the wait for the results has timed out")
 	}
 	f.cutTower(trial.members[:1])
 	f.advance(20 * time.Second)
 	record, _ := f.ReadRecord(remote, trial.id)
-	require.Equal(t, "the record is finished before the pause", record.Finished, true)
+	require.True(t, record.Finished, "the record is finished before the pause")
 	f.pauseSecondTower()
 	f.advance(10 * time.Second)
 	f.hooks.OnSend = nil
@@ -33,5 +35,5 @@ func TestKnownIssuePauseBeforeACutOffMemberComparesRaisesAFalseAlarm(t *testing.
 	if alarmCount := f.countTimeAlarms(remote, trial.id); alarmCount > 0 {
 		violation = fmt.Errorf("%d time alarms after timely executions", alarmCount)
 	}
-	require.KnownIssue(t, violation)
+	testutil.RequireKnownIssue(t, violation)
 }

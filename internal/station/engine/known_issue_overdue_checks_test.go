@@ -6,8 +6,8 @@ import (
 	"time"
 
 	"github.com/pelham-grid/gonogo/internal/base/clock"
+	"github.com/pelham-grid/gonogo/internal/base/testutil"
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
-	"github.com/pelham-grid/gonogo/internal/require"
 	"github.com/pelham-grid/gonogo/internal/station/feed"
 	"github.com/pelham-grid/gonogo/internal/testbed/scenario"
 	"github.com/pelham-grid/gonogo/internal/testbed/sim"
@@ -39,5 +39,5 @@ func TestKnownIssueOverdueChecksOfManyOrdersGiveNoGo(t *testing.T) {
 			violation = fmt.Errorf("%d of %d admitted decisions of seed %d are NO-GO", noGoCount, admittedCount, seed)
 		}
 	}
-	require.KnownIssue(t, violation)
+	testutil.RequireKnownIssue(t, violation)
 }

@@ -6,9 +6,11 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
+	"github.com/pelham-grid/gonogo/internal/base/testutil"
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
 	"github.com/pelham-grid/gonogo/internal/domain/protocol"
-	"github.com/pelham-grid/gonogo/internal/require"
 	"github.com/pelham-grid/gonogo/internal/testbed/scenario"
 )
 
@@ -19,7 +21,7 @@ func TestKnownIssueRestartWithinRideThroughSplits(t *testing.T) {
 	id := f.open(0, request)
 	var behind []int
 	for timeoutAt := f.Now() + decision.MaxDeadline; len(behind)%len(members) == 0; {
-		require.Equal(t, "timeout before a member is alone at level K", f.Now() > timeoutAt, false)
+		require.False(t, f.Now() > timeoutAt, "timeout before a member is alone at level K")
 		f.advance(time.Millisecond)
 		behind = slices.DeleteFunc(slices.Clone(members), func(member int) bool {
 			record, found := f.ReadRecord(member, id)
@@ -32,5 +34,5 @@ func TestKnownIssueRestartWithinRideThroughSplits(t *testing.T) {
 	if f.getView(0, id).Group == protocol.GroupSplit {
 		violation = errors.New("a restart of 1s split the group despite a ride_through of 10s")
 	}
-	require.KnownIssue(t, violation)
+	testutil.RequireKnownIssue(t, violation)
 }

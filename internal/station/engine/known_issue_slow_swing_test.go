@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/pelham-grid/gonogo/internal/require"
+	"github.com/pelham-grid/gonogo/internal/base/testutil"
 )
 
 // The estimate of a busy link covers its last eight round trips, which are a small part of a swing of 16 s.
@@ -17,5 +17,5 @@ func TestKnownIssueSlowSwingOfDelayIsNotPlanned(t *testing.T) {
 			violation = fmt.Errorf("%d of 10 requests of seed %d are GO", goCount, seed)
 		}
 	}
-	require.KnownIssue(t, violation)
+	testutil.RequireKnownIssue(t, violation)
 }

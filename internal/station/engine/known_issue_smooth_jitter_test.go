@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/pelham-grid/gonogo/internal/require"
+	"github.com/pelham-grid/gonogo/internal/base/testutil"
 )
 
 // The delay does not depend on the load, but consecutive round trips are as similar as those through a queue.
@@ -18,5 +18,5 @@ func TestKnownIssueSmoothJitterPassesForAQueue(t *testing.T) {
 			violation = fmt.Errorf("%d of 10 requests of seed %d are GO", goCount, seed)
 		}
 	}
-	require.KnownIssue(t, violation)
+	testutil.RequireKnownIssue(t, violation)
 }

@@ -5,8 +5,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/pelham-grid/gonogo/internal/base/testutil"
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
-	"github.com/pelham-grid/gonogo/internal/require"
 	"github.com/pelham-grid/gonogo/internal/testbed/scenario"
 	"github.com/pelham-grid/gonogo/internal/testbed/sim"
 )
@@ -31,5 +31,5 @@ func TestKnownIssueReadyReplacedDiskLosesARoundTripOfVoteTime(t *testing.T) {
 	if f.countEvents(member, id, decision.EventProposed) == 0 {
 		violation = errors.New("the proposal of a ready station waits for a round trip to the initiator")
 	}
-	require.KnownIssue(t, violation)
+	testutil.RequireKnownIssue(t, violation)
 }

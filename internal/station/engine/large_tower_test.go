@@ -6,14 +6,15 @@ import (
 	"testing"
 	"time"
 
-	"github.com/pelham-grid/gonogo/internal/require"
+	"github.com/stretchr/testify/require"
+
 	"github.com/pelham-grid/gonogo/internal/testbed/sim"
 )
 
 // The member starts with two urgent turns, each of two round trips, and no two orders share their other member.
 func TestPausedMemberOfALargeTowerExecutesAllOrders(t *testing.T) {
 	t.Parallel()
-	require.Equal(t, "missed executions", countMissedAfterLargeTowerPause(t, 30*time.Millisecond), 0)
+	require.Zero(t, countMissedAfterLargeTowerPause(t, 30*time.Millisecond), "missed executions")
 }
 
 // countMissedAfterLargeTowerPause resumes a tower 0.5 s before 16 orders of one station. Each hop then takes hopDelay more.

@@ -5,8 +5,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
-	"github.com/pelham-grid/gonogo/internal/require"
 	"github.com/pelham-grid/gonogo/internal/testbed/scenario"
 )
 
@@ -18,13 +19,12 @@ func TestSwitchedAfterMissedEndsFailed(t *testing.T) {
 			f.advanceToDeadline(id, -10*time.Millisecond)
 			f.applyFault(scenario.FaultSpec{Kind: scenario.FaultPause, For: 3 * time.Second}, 1)
 			f.advance(3100*time.Millisecond + delay)
-			require.Equal(t, "execution", f.getView(1, id).Execution, decision.ExecutionMissed)
+			require.Equal(t, decision.ExecutionMissed, f.getView(1, id).Execution, "execution")
 			require.NoError(t, f.reportResult(1, id, result))
 			f.advance(30 * time.Second)
 			for member := range 3 {
 				alarms := f.getStatus(member).OpenAlarms
-				require.Equal(t, fmt.Sprintf("confirmation and open failed and missed alarms at station %d, with a delay of %v", member, delay),
-					fmt.Sprintln(f.getView(member, id).Confirmation, alarms.Failed, alarms.Missed), expected)
+				require.Equal(t, expected, fmt.Sprintln(f.getView(member, id).Confirmation, alarms.Failed, alarms.Missed), fmt.Sprintf("confirmation and open failed and missed alarms at station %d, with a delay of %v", member, delay))
 			}
 		}
 	}

@@ -6,7 +6,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/pelham-grid/gonogo/internal/require"
+	"github.com/stretchr/testify/require"
+
 	"github.com/pelham-grid/gonogo/internal/testbed/scenario"
 )
 
@@ -52,8 +53,8 @@ func TestDrainWaitsForTheAnswersOfUnverifiedTimerMembers(t *testing.T) {
 	f.hooks.OnSend = nil
 	f.advance(time.Minute)
 	record, _ := f.ReadRecord(drained, trial.id)
-	require.Equal(t, "saved results", f.countResults(drained, trial.id), len(trial.members))
-	require.Equal(t, "UnheardMembers at the exit", record.UnverifiedTimerMembers, 0)
+	require.Equal(t, len(trial.members), f.countResults(drained, trial.id), "saved results")
+	require.Zero(t, record.UnverifiedTimerMembers, "UnheardMembers at the exit")
 }
 
 // One exchange for each pair across the cut would still be running at the pause.
@@ -87,5 +88,5 @@ func runPauseAfterTowerCut(t *testing.T, orderCount int) {
 		f.requireExecuted(trial.id, members...)
 		alarmedCount += min(f.countTimeAlarms(members[0], trial.id), 1)
 	}
-	require.Equal(t, "orders with a time alarm", alarmedCount, 0)
+	require.Zero(t, alarmedCount, "orders with a time alarm")
 }

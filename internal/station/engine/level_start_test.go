@@ -5,9 +5,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
 	"github.com/pelham-grid/gonogo/internal/domain/protocol"
-	"github.com/pelham-grid/gonogo/internal/require"
 	"github.com/pelham-grid/gonogo/internal/testbed/scenario"
 )
 
@@ -49,7 +50,7 @@ func TestMemberLostBeforeLastVotePreventsEveryLevel(t *testing.T) {
 				f.advance(50 * time.Millisecond)
 				require.NoError(t, f.castVote(members[2], id, protocol.VoteYes))
 				f.advanceToDeadline(id, decision.ExecuteWindow)
-				require.Equal(t, "the number of executions", len(f.executeTimes[id]), 0)
+				require.Zero(t, len(f.executeTimes[id]), "the number of executions")
 			})
 		}
 	}
@@ -74,7 +75,7 @@ func TestMissingVoteEndsInProvenAllNoGo(t *testing.T) {
 					endOffset = 0
 				}
 				f.advanceToDeadline(id, endOffset)
-				require.Equal(t, "group", f.getView(members[1], id).Group, protocol.GroupAllNoGo)
+				require.Equal(t, protocol.GroupAllNoGo, f.getView(members[1], id).Group, "group")
 			})
 		}
 	}

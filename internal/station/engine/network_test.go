@@ -9,11 +9,12 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/pelham-grid/gonogo/internal/base/clock"
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
 	"github.com/pelham-grid/gonogo/internal/domain/fleet"
 	"github.com/pelham-grid/gonogo/internal/domain/protocol"
-	"github.com/pelham-grid/gonogo/internal/require"
 	"github.com/pelham-grid/gonogo/internal/station/engine"
 	"github.com/pelham-grid/gonogo/internal/testbed/scenario"
 	"github.com/pelham-grid/gonogo/internal/testbed/sim"
@@ -92,7 +93,7 @@ func TestReloadRemovesAddsAndRekeysStation(t *testing.T) {
 	// No station answers the removed one, so it can blame no member.
 	unheard := f.decide(changed, 1)
 	f.requireNoGo(changed, unheard, decision.ReasonVotesMissing)
-	require.Equal(t, "proposals from the removed station", f.countEvents(1, unheard, decision.EventProposed), 0)
+	require.Zero(t, f.countEvents(1, unheard, decision.EventProposed), "proposals from the removed station")
 
 	f.setFleet(f.GetFleet(), rest...)
 	f.requireExecuted(f.decide(0, 1, changed), 0, 1, changed)
@@ -133,9 +134,9 @@ func TestReloadKeepsMeasurements(t *testing.T) {
 			t.Fatalf("the plan %+v of station %d does not reflect the loss", plan, station)
 		}
 		f.reloadFleet(station)
-		require.Equal(t, "plan after the reload", f.plan(station, request), plan)
-		require.Equal(t, "peers after the reload", f.getStatus(station).Peers, peers)
-		require.Equal(t, "reason not to be ready", f.getStatus(station).NotReadyReason, "")
+		require.Equal(t, plan, f.plan(station, request), "plan after the reload")
+		require.Equal(t, peers, f.getStatus(station).Peers, "peers after the reload")
+		require.Zero(t, f.getStatus(station).NotReadyReason, "reason not to be ready")
 	}
 }
 
@@ -159,7 +160,7 @@ func TestReloadKeepsReservations(t *testing.T) {
 	for stationCount := 12; stationCount <= 20; stationCount++ {
 		actual, expected = actual+countAdmitted(stationCount, true), expected+countAdmitted(stationCount, false)
 	}
-	require.Near(t, "admitted decisions with reloads", actual, expected, expected/10)
+	require.InDelta(t, expected, actual, expected/10, "admitted decisions with reloads")
 }
 
 func TestDifferentFleetFilesNeverSplit(t *testing.T) {
@@ -267,7 +268,7 @@ func TestRelayRestartKeepsItsMembersMeasurements(t *testing.T) {
 	for range 100 {
 		f.advance(50 * time.Millisecond)
 		for _, member := range others {
-			require.Equal(t, "reason not to be ready", f.getStatus(member).NotReadyReason, "")
+			require.Zero(t, f.getStatus(member).NotReadyReason, "reason not to be ready")
 		}
 	}
 }

@@ -6,7 +6,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/pelham-grid/gonogo/internal/require"
+	"github.com/stretchr/testify/require"
+
 	"github.com/pelham-grid/gonogo/internal/testbed/scenario"
 	"github.com/pelham-grid/gonogo/internal/testbed/sim"
 )
@@ -50,7 +51,7 @@ func TestGuaranteedPlansCoverDelayBetweenTowers(t *testing.T) {
 			first, last := cells[0], cells[len(cells)-1]
 			for _, members := range [][]int{{first[2], last[2], last[3]}, {last[2], first[2]}, slices.Concat(last[1:], first)} {
 				goCount, admittedCount := f.countGo(20, members...)
-				require.Equal(t, "the number of GO decisions", goCount, admittedCount)
+				require.Equal(t, admittedCount, goCount, "the number of GO decisions")
 			}
 		})
 	}
@@ -71,9 +72,9 @@ func TestDelayBetweenTowersLengthensOnlyPlansThatCrossIt(t *testing.T) {
 	during := findDeadlines()
 	f.delayBetweenTowers(0, cells, 0)
 	after := findDeadlines()
-	require.Near(t, "the deadline within a tower", during[0], before[0], 0.2)
-	require.Near(t, "the deadline between two other towers", during[1], before[1], 0.2)
-	require.Near(t, "the deadline after the delay has ended", after[2], before[2], 0.2)
+	require.InDelta(t, before[0], during[0], 0.2, "the deadline within a tower")
+	require.InDelta(t, before[1], during[1], 0.2, "the deadline between two other towers")
+	require.InDelta(t, before[2], after[2], 0.2, "the deadline after the delay has ended")
 	if minDeadline := before[2] + 0.1*estimateRounds; during[2] < minDeadline {
 		t.Errorf("the deadline across the slow path is %g s, expected at least %g s", during[2], minDeadline)
 	}
@@ -111,7 +112,7 @@ func TestGuaranteedPlansCoverDelayBetweenOtherTowers(t *testing.T) {
 				// A group of relays has no hub, whose star could avoid the path.
 				for _, index := range []int{2, 0} {
 					goCount, admittedCount := f.countGo(20, cells[0][index], cells[pair[0]][index], cells[pair[1]][index])
-					require.Equal(t, fmt.Sprintf("the number of GO decisions across %v", pair), goCount, admittedCount)
+					require.Equal(t, admittedCount, goCount, fmt.Sprintf("the number of GO decisions across %v", pair))
 				}
 			}
 		})
@@ -127,7 +128,7 @@ func TestGuaranteedPlansKeepThePathBetweenTwoLostRelays(t *testing.T) {
 	f.Kill(cells[2][0], time.Hour, scenario.DiskKeep)
 	f.advance(90 * time.Second)
 	goCount, admittedCount := f.countGo(20, cells[0][2], cells[1][2], cells[2][2])
-	require.Equal(t, "the number of GO decisions", goCount, admittedCount)
+	require.Equal(t, admittedCount, goCount, "the number of GO decisions")
 }
 
 func TestGuaranteedPlansCoverMoreSlowPathsThanAnAdvertLists(t *testing.T) {
@@ -141,7 +142,7 @@ func TestGuaranteedPlansCoverMoreSlowPathsThanAnAdvertLists(t *testing.T) {
 	f.advance(30 * time.Second)
 	for _, pair := range pairs {
 		goCount, admittedCount := f.countGo(20, cells[0][2], cells[pair[1]][2])
-		require.Equal(t, fmt.Sprintf("the number of GO decisions across %v", pair), goCount, admittedCount)
+		require.Equal(t, admittedCount, goCount, fmt.Sprintf("the number of GO decisions across %v", pair))
 	}
 }
 
@@ -154,12 +155,12 @@ func TestDelayBetweenOtherTowersLengthensOnlyPlansThatCrossIt(t *testing.T) {
 	}
 	before := findDeadline(1, 2)
 	f.delayTowerPairs(100*time.Millisecond, cells, [2]int{1, 2})
-	require.Near(t, "the deadline with one end of the path", findDeadline(1, 3), before, 0.2)
+	require.InDelta(t, before, findDeadline(1, 3), 0.2, "the deadline with one end of the path")
 	if during, minDeadline := findDeadline(1, 2), before+0.1*estimateRounds; during < minDeadline {
 		t.Errorf("the deadline across the slow path is %g s, expected at least %g s", during, minDeadline)
 	}
 	f.delayTowerPairs(0, cells)
-	require.Near(t, "the deadline after the delay has ended", findDeadline(1, 2), before, 0.2)
+	require.InDelta(t, before, findDeadline(1, 2), 0.2, "the deadline after the delay has ended")
 }
 
 // countGoWithoutRemoteRelay decides with two members of a tower whose relay is down, and whose path has become slower
@@ -179,14 +180,14 @@ func countGoWithoutRemoteRelay(t *testing.T, delayBefore, delayAfter time.Durati
 func TestGuaranteedPlansCoverDelayToTowerWhoseRelayIsDown(t *testing.T) {
 	t.Parallel()
 	goCount, admittedCount := countGoWithoutRemoteRelay(t, 100*time.Millisecond, 100*time.Millisecond)
-	require.Equal(t, "the number of GO decisions", goCount, admittedCount)
+	require.Equal(t, admittedCount, goCount, "the number of GO decisions")
 }
 
 func TestGuaranteedPlansCoverPathThatSlowsWhileItsRelayIsDown(t *testing.T) {
 	t.Parallel()
 	for _, delay := range []time.Duration{30 * time.Millisecond, 100 * time.Millisecond, 400 * time.Millisecond} {
 		goCount, admittedCount := countGoWithoutRemoteRelay(t, 0, delay)
-		require.Equal(t, fmt.Sprintf("the number of GO decisions with %v", delay), goCount, admittedCount)
+		require.Equal(t, admittedCount, goCount, fmt.Sprintf("the number of GO decisions with %v", delay))
 	}
 }
 
@@ -199,7 +200,7 @@ func TestGuaranteedPlansCoverSlowSecondaryRelayOfLostRelay(t *testing.T) {
 	f.setLinkFault(linkFault{delay: 100 * time.Millisecond}, cells[1][1])
 	f.advance(45 * time.Second)
 	goCount, admittedCount := f.countGo(20, cells[0][4], cells[1][4], cells[1][3])
-	require.Equal(t, "the number of GO decisions", goCount, admittedCount)
+	require.Equal(t, admittedCount, goCount, "the number of GO decisions")
 }
 
 func TestGuaranteedPlansCoverDelayToDistantTowerAfterRelayRestart(t *testing.T) {
@@ -213,7 +214,7 @@ func TestGuaranteedPlansCoverDelayToDistantTowerAfterRelayRestart(t *testing.T) 
 				f.restartAndWait(cells[tower][0])
 				f.advance(wait)
 				goCount, admittedCount := f.countGo(10, cells[tower][2], cells[0][2], cells[0][1])
-				require.Equal(t, "the number of GO decisions", goCount, admittedCount)
+				require.Equal(t, admittedCount, goCount, "the number of GO decisions")
 			})
 		}
 	}

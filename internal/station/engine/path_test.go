@@ -6,9 +6,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
 	"github.com/pelham-grid/gonogo/internal/domain/protocol"
-	"github.com/pelham-grid/gonogo/internal/require"
 	"github.com/pelham-grid/gonogo/internal/testbed/scenario"
 	"github.com/pelham-grid/gonogo/internal/testbed/sim"
 )
@@ -60,8 +61,8 @@ func TestLargestDecisionFitsSmallestIPv4Path(t *testing.T) {
 	f.advance(time.Minute)
 	for _, id := range ids {
 		record, _ := f.ReadRecord(restarted, id)
-		require.Equal(t, "recovered outcome", record.Outcome, protocol.OutcomeGo)
-		require.Equal(t, "recovered action", record.Spec.Action, request.Action)
+		require.Equal(t, protocol.OutcomeGo, record.Outcome, "recovered outcome")
+		require.Equal(t, request.Action, record.Spec.Action, "recovered action")
 	}
 }
 
@@ -84,7 +85,7 @@ func TestStationThatReachesOnlyItsRelayDecidesAndReconciles(t *testing.T) {
 	f.advance(30 * time.Second)
 	f.getView(isolated, executed)
 	f.advance(5 * time.Second)
-	require.Equal(t, "status after the disk loss", f.getView(isolated, executed).Status, decision.StatusGo)
+	require.Equal(t, decision.StatusGo, f.getView(isolated, executed).Status, "status after the disk loss")
 
 	// The station claims level 0 and is killed before level 1 reaches it.
 	split := f.open(remote, f.buildRequest(remote, isolated))
@@ -92,6 +93,6 @@ func TestStationThatReachesOnlyItsRelayDecidesAndReconciles(t *testing.T) {
 	f.Kill(isolated, testDeadline, scenario.DiskKeep)
 	f.advance(time.Minute)
 	for _, member := range []int{isolated, remote} {
-		require.Equal(t, "group after the restart", f.getView(member, split).Group, protocol.GroupSplit)
+		require.Equal(t, protocol.GroupSplit, f.getView(member, split).Group, "group after the restart")
 	}
 }

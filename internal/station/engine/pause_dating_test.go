@@ -7,9 +7,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
 	"github.com/pelham-grid/gonogo/internal/domain/protocol"
-	"github.com/pelham-grid/gonogo/internal/require"
 	"github.com/pelham-grid/gonogo/internal/testbed/sim"
 )
 
@@ -91,5 +92,5 @@ func TestPauseOfAllButOneMemberRaisesAlarm(t *testing.T) {
 func TestOldClockSampleDoesNotDateAPauseBeforeTheExecution(t *testing.T) {
 	t.Parallel()
 	f, random, trial := openSeededTrial(t, 1623, 4)
-	require.Equal(t, "missed events", f.pauseDuringLongCheck(random, trial, trial.local[0]), 0)
+	require.Zero(t, f.pauseDuringLongCheck(random, trial, trial.local[0]), "missed events")
 }

@@ -7,9 +7,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/pelham-grid/gonogo/internal/base/clock"
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
-	"github.com/pelham-grid/gonogo/internal/require"
 	"github.com/pelham-grid/gonogo/internal/station/engine"
 	"github.com/pelham-grid/gonogo/internal/testbed/history"
 	"github.com/pelham-grid/gonogo/internal/testbed/scenario"
@@ -53,10 +54,10 @@ func runMachinePauses(t *testing.T, lead, outage time.Duration, check func(f *te
 
 func (f *testFleet) requireMissedAlarm(id decision.ID, members []int, missedBy int) {
 	f.t.Helper()
-	require.Equal(f.t, "execution", f.getView(missedBy, id).Execution, decision.ExecutionMissed)
-	require.Equal(f.t, "open missed alarms", f.getStatus(missedBy).OpenAlarms.Missed, 1)
+	require.Equal(f.t, decision.ExecutionMissed, f.getView(missedBy, id).Execution, "execution")
+	require.Equal(f.t, 1, f.getStatus(missedBy).OpenAlarms.Missed, "open missed alarms")
 	for _, member := range members {
-		require.Equal(f.t, fmt.Sprint("missed events at station ", member), f.countEvents(member, id, decision.EventMissed), 1)
+		require.Equal(f.t, 1, f.countEvents(member, id, decision.EventMissed), fmt.Sprint("missed events at station ", member))
 	}
 }
 
@@ -71,7 +72,7 @@ func TestMachineResumedAfterWindowNeverExecutes(t *testing.T) {
 	// The leads span a keepalive period, so that each kind of sample waits in the socket.
 	for lead := 1500 * time.Millisecond; lead < machinePause-decision.ExecuteWindow; lead += time.Second {
 		runMachinePauses(t, lead, 0, func(f *testFleet, id decision.ID, members []int, paused int) {
-			require.Equal(f.t, "execute events", f.countEvents(paused, id, decision.EventExecute), 0)
+			require.Zero(f.t, f.countEvents(paused, id, decision.EventExecute), "execute events")
 			f.requireMissedAlarm(id, members, paused)
 		})
 	}
@@ -117,7 +118,7 @@ func TestRandomMachinePauseNeverExecutesOutsideWindow(t *testing.T) {
 
 func TestMachineResumedWithoutPeersRaisesAlarmAfterLateExecution(t *testing.T) {
 	runMachinePauses(t, 3*time.Second, 6*time.Second, func(f *testFleet, id decision.ID, members []int, paused int) {
-		require.Equal(f.t, "execute events", f.countEvents(paused, id, decision.EventExecute), 1)
+		require.Equal(f.t, 1, f.countEvents(paused, id, decision.EventExecute), "execute events")
 		f.requireMissedAlarm(id, members, paused)
 	})
 }
@@ -141,7 +142,7 @@ func TestMachinePausedInsideWindowRaisesAlarmAfterLateHandover(t *testing.T) {
 		f.applyFault(scenario.FaultSpec{Kind: scenario.FaultStationOutage, For: machinePause + 200*time.Millisecond}, 1)
 		f.advance(machinePause + 100*time.Millisecond)
 		f.callEngine(1, func(now clock.Now, e *engine.Engine) {
-			require.Equal(t, "the window is open", e.BeginExecuteDelivery(now, id) > 0, true)
+			require.True(t, e.BeginExecuteDelivery(now, id) > 0, "the window is open")
 			if isReported {
 				require.NoError(t, e.ReportResult(now, id, decision.ResultSwitched))
 			}
@@ -173,11 +174,11 @@ func TestMembersThatRebootedTogetherCannotConfirmEachOther(t *testing.T) {
 			f.hooks.OnSend = nil
 			f.advance(3 * time.Minute)
 			for _, station := range restarted {
-				require.Equal(t, "execute events", f.countEvents(station, id, decision.EventExecute), 0)
+				require.Zero(t, f.countEvents(station, id, decision.EventExecute), "execute events")
 			}
 			for _, station := range members {
 				alarms := f.getStatus(station).OpenAlarms
-				require.Equal(t, "open unconfirmed and failed alarms", alarms.Unconfirmed+alarms.Failed, 1)
+				require.Equal(t, 1, alarms.Unconfirmed+alarms.Failed, "open unconfirmed and failed alarms")
 			}
 		})
 	}
@@ -230,7 +231,7 @@ func TestRestartBeforePeerContactKeepsAlarmOfLateExecution(t *testing.T) {
 				}
 				f.applyFault(scenario.FaultSpec{Kind: scenario.FaultStationOutage, For: outage}, paused)
 				f.advanceToDeadline(id, machinePause+test.killDelay)
-				require.Equal(t, "execute events", f.countEvents(paused, id, decision.EventExecute), 1)
+				require.Equal(t, 1, f.countEvents(paused, id, decision.EventExecute), "execute events")
 				f.Kill(paused, time.Second, scenario.DiskKeep)
 				if isWallCorrected {
 					f.stepClock(paused, machinePause)
@@ -260,7 +261,7 @@ func TestRestartAfterPeerContactRaisesNoAlarm(t *testing.T) {
 		f.Kill(restarted, 5*time.Second, scenario.DiskKeep)
 		f.advance(time.Minute)
 		f.requireExecuted(id, members...)
-		require.Equal(t, "open alarms", f.getStatus(restarted).OpenAlarms, decision.AlarmCounts{})
+		require.Equal(t, decision.AlarmCounts{}, f.getStatus(restarted).OpenAlarms, "open alarms")
 	}
 }
 
@@ -276,7 +277,7 @@ func TestRestartJustAfterProofOfLateExecutionKeepsAlarm(t *testing.T) {
 	f.advance(machinePause)
 	f.applyFault(scenario.FaultSpec{Kind: scenario.FaultDiskStall, For: 1400 * time.Millisecond}, paused)
 	f.advance(1420 * time.Millisecond)
-	require.Equal(t, "execute events", f.countEvents(paused, id, decision.EventExecute), 1)
+	require.Equal(t, 1, f.countEvents(paused, id, decision.EventExecute), "execute events")
 	f.Kill(paused, time.Second, scenario.DiskKeep)
 	f.advance(time.Minute)
 	f.requireMissedAlarm(id, members, paused)

@@ -5,9 +5,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
 	"github.com/pelham-grid/gonogo/internal/domain/protocol"
-	"github.com/pelham-grid/gonogo/internal/require"
 	"github.com/pelham-grid/gonogo/internal/testbed/scenario"
 )
 
@@ -34,7 +35,7 @@ func TestInitiatorThatIsPausedPastTheDeadlineEndsTheWaitForVotes(t *testing.T) {
 				f.hooks.OnSend = nil
 				f.advance(time.Minute)
 				record, _ := f.ReadRecord(members[0], id)
-				require.Equal(t, "group", record.Group, protocol.GroupAllNoGo)
+				require.Equal(t, protocol.GroupAllNoGo, record.Group, "group")
 			})
 		}
 	}

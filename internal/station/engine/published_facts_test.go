@@ -5,8 +5,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
-	"github.com/pelham-grid/gonogo/internal/require"
 	"github.com/pelham-grid/gonogo/internal/testbed/scenario"
 )
 
@@ -23,15 +24,14 @@ func TestCrashJustAfterEventKeepsWhatItShowed(t *testing.T) {
 				}
 				id := f.open(members[0], f.buildRequest(members...))
 				for timeoutAt := f.Now() + time.Minute; f.countEvents(crashed, id, eventType) == 0; f.advance(100 * time.Microsecond) {
-					require.Equal(t, "the wait for the event has timed out", f.Now() > timeoutAt, false)
+					require.False(t, f.Now() > timeoutAt, "the wait for the event has timed out")
 				}
 				shown := f.getView(crashed, id)
 				f.cutTower([]int{crashed})
 				f.Kill(crashed, time.Millisecond, scenario.DiskKeep)
 				f.advance(2 * time.Millisecond)
 				restored := f.getView(crashed, id)
-				require.Equal(t, "status, group and confirmation after the restart",
-					fmt.Sprintln(restored.Status, restored.Group, restored.Confirmation), fmt.Sprintln(shown.Status, shown.Group, shown.Confirmation))
+				require.Equal(t, fmt.Sprintln(shown.Status, shown.Group, shown.Confirmation), fmt.Sprintln(restored.Status, restored.Group, restored.Confirmation), "status, group and confirmation after the restart")
 			})
 		}
 	}

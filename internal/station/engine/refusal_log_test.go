@@ -5,9 +5,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/pelham-grid/gonogo/internal/base/clock"
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
-	"github.com/pelham-grid/gonogo/internal/require"
 )
 
 func TestFullRefusalLogStillCoversTheRefusalsThatItDropped(t *testing.T) {
@@ -18,10 +19,10 @@ func TestFullRefusalLogStillCoversTheRefusalsThatItDropped(t *testing.T) {
 	for index := range maxLoggedRefusals {
 		log.addRefusal(clock.Now{Mono: time.Duration(index+1) * time.Second}, buildSpec(index))
 	}
-	require.Equal(t, "number of tags", len(log.lastRefusalAt), maxLoggedRefusals)
+	require.Equal(t, maxLoggedRefusals, len(log.lastRefusalAt), "number of tags")
 	const last = maxLoggedRefusals - 1
-	require.Equal(t, "dropped refusal", log.mayHaveRefused(buildSpec(0), 0), true)
-	require.Equal(t, "decision from before its refusal", log.mayHaveRefused(buildSpec(last), last*time.Second), true)
-	require.Equal(t, "decision from after its refusal", log.mayHaveRefused(buildSpec(last), (last+1)*time.Second), false)
-	require.Equal(t, "recent decision with another key", log.mayHaveRefused(buildSpec(-1), last*time.Second), false)
+	require.True(t, log.mayHaveRefused(buildSpec(0), 0), "dropped refusal")
+	require.True(t, log.mayHaveRefused(buildSpec(last), last*time.Second), "decision from before its refusal")
+	require.False(t, log.mayHaveRefused(buildSpec(last), (last+1)*time.Second), "decision from after its refusal")
+	require.False(t, log.mayHaveRefused(buildSpec(-1), last*time.Second), "recent decision with another key")
 }

@@ -6,8 +6,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
-	"github.com/pelham-grid/gonogo/internal/require"
 )
 
 // No member of another tower answers, so each report of the relay's pause starts a wait for the age.
@@ -46,7 +47,7 @@ func (f *testFleet) pauseDuringLongCheck(random *rand.Rand, trial towerTrial, st
 func TestRandomPauseLongAfterUnverifiedExecutionIsNotMissed(t *testing.T) {
 	runSeeds(t, multiTowerFleets[:1], func(f *testFleet, random *rand.Rand) {
 		trial := f.openAcrossTowers(random, false)
-		require.Equal(f.t, "missed events", f.pauseDuringLongCheck(random, trial, trial.local[0]), 0)
+		require.Zero(f.t, f.pauseDuringLongCheck(random, trial, trial.local[0]), "missed events")
 	})
 }
 

@@ -6,10 +6,11 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
 	"github.com/pelham-grid/gonogo/internal/domain/protocol"
 	"github.com/pelham-grid/gonogo/internal/planning/placement"
-	"github.com/pelham-grid/gonogo/internal/require"
 	"github.com/pelham-grid/gonogo/internal/testbed/scenario"
 	"github.com/pelham-grid/gonogo/internal/testbed/sim"
 )
@@ -76,7 +77,7 @@ func TestRestartOfAllRelaysWithinRideThroughDoesNotSplit(t *testing.T) {
 				goCount++
 			}
 		}
-		require.Equal(t, "whether any decision is GO", goCount > 0, true)
+		require.True(t, goCount > 0, "whether any decision is GO")
 	}
 }
 

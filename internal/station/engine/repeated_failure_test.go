@@ -6,8 +6,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
-	"github.com/pelham-grid/gonogo/internal/require"
 	"github.com/pelham-grid/gonogo/internal/testbed/scenario"
 )
 
@@ -22,15 +23,15 @@ func TestFailureAfterAnEndedOneHasANewEventID(t *testing.T) {
 		f.advanceToDeadline(id, -10*time.Millisecond)
 		f.applyFault(scenario.FaultSpec{Kind: scenario.FaultPause, For: 3 * time.Second}, 1)
 		f.advance(4 * time.Second)
-		require.Equal(t, "confirmation after the missed window", f.getView(0, id).Confirmation, decision.ConfirmationFailed)
+		require.Equal(t, decision.ConfirmationFailed, f.getView(0, id).Confirmation, "confirmation after the missed window")
 		require.NoError(t, f.reportResult(1, id, decision.ResultSwitched))
 		f.advance(delay)
-		require.Equal(t, "members that have failed after the late switch", len(f.getView(0, id).FailedBy), 0)
+		require.Zero(t, len(f.getView(0, id).FailedBy), "members that have failed after the late switch")
 		require.NoError(t, f.reportResult(2, id, decision.ResultFailed))
 		f.advance(2 * time.Second)
 		stuck := f.getView(0, id).FailedBy
-		require.Equal(t, fmt.Sprint("an event has the stuck member in its ID, with a delay of ", delay), slices.ContainsFunc(f.events[0], func(event decision.Event) bool {
+		require.True(t, slices.ContainsFunc(f.events[0], func(event decision.Event) bool {
 			return event.Type == decision.EventFailed && len(stuck) == 1 && event.Member == stuck[0]
-		}), true)
+		}), fmt.Sprint("an event has the stuck member in its ID, with a delay of ", delay))
 	}
 }

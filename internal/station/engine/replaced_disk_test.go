@@ -6,8 +6,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
-	"github.com/pelham-grid/gonogo/internal/require"
 	"github.com/pelham-grid/gonogo/internal/testbed/scenario"
 	"github.com/pelham-grid/gonogo/internal/testbed/sim"
 )
@@ -25,16 +26,16 @@ func TestCentreRestoresGoThatNoMemberKnows(t *testing.T) {
 			f.dropDatagrams(func(datagram sim.Datagram) bool { return datagram.From == relay && datagram.To == other })
 			f.advance(time.Minute)
 			lost := f.getView(relay, id)
-			require.Equal(t, "outcomes", fmt.Sprintln(lost.Status, f.getView(other, id).Status), "go no_go\n")
+			require.Equal(t, "go no_go\n", fmt.Sprintln(lost.Status, f.getView(other, id).Status), "outcomes")
 			f.Kill(relay, time.Second, scenario.DiskEmpty)
 			f.advance(time.Millisecond)
 			f.hooks.OnSend = nil
 			f.advance(2 * time.Minute)
 			for _, member := range []int{relay, other} {
-				require.Equal(t, "open split alarms", f.getStatus(member).OpenAlarms.Split, 1)
+				require.Equal(t, 1, f.getStatus(member).OpenAlarms.Split, "open split alarms")
 			}
 			restored := f.getView(relay, id)
-			require.Equal(t, "status, result and lead", fmt.Sprintln(restored.Status, restored.Result, restored.Lead), fmt.Sprintln(lost.Status, lost.Result, lost.Lead))
+			require.Equal(t, fmt.Sprintln(lost.Status, lost.Result, lost.Lead), fmt.Sprintln(restored.Status, restored.Result, restored.Lead), "status, result and lead")
 		})
 	}
 }
@@ -50,7 +51,7 @@ func TestCentreRestoresDecisionThatEveryMemberLost(t *testing.T) {
 	f.advance(time.Minute)
 	for _, member := range others[:2] {
 		record, _ := f.ReadRecord(member, id)
-		require.Equal(t, "confirmation on the new disk", record.Confirmation, decision.ConfirmationCompleted)
+		require.Equal(t, decision.ConfirmationCompleted, record.Confirmation, "confirmation on the new disk")
 	}
 }
 
@@ -77,7 +78,7 @@ func TestReplacedDiskGetsTheWholeVoteTimeAsSoonAsItIsReady(t *testing.T) {
 	request.Deadline = time.Minute
 	id := f.open(initiator, request)
 	f.advance(150 * time.Millisecond)
-	require.Equal(t, "proposed events", f.countEvents(member, id, decision.EventProposed), 1)
+	require.Equal(t, 1, f.countEvents(member, id, decision.EventProposed), "proposed events")
 }
 
 // The centre has only the NO-GO of a member that never got the first cutoff, and so no time of execution. It answers first.
@@ -94,7 +95,7 @@ func TestGoThatTheCentreLacksIsRestoredWithItsTimeOfExecution(t *testing.T) {
 	f.dropDatagrams(func(datagram sim.Datagram) bool { return datagram.From > 1 || datagram.To > 1 })
 	f.advance(time.Minute)
 	lost := f.getView(relay, id)
-	require.Equal(t, "outcomes", fmt.Sprintln(lost.Status, f.getView(other, id).Status), "go no_go\n")
+	require.Equal(t, "go no_go\n", fmt.Sprintln(lost.Status, f.getView(other, id).Status), "outcomes")
 	f.Kill(relay, time.Second, scenario.DiskEmpty)
 	f.advance(time.Millisecond)
 	f.dropDatagrams(func(datagram sim.Datagram) bool { return datagram.From == other })
@@ -102,5 +103,5 @@ func TestGoThatTheCentreLacksIsRestoredWithItsTimeOfExecution(t *testing.T) {
 	f.hooks.OnSend = nil
 	f.advance(10 * time.Minute)
 	restored := f.getView(relay, id)
-	require.Equal(t, "status and lead", fmt.Sprintln(restored.Status, restored.Lead), fmt.Sprintln(lost.Status, lost.Lead))
+	require.Equal(t, fmt.Sprintln(lost.Status, lost.Lead), fmt.Sprintln(restored.Status, restored.Lead), "status and lead")
 }

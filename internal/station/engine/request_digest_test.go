@@ -4,12 +4,13 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
 	"github.com/pelham-grid/gonogo/internal/domain/fleet"
-	"github.com/pelham-grid/gonogo/internal/require"
 )
 
 func TestRequestWithoutOptionsKeepsItsStoredDigest(t *testing.T) {
 	request := decision.Request{Action: "close tie", Rounds: 10, Deadline: 20 * time.Second}
-	require.Equal(t, "digest", digestRequest(&request, []*fleet.Station{{ID: 1}, {ID: 2}}), 0x5753c574ac31bf84)
+	require.EqualValues(t, 0x5753c574ac31bf84, digestRequest(&request, []*fleet.Station{{ID: 1}, {ID: 2}}), "digest")
 }

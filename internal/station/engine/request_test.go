@@ -6,8 +6,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
-	"github.com/pelham-grid/gonogo/internal/require"
 	"github.com/pelham-grid/gonogo/internal/testbed/sim"
 )
 
@@ -23,7 +24,7 @@ func TestInvalidRequestNamesItsField(t *testing.T) {
 		for _, request := range requests {
 			request.Members = f.buildRequest(0, 1, 2).Members
 			_, err := f.tryOpen(0, request)
-			require.Equal(t, "field", requireCode(t, field, err, decision.CodeInvalid).Field, field)
+			require.Equal(t, field, requireCode(t, field, err, decision.CodeInvalid).Field, "field")
 		}
 	}
 }
@@ -35,7 +36,7 @@ func TestIdempotencyKeyCoversEveryOption(t *testing.T) {
 	id := f.open(0, first)
 	explicit := first
 	explicit.Timing, explicit.Priority, explicit.MinGo = decision.TimingFixed, decision.PriorityNormal, new(decision.DefaultMinGo)
-	require.Equal(t, "decision of a repeat with explicit defaults", f.open(0, explicit), id)
+	require.Equal(t, id, f.open(0, explicit), "decision of a repeat with explicit defaults")
 	for field, change := range map[string]func(*decision.Request){
 		"execution":   func(r *decision.Request) { r.Timing = decision.TimingEarliest },
 		"priority":    func(r *decision.Request) { r.Priority = decision.PriorityUrgent },
@@ -61,6 +62,6 @@ func TestTimeThatExceedsTheDeadlineIsInfeasible(t *testing.T) {
 		request.Members, request.Action = f.buildRequest(0, 1, 2).Members, "close tie"
 		_, err := f.tryOpen(0, request)
 		refusal := requireCode(t, fmt.Sprintf("%+v", request), err, decision.CodeInfeasible)
-		require.Equal(t, "presence of the nearest plan", refusal.Nearest != nil, true)
+		require.True(t, refusal.Nearest != nil, "presence of the nearest plan")
 	}
 }

@@ -5,10 +5,11 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/pelham-grid/gonogo/internal/base/clock"
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
 	"github.com/pelham-grid/gonogo/internal/domain/protocol"
-	"github.com/pelham-grid/gonogo/internal/require"
 	"github.com/pelham-grid/gonogo/internal/station/engine"
 	"github.com/pelham-grid/gonogo/internal/testbed/scenario"
 	"github.com/pelham-grid/gonogo/internal/testbed/sim"
@@ -35,7 +36,7 @@ func runToRestartLevel(t *testing.T, threshold protocol.Level) (f *testFleet, id
 		return sim.Verdict{Drop: datagram.From == members[1] && hasLevel()}
 	}
 	for timeoutAt := f.Now() + restartDeadline; !hasLevel(); f.advance(time.Millisecond) {
-		require.Equal(t, "the deadline has passed", f.Now() > timeoutAt, false)
+		require.False(t, f.Now() > timeoutAt, "the deadline has passed")
 	}
 	return f, id, members
 }
@@ -59,7 +60,7 @@ func TestRestartWithFastClockRevealsNothingBeforeCutoff(t *testing.T) {
 						record, _ := f.ReadRecord(members[0], id)
 						cutoff := id.CreatedAt().Sub(sim.Epoch) + record.Spec.SettleAt
 						for f.advance(101 * time.Millisecond); f.Now() < cutoff; f.advance(50 * time.Millisecond) {
-							require.Equal(t, "status", f.getView(restarted, id).Status, decision.StatusPending)
+							require.Equal(t, decision.StatusPending, f.getView(restarted, id).Status, "status")
 							f.callEngine(restarted, func(now clock.Now, e *engine.Engine) {
 								_, err := e.Inspect(now, id)
 								requireCode(t, "Inspect", err, decision.CodeTooEarly)
@@ -78,9 +79,9 @@ func TestRestartWithoutPeersWaitsFullDuration(t *testing.T) {
 	f.RebootMachine(restarted, time.Minute)
 	f.applyFault(scenario.FaultSpec{Kind: scenario.FaultStationOutage, For: time.Hour}, restarted)
 	f.advance(time.Minute + restartDeadline - time.Millisecond)
-	require.Equal(t, "status before the full duration", f.getView(restarted, id).Status, decision.StatusPending)
+	require.Equal(t, decision.StatusPending, f.getView(restarted, id).Status, "status before the full duration")
 	f.advance(2 * time.Second)
-	require.Equal(t, "status 2 s after it", f.getView(restarted, id).Status, decision.StatusRecovering)
+	require.Equal(t, decision.StatusRecovering, f.getView(restarted, id).Status, "status 2 s after it")
 }
 
 func TestRestartWithFastClockExecutesOnceLinkReturns(t *testing.T) {
@@ -136,7 +137,7 @@ func TestRestartWithSlowClockDoesNotDelayUnconfirmed(t *testing.T) {
 		kind.restartStation(f, others[1], 100*time.Millisecond)
 		f.stepClock(others[1], -5*time.Second)
 		f.advanceToDeadline(id, overdueTime+maxClockError)
-		require.Equal(t, "unconfirmed events", f.countEvents(others[1], id, decision.EventUnconfirmed), 1)
+		require.Equal(t, 1, f.countEvents(others[1], id, decision.EventUnconfirmed), "unconfirmed events")
 	})
 }
 
@@ -163,6 +164,6 @@ func TestDiskLossAndRepeatRecoverExecutionTime(t *testing.T) {
 		f.callEngine(initiator, func(now clock.Now, e *engine.Engine) { _, _ = e.Open(now, request) })
 	}
 	f.advance(time.Minute)
-	require.Equal(t, "status", f.getView(initiator, id).Status, decision.StatusGo)
-	require.Equal(t, "Lead", f.getView(initiator, id).Lead, f.getView(member, id).Lead)
+	require.Equal(t, decision.StatusGo, f.getView(initiator, id).Status, "status")
+	require.Equal(t, f.getView(member, id).Lead, f.getView(initiator, id).Lead, "Lead")
 }

@@ -4,10 +4,11 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/pelham-grid/gonogo/internal/base/clock"
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
 	"github.com/pelham-grid/gonogo/internal/domain/protocol"
-	"github.com/pelham-grid/gonogo/internal/require"
 	"github.com/pelham-grid/gonogo/internal/station/engine"
 )
 
@@ -45,5 +46,5 @@ func TestSwitchedResolutionAfterARetryHasExecutedRaisesAnAlarm(t *testing.T) {
 		require.NoError(t, e.ResolveAsCentre(now, request.RetryOf, &decision.Resolution{By: "operator", At: now.Wall, Switched: protocol.OnlyMember(2)}))
 	})
 	f.advance(time.Second)
-	require.Equal(t, "ConflictingResultBy of the retry", toIndexes(f.getView(1, retry).ConflictingResultBy), []int{1})
+	require.Equal(t, []int{1}, toIndexes(f.getView(1, retry).ConflictingResultBy), "ConflictingResultBy of the retry")
 }

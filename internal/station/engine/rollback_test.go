@@ -5,8 +5,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
-	"github.com/pelham-grid/gonogo/internal/require"
 	"github.com/pelham-grid/gonogo/internal/station/engine"
 	"github.com/pelham-grid/gonogo/internal/testbed/scenario"
 	"github.com/pelham-grid/gonogo/internal/testbed/sim"
@@ -40,10 +41,10 @@ func TestRollbackInsideWindowDoesNotRepeatExecute(t *testing.T) {
 			f.requireExecuted(id, 0, 1, 2)
 			kind.restartStations(f, 100*time.Millisecond, restarted)
 			f.advance(10 * time.Second)
-			require.Equal(t, fmt.Sprint("execute events at station ", restarted), f.countEvents(restarted, id, decision.EventExecute), 1)
+			require.Equal(t, 1, f.countEvents(restarted, id, decision.EventExecute), fmt.Sprint("execute events at station ", restarted))
 			view := f.getView(restarted, id)
-			require.Equal(t, "result", view.Result, decision.ResultSwitched)
-			require.Equal(t, "confirmation", view.Confirmation, decision.ConfirmationCompleted)
+			require.Equal(t, decision.ResultSwitched, view.Result, "result")
+			require.Equal(t, decision.ConfirmationCompleted, view.Confirmation, "confirmation")
 		}
 	})
 }
@@ -68,7 +69,7 @@ func TestCentreRestoresGoAfterRollbackOfBothMembers(t *testing.T) {
 			f.advance(outage + time.Minute)
 			for _, member := range members {
 				view := f.getView(member, id)
-				require.Equal(t, "status and result", fmt.Sprintln(view.Status, view.Result), "go switched\n")
+				require.Equal(t, "go switched\n", fmt.Sprintln(view.Status, view.Result), "status and result")
 			}
 		})
 	}
@@ -91,6 +92,6 @@ func TestCentreRestoresGoAfterRollbackOfBothMembersToBeforeTheDecision(t *testin
 	for _, member := range members {
 		f.getView(member, id)
 		f.advance(10 * time.Second)
-		require.Equal(t, "status", f.getView(member, id).Status, decision.StatusGo)
+		require.Equal(t, decision.StatusGo, f.getView(member, id).Status, "status")
 	}
 }

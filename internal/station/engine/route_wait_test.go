@@ -6,9 +6,11 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/pelham-grid/gonogo/internal/base/clock"
+	"github.com/pelham-grid/gonogo/internal/base/testutil"
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
-	"github.com/pelham-grid/gonogo/internal/require"
 	"github.com/pelham-grid/gonogo/internal/station/engine"
 	"github.com/pelham-grid/gonogo/internal/testbed/scenario"
 )
@@ -81,7 +83,7 @@ func TestIdleFleetAdmitsBurstWithFreeDeadlines(t *testing.T) {
 			goCount++
 		}
 	}
-	require.Equal(t, "the number of GO decisions", goCount, len(ids))
+	require.Equal(t, len(ids), goCount, "the number of GO decisions")
 }
 
 // openAfterDiskLoss opens a decision with a key at a station that has lost its disk, while a member is down.
@@ -102,7 +104,7 @@ func openAfterDiskLoss(t *testing.T, loss float64, editRequest func(f *testFleet
 	id, err := f.tryOpen(members[0], request)
 	require.NoError(t, err)
 	if request.KeyUse != decision.KeyUseFirst {
-		require.Equal(t, "whether the inquiry took a second", f.Now()-calledAt >= time.Second, true)
+		require.True(t, f.Now()-calledAt >= time.Second, "whether the inquiry took a second")
 	}
 	f.applyFault(scenario.FaultSpec{Kind: scenario.FaultDiskStall, For: 50 * time.Millisecond}, members[0])
 	f.setLinkFault(linkFault{delay: 120 * time.Millisecond}, members[0])
@@ -141,7 +143,7 @@ func TestKnownIssueBusyAfterDiskLossIsLate(t *testing.T) {
 	if elapsed := measureRefusalAfterDiskLoss(t, ""); elapsed > time.Second {
 		violation = fmt.Errorf("busy came after %v", elapsed)
 	}
-	require.KnownIssue(t, violation)
+	testutil.RequireKnownIssue(t, violation)
 }
 
 // A delay that the first measurement sees at every tower is part of the link class, and no anomaly.

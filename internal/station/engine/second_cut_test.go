@@ -7,8 +7,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
-	"github.com/pelham-grid/gonogo/internal/require"
 	"github.com/pelham-grid/gonogo/internal/testbed/scenario"
 	"github.com/pelham-grid/gonogo/internal/testbed/sim"
 )
@@ -66,7 +67,7 @@ func TestRandomSecondCutWithoutEarlierPauseRaisesNoTimeAlarm(t *testing.T) {
 		f.requireNoTimeAlarm(trial)
 		for _, member := range trial.members {
 			record, _ := f.ReadRecord(member, trial.id)
-			require.Equal(f.t, "the record is finished", record.Finished, true)
+			require.True(f.t, record.Finished, "the record is finished")
 		}
 	})
 }
@@ -81,7 +82,7 @@ func (f *testFleet) pauseAllButOneMember(random *rand.Rand, trial towerTrial, re
 	f.advanceToDeadline(trial.id, 4*time.Second+drawDuration(random, 0, 3*time.Second))
 	f.hooks.OnSend = nil
 	for timeoutAt := f.Now() + time.Minute; f.countResults(trial.local[1], trial.id) < len(trial.members); f.advance(5 * time.Millisecond) {
-		require.Equal(f.t, "the wait for the results has timed out", f.Now() > timeoutAt, false)
+		require.False(f.t, f.Now() > timeoutAt, "the wait for the results has timed out")
 	}
 }
 
@@ -98,17 +99,17 @@ func TestRestartBeforeVerificationAsksEveryMember(t *testing.T) {
 	silent, restarted := trial.local[0], trial.local[1]
 	f.advanceToDeadline(trial.id, 900*time.Millisecond)
 	record, _ := f.ReadRecord(restarted, trial.id)
-	require.Equal(t, "all results are saved, and the time is unverified", record.GetUnreported() == 0 && record.IsTimeUnverified, true)
+	require.True(t, record.GetUnreported() == 0 && record.IsTimeUnverified, "all results are saved, and the time is unverified")
 	f.cutTower([]int{silent})
 	f.restartStations(time.Second, restarted)
 	f.advance(20 * time.Second)
 	record, _ = f.ReadRecord(restarted, trial.id)
-	require.Equal(t, "UnheardMembers has the cut-off member", slices.Contains(toIndexes(record.Spec.ListMembers(record.UnverifiedTimerMembers)), silent), true)
+	require.True(t, slices.Contains(toIndexes(record.Spec.ListMembers(record.UnverifiedTimerMembers)), silent), "UnheardMembers has the cut-off member")
 	f.hooks.OnSend = nil
 	f.advance(2 * time.Minute)
 	f.requireNoTimeAlarm(trial)
 	record, _ = f.ReadRecord(restarted, trial.id)
-	require.Equal(t, "the record is finished", record.Finished, true)
+	require.True(t, record.Finished, "the record is finished")
 }
 
 // Each late member has proven a pause of its own before the decision.

@@ -6,9 +6,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
 	"github.com/pelham-grid/gonogo/internal/domain/protocol"
-	"github.com/pelham-grid/gonogo/internal/require"
 	"github.com/pelham-grid/gonogo/internal/testbed/scenario"
 	"github.com/pelham-grid/gonogo/internal/testbed/sim"
 )
@@ -22,7 +23,7 @@ func (f *testFleet) countProposalsAcrossDiskLoss(random *rand.Rand, losesAllDisk
 	request.Deadline, request.VoteTime = time.Minute, 20*time.Second
 	id := f.open(initiator, request)
 	for timeoutAt := f.Now() + request.VoteTime; f.countEvents(lost, id, decision.EventProposed) == 0; f.advance(5 * time.Millisecond) {
-		require.Equal(f.t, "the wait for the proposal has timed out", f.Now() > timeoutAt, false)
+		require.False(f.t, f.Now() > timeoutAt, "the wait for the proposal has timed out")
 	}
 	f.advance(drawChoice(random, 20*time.Millisecond, 2*time.Second))
 	f.stepClocks(-10*time.Second, tower...)
@@ -44,13 +45,13 @@ func (f *testFleet) countProposalsAcrossDiskLoss(random *rand.Rand, losesAllDisk
 // Such a tower looks like a new one.
 func TestRandomLossOfAllDisksInTowerWithSlowClocksNeverVotesAgain(t *testing.T) {
 	runSeeds(t, multiTowerFleets, func(f *testFleet, random *rand.Rand) {
-		require.Equal(f.t, "proposed events", f.countProposalsAcrossDiskLoss(random, true, 0), 1)
+		require.Equal(f.t, 1, f.countProposalsAcrossDiskLoss(random, true, 0), "proposed events")
 	}, 150, 216, 285, 294, 315, 394)
 }
 
 func TestRandomDiskLossInTowerWithSlowClocksNeverVotesAgain(t *testing.T) {
 	runSeeds(t, multiTowerFleets, func(f *testFleet, random *rand.Rand) {
-		require.Equal(f.t, "proposed events", f.countProposalsAcrossDiskLoss(random, false, 0), 1)
+		require.Equal(f.t, 1, f.countProposalsAcrossDiskLoss(random, false, 0), "proposed events")
 	}, 5334, 5630, 5932)
 }
 
@@ -68,15 +69,15 @@ func TestRandomDiskLossAfterStepOfAllClocksNeverVotesAgain(t *testing.T) {
 		f.advance(time.Second)
 		f.hooks.OnSend = nil
 		for timeoutAt := f.Now() + request.VoteTime; f.countEvents(lost, id, decision.EventProposed) == 0; f.advance(5 * time.Millisecond) {
-			require.Equal(f.t, "the wait for the proposal has timed out", f.Now() > timeoutAt, false)
+			require.False(f.t, f.Now() > timeoutAt, "the wait for the proposal has timed out")
 		}
 		f.stepClocks(-10*time.Second, listIndexes(len(f.world.Stations))...)
 		f.Kill(lost, time.Second, scenario.DiskEmpty)
 		f.advance(70 * time.Second)
-		require.Equal(f.t, "proposed events", f.countEvents(lost, id, decision.EventProposed), 1)
+		require.Equal(f.t, 1, f.countEvents(lost, id, decision.EventProposed), "proposed events")
 		next := f.open(members[0], f.buildRequest(members[:2]...))
 		f.advance(5 * time.Second)
-		require.Equal(f.t, "proposed events of the next decision", f.countEvents(lost, next, decision.EventProposed), 1)
+		require.Equal(f.t, 1, f.countEvents(lost, next, decision.EventProposed), "proposed events of the next decision")
 	}, 143, 181)
 }
 
@@ -94,7 +95,7 @@ func TestReplacedDiskJoinsANewDecisionAtOnce(t *testing.T) {
 // After the outage the slow clocks have reached the decision's creation time, so it looks new.
 func TestRandomLossOfAllDisksInCutTowerWithSlowClocksNeverVotesAgain(t *testing.T) {
 	runSeeds(t, multiTowerFleets, func(f *testFleet, random *rand.Rand) {
-		require.Equal(f.t, "proposed events", f.countProposalsAcrossDiskLoss(random, true, drawDuration(random, 5*time.Second, 12*time.Second)), 1)
+		require.Equal(f.t, 1, f.countProposalsAcrossDiskLoss(random, true, drawDuration(random, 5*time.Second, 12*time.Second)), "proposed events")
 	}, 714)
 }
 
@@ -130,5 +131,5 @@ func TestReplacedDiskGetsTheWholeVoteTime(t *testing.T) {
 	request.Deadline = time.Minute
 	id := f.open(members[0], request)
 	f.advance(time.Second)
-	require.Equal(t, "proposed events", f.countEvents(members[1], id, decision.EventProposed), 1)
+	require.Equal(t, 1, f.countEvents(members[1], id, decision.EventProposed), "proposed events")
 }

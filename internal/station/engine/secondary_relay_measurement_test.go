@@ -6,7 +6,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/pelham-grid/gonogo/internal/require"
+	"github.com/stretchr/testify/require"
+
 	"github.com/pelham-grid/gonogo/internal/testbed/scenario"
 	"github.com/pelham-grid/gonogo/internal/testbed/sim"
 )
@@ -14,7 +15,7 @@ import (
 func (f *testFleet) requireAllGo(members ...int) {
 	f.t.Helper()
 	goCount, admittedCount := f.countGo(10, members...)
-	require.Equal(f.t, fmt.Sprintf("the number of GO decisions of the stations %v", members), goCount, admittedCount)
+	require.Equal(f.t, admittedCount, goCount, fmt.Sprintf("the number of GO decisions of the stations %v", members))
 }
 
 func TestGuaranteedPlansCoverDelayThatStartsWhileTheOwnRelayIsDown(t *testing.T) {
@@ -62,7 +63,7 @@ func TestRestartedRelayLearnsThePathBetweenTwoLostRelays(t *testing.T) {
 		f.restartAndWait(cells[0][0])
 		f.advance(30 * time.Second)
 		goCount, admittedCount := f.countGo(20, cells[0][2], cells[1][2], cells[2][2])
-		require.Equal(t, fmt.Sprintf("the number of GO decisions of seed %d", seed), goCount, admittedCount)
+		require.Equal(t, admittedCount, goCount, fmt.Sprintf("the number of GO decisions of seed %d", seed))
 	}
 }
 
@@ -97,7 +98,7 @@ func TestReturnedRelayReplacesTheAdvertOfItsSecondaryRelay(t *testing.T) {
 	f.requireAllGo(cells[0][2], cells[1][2], cells[2][2])
 	f.delayBetweenTowers(0, cells, 0)
 	f.advance(30 * time.Second)
-	require.Near(t, "the shortest deadline", f.plan(cells[0][2], request).Deadline.Seconds(), expected.Seconds(), 0.3)
+	require.InDelta(t, expected.Seconds(), f.plan(cells[0][2], request).Deadline.Seconds(), 0.3, "the shortest deadline")
 }
 
 func TestFirstAdvertOfARestartedRelayHasItsAnomalies(t *testing.T) {

@@ -8,9 +8,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
 	"github.com/pelham-grid/gonogo/internal/domain/protocol"
-	"github.com/pelham-grid/gonogo/internal/require"
 	"github.com/pelham-grid/gonogo/internal/testbed/scenario"
 )
 
@@ -63,7 +64,7 @@ func (f *testFleet) waitForLead(id decision.ID) time.Duration {
 		if record, _ := f.ReadRecord(scenario.ToIndex(id.Initiator()), id); record.FirstCutoff != 0 {
 			return record.GetLead()
 		}
-		require.Equal(f.t, "the wait for the first cutoff has timed out", f.Now() > timeoutAt, false)
+		require.False(f.t, f.Now() > timeoutAt, "the wait for the first cutoff has timed out")
 	}
 	return 0
 }

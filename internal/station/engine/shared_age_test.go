@@ -7,8 +7,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
-	"github.com/pelham-grid/gonogo/internal/require"
 	"github.com/pelham-grid/gonogo/internal/testbed/sim"
 )
 
@@ -177,7 +178,7 @@ func TestRollbackInsideTheWindowOfManyOrdersRepeatsNoExecute(t *testing.T) {
 	f.restartStations(100*time.Millisecond, members[1])
 	f.advance(10 * time.Second)
 	for _, trial := range trials {
-		require.Equal(t, "confirmation", f.getView(members[1], trial.id).Confirmation, decision.ConfirmationCompleted)
+		require.Equal(t, decision.ConfirmationCompleted, f.getView(members[1], trial.id).Confirmation, "confirmation")
 		if count := f.countEvents(members[1], trial.id, decision.EventExecute); count != 1 {
 			t.Fatalf("decision %v has %d execute events, expected 1", trial.id, count)
 		}

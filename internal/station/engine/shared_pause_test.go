@@ -6,7 +6,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/pelham-grid/gonogo/internal/require"
+	"github.com/stretchr/testify/require"
 )
 
 // runPauseOfTwoCutOffMembers makes two of the four members of one tower execute 4 s late. The cut between the pairs ends cutEnd after execute_at.
@@ -31,7 +31,7 @@ func runPauseOfTwoCutOffMembers(t *testing.T, cutEnd time.Duration) (*testFleet,
 	f.advanceToDeadline(trial.id, cutEnd)
 	f.hooks.OnSend = nil
 	f.advance(2 * time.Minute)
-	require.Equal(t, "the number of executions", len(f.executeTimes[trial.id]), len(members))
+	require.Equal(t, len(members), len(f.executeTimes[trial.id]), "the number of executions")
 	return f, trial
 }
 

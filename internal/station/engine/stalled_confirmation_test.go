@@ -5,8 +5,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
-	"github.com/pelham-grid/gonogo/internal/require"
 	"github.com/pelham-grid/gonogo/internal/testbed/scenario"
 )
 
@@ -21,7 +22,7 @@ func reportResultDuringStalledSync(t *testing.T, seed int, result decision.Resul
 	f.advanceToDeadline(id, -10*time.Millisecond)
 	f.hangController(reporter)
 	f.advanceToDeadline(id, 2500*time.Millisecond)
-	require.Equal(t, "confirmation before the last result", f.getView(stalled, id).Confirmation, decision.ConfirmationPending)
+	require.Equal(t, decision.ConfirmationPending, f.getView(stalled, id).Confirmation, "confirmation before the last result")
 	f.applyFault(scenario.FaultSpec{Kind: scenario.FaultDiskStall, For: confirmationStallTime}, stalled)
 	require.NoError(t, f.reportResult(reporter, id, result))
 	return f, stalled, id
@@ -59,7 +60,7 @@ func TestMemberRestoresFailedAfterRebootDuringStalledSync(t *testing.T) {
 		f.advance(confirmationStallTime - 200*time.Millisecond)
 		f.rebootMachines(time.Second, stalled)
 		f.advance(3 * time.Second)
-		require.Equal(t, "confirmation", f.getView(stalled, id).Confirmation, decision.ConfirmationFailed)
+		require.Equal(t, decision.ConfirmationFailed, f.getView(stalled, id).Confirmation, "confirmation")
 	}
 }
 
@@ -72,6 +73,6 @@ func TestCompletedFollowsStalledSync(t *testing.T) {
 func TestStalledSyncDoesNotSuppressFailed(t *testing.T) {
 	f, stalled, id := reportResultDuringStalledSync(t, 1, decision.ResultFailed)
 	f.advance(2 * time.Second)
-	require.Equal(t, "confirmation", f.getView(stalled, id).Confirmation, decision.ConfirmationFailed)
-	require.Equal(t, "failed events", f.countEvents(stalled, id, decision.EventFailed), 1)
+	require.Equal(t, decision.ConfirmationFailed, f.getView(stalled, id).Confirmation, "confirmation")
+	require.Equal(t, 1, f.countEvents(stalled, id, decision.EventFailed), "failed events")
 }

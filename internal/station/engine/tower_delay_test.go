@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/pelham-grid/gonogo/internal/require"
+	"github.com/stretchr/testify/require"
 )
 
 func TestGuaranteedPlansCoverUnusualTowerOrRelay(t *testing.T) {
@@ -40,7 +40,7 @@ func TestGuaranteedPlansCoverUnusualTowerOrRelay(t *testing.T) {
 				members = append(members, cells[member[0]][member[1]])
 			}
 			goCount, admittedCount := f.countGo(20, members...)
-			require.Equal(t, "the number of GO decisions", goCount, admittedCount)
+			require.Equal(t, admittedCount, goCount, "the number of GO decisions")
 		})
 	}
 }

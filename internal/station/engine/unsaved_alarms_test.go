@@ -5,8 +5,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
-	"github.com/pelham-grid/gonogo/internal/require"
 	"github.com/pelham-grid/gonogo/internal/testbed/scenario"
 )
 
@@ -23,17 +24,17 @@ func TestRestartInsideWindowNeverExecutesAfterUnsaved(t *testing.T) {
 		f.advanceToCommit(id, -100*time.Millisecond)
 		f.applyFault(scenario.FaultSpec{Kind: scenario.FaultDiskStall, For: testDeadline}, stalled)
 		f.advanceToDeadline(id, 100*time.Millisecond)
-		require.Equal(t, "unsaved events", f.countEvents(stalled, id, decision.EventUnsaved), 1)
+		require.Equal(t, 1, f.countEvents(stalled, id, decision.EventUnsaved), "unsaved events")
 		for range 1 + seed%2 {
 			f.Kill(stalled, 100*time.Millisecond, scenario.DiskKeep)
 			f.advance(200 * time.Millisecond)
 		}
 		f.advance(time.Minute)
-		require.Equal(t, fmt.Sprint("execute events with seed ", seed), f.countEvents(stalled, id, decision.EventExecute), 0)
+		require.Zero(t, f.countEvents(stalled, id, decision.EventExecute), fmt.Sprint("execute events with seed ", seed))
 		if view := f.getView(stalled, id); view.Status == decision.StatusGo {
-			require.Equal(t, "execution", view.Execution, decision.ExecutionMissed)
+			require.Equal(t, decision.ExecutionMissed, view.Execution, "execution")
 			missedCount++
 		}
 	}
-	require.Equal(t, "some write has reached the disk", missedCount > 0, true)
+	require.True(t, missedCount > 0, "some write has reached the disk")
 }

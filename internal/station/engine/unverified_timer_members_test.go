@@ -6,8 +6,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
-	"github.com/pelham-grid/gonogo/internal/require"
 )
 
 // One host has both relays and all members but one. Some of its stations restart before or just after the cut ends.
@@ -30,7 +31,7 @@ func TestRandomRestartAfterPauseOfSeveralTowersKeepsAlarm(t *testing.T) {
 		f.advance(2 * time.Minute)
 		f.requireAlarmIfOutsideWindow(trial)
 		for _, member := range trial.members {
-			require.Equal(f.t, "the timely member is in missed_by", slices.Contains(toIndexes(f.getView(member, trial.id).MissedBy), running), false)
+			require.False(f.t, slices.Contains(toIndexes(f.getView(member, trial.id).MissedBy), running), "the timely member is in missed_by")
 		}
 	})
 }
@@ -56,7 +57,7 @@ func TestRandomLateResultAfterTimelyExecutionRaisesNoTimeAlarm(t *testing.T) {
 		f.requireNoTimeAlarm(trial)
 		for _, member := range trial.members {
 			record, _ := f.ReadRecord(member, trial.id)
-			require.Equal(f.t, "the record is finished", record.Finished, true)
+			require.True(f.t, record.Finished, "the record is finished")
 		}
 	})
 }

@@ -7,10 +7,11 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/pelham-grid/gonogo/internal/base/clock"
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
 	"github.com/pelham-grid/gonogo/internal/domain/protocol"
-	"github.com/pelham-grid/gonogo/internal/require"
 	"github.com/pelham-grid/gonogo/internal/station/engine"
 	"github.com/pelham-grid/gonogo/internal/testbed/scenario"
 )
@@ -64,7 +65,7 @@ func TestCancellationReplacesYesUntilCommit(t *testing.T) {
 	if !slices.Equal(f.answers[1], []engine.Answer{{ID: id}}) {
 		t.Errorf("answers %v, expected one without an error", f.answers[1])
 	}
-	require.Equal(t, "whether the NO has a later time than the YES", f.getView(1, id).VotedAt.After(votedAt), true)
+	require.True(t, f.getView(1, id).VotedAt.After(votedAt), "whether the NO has a later time than the YES")
 	for member, expectedCaller := range []string{"", "dispatcher", ""} {
 		require.NoError(t, f.cancel(member, id, "again"))
 		f.requireNoGo(member, id, decision.ReasonCancelled, 1)

@@ -7,9 +7,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
 	"github.com/pelham-grid/gonogo/internal/domain/fleet"
-	"github.com/pelham-grid/gonogo/internal/require"
 )
 
 // setNonZero gives a pointer a zero target, which must stay distinct from nil.
@@ -41,7 +42,7 @@ func requireFieldsCarried[T any](t *testing.T, wrap func(T) Message, exemptField
 		setNonZero(t, reflect.ValueOf(&value).Elem().FieldByIndex(field.Index))
 		decoded, err := Decode(Encode(wrap(value)))
 		require.NoError(t, err)
-		require.Equal(t, "message with "+reflect.TypeFor[T]().Name()+"."+field.Name, decoded, wrap(value))
+		require.Equal(t, wrap(value), decoded, "message with "+reflect.TypeFor[T]().Name()+"."+field.Name)
 	}
 }
 
@@ -53,7 +54,7 @@ func TestCallsCarryEveryField(t *testing.T) {
 	for _, message := range []Message{&Reply{IsAvailable: true, AnsweredAt: testTime}, &Call{Operation: OperationOpen, HasStationTime: true}} {
 		decoded, err := Decode(Encode(message))
 		require.NoError(t, err)
-		require.Equal(t, "message with a station's time", decoded, message)
+		require.Equal(t, message, decoded, "message with a station's time")
 	}
 	requireFieldsCarried(t, func(progress Progress) Message { return &Reply{Progress: progress} })
 }
@@ -63,6 +64,5 @@ func TestRequestKeepsTheEncodingOfStoredDigests(t *testing.T) {
 	encoded := Encode(&Call{Operation: OperationOpen, Members: testSpec.Members, Request: decision.Request{
 		Action: "a", MaxRisk: 0.02, ExecuteAt: testTime, VoteTime: time.Minute, RetryOf: testID, IdempotencyKey: "k",
 	}})
-	require.Equal(t, "encoding", hex.EncodeToString(encoded),
-		"4200030000030000810701610000fba8b8bd94dc9eca3f0080e0ba84bf030080d0adac9b6e0201b8dac5b40000000101020304050600016b")
+	require.Equal(t, "4200030000030000810701610000fba8b8bd94dc9eca3f0080e0ba84bf030080d0adac9b6e0201b8dac5b40000000101020304050600016b", hex.EncodeToString(encoded), "encoding")
 }

@@ -7,11 +7,12 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/pelham-grid/gonogo/internal/base/clock"
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
 	"github.com/pelham-grid/gonogo/internal/domain/fleet"
 	"github.com/pelham-grid/gonogo/internal/domain/protocol"
-	"github.com/pelham-grid/gonogo/internal/require"
 )
 
 var (
@@ -38,7 +39,7 @@ func TestAcknowledgementCoversOnlyStoredReports(t *testing.T) {
 			}
 		}
 		if previous = next; offset == 4 {
-			require.Equal(t, "earlier reports", next.Earlier, 0b1101)
+			require.EqualValues(t, 0b1101, next.Earlier, "earlier reports")
 		}
 	}
 }
@@ -76,7 +77,7 @@ func TestMessagesSurviveEncoding(t *testing.T) {
 	for _, message := range listSampleMessages() {
 		decoded, err := Decode(Encode(message))
 		require.NoError(t, err)
-		require.Equal(t, "message", decoded, message)
+		require.Equal(t, message, decoded, "message")
 	}
 }
 
@@ -98,7 +99,7 @@ func TestEntryOfOpenMemberRevealsNoLevelOrThreshold(t *testing.T) {
 		record.Spec.SettleAt = 50 * time.Second
 		return Encode(&Reply{Entry: NewRecordEntry(&record, 1)})
 	}
-	require.Equal(t, "entry at the threshold", encodeAt(7, 7), encodeAt(3, 50))
+	require.Equal(t, encodeAt(3, 50), encodeAt(7, 7), "entry at the threshold")
 }
 
 // callTest is a Host that refuses or opens, and the Station around it.
@@ -178,24 +179,24 @@ func (c *callTest) sendCall(from fleet.StationID, operation Operation, issuedAt,
 func TestCopyOfRefusedCallNeverOpens(t *testing.T) {
 	c := newCallTest(t)
 	c.refusal = decision.NewError(decision.CodeBusy, "", "busy")
-	require.Equal(t, "code", c.sendOpenCall(operatingCentre, time.Minute, time.Minute).Refusal.Code, decision.CodeBusy)
+	require.Equal(t, decision.CodeBusy, c.sendOpenCall(operatingCentre, time.Minute, time.Minute).Refusal.Code, "code")
 	c.refusal = nil
-	require.Equal(t, "code for the copy", c.sendOpenCall(operatingCentre, time.Minute, 61*time.Second).Refusal.Code, decision.CodeBusy)
-	require.Equal(t, "reply to a forgotten copy", c.sendOpenCall(operatingCentre, time.Minute, time.Hour), &Reply{CallID: 9})
-	require.Equal(t, "calls of Open", c.openCount, 1)
+	require.Equal(t, decision.CodeBusy, c.sendOpenCall(operatingCentre, time.Minute, 61*time.Second).Refusal.Code, "code for the copy")
+	require.Equal(t, &Reply{CallID: 9}, c.sendOpenCall(operatingCentre, time.Minute, time.Hour), "reply to a forgotten copy")
+	require.Equal(t, 1, c.openCount, "calls of Open")
 
 	restarted := newCallTest(t)
-	require.Equal(t, "reply to a copy from before the start", restarted.sendOpenCall(operatingCentre, -time.Second, 2*time.Second), &Reply{CallID: 9})
-	require.Equal(t, "calls of Open after the restart", restarted.openCount, 0)
+	require.Equal(t, &Reply{CallID: 9}, restarted.sendOpenCall(operatingCentre, -time.Second, 2*time.Second), "reply to a copy from before the start")
+	require.Zero(t, restarted.openCount, "calls of Open after the restart")
 }
 
 func TestPingSucceedsOnlyWhenAnOpenCallWould(t *testing.T) {
 	c := newCallTest(t)
 	c.isSaved = true
-	require.Equal(t, "reply just after the start", c.sendCall(operatingCentre, OperationPing, time.Second, time.Second), nil)
+	require.Nil(t, c.sendCall(operatingCentre, OperationPing, time.Second, time.Second), "reply just after the start")
 	const availableAt, clockDifference = 1600 * time.Millisecond, 800 * time.Millisecond
-	require.Equal(t, "availability", c.sendCall(operatingCentre, OperationPing, time.Second, availableAt).IsAvailable, true)
-	require.Equal(t, "ID", c.sendOpenCall(operatingCentre, availableAt-clockDifference, availableAt).Entry.ID, testID)
+	require.True(t, c.sendCall(operatingCentre, OperationPing, time.Second, availableAt).IsAvailable, "availability")
+	require.Equal(t, testID, c.sendOpenCall(operatingCentre, availableAt-clockDifference, availableAt).Entry.ID, "ID")
 	require.ErrorContains(t, c.sendCall(operatingCentre, OperationPing, time.Hour, time.Minute).Refusal, "differ by about 59m0s")
 }
 
@@ -205,7 +206,7 @@ func TestOnlyAnOperatingCentreCanHaveRetriesDenied(t *testing.T) {
 		c.now.Mono = time.Minute
 		c.station.Receive(centre, Encode(&Call{Operation: OperationPing, IssuedAt: testTime, EndedSpec: &testSpec, Responders: []fleet.StationID{1}}))
 		c.station.Advance(c.now)
-		require.Equal(t, "calls of DenyRetries", c.denialCount, expected)
+		require.Equal(t, expected, c.denialCount, "calls of DenyRetries")
 	}
 }
 
@@ -214,38 +215,38 @@ func TestReplyToARepeatedCallAsksForASecondPath(t *testing.T) {
 	for _, isRepeated := range []bool{false, true} {
 		c.station.Receive(operatingCentre, Encode(&Call{Operation: OperationGet, NeedsProbe: isRepeated, Decision: testID}))
 		reply := c.station.Advance(c.now)[0]
-		require.Equal(t, "kind, urgency and probe", []any{reply.Payload[0], reply.IsUrgent, reply.NeedsProbe}, []any{kindReply, true, isRepeated})
+		require.Equal(t, []any{kindReply, true, isRepeated}, []any{reply.Payload[0], reply.IsUrgent, reply.NeedsProbe}, "kind, urgency and probe")
 	}
 }
 
 func TestOpenIsAnsweredOnceSavedAndRunsOnce(t *testing.T) {
 	c := newCallTest(t)
 	for range 2 {
-		require.Equal(t, "reply before the sync", c.sendOpenCall(operatingCentre, time.Minute, time.Minute), nil)
+		require.Nil(t, c.sendOpenCall(operatingCentre, time.Minute, time.Minute), "reply before the sync")
 	}
 	c.station.ObserveAnswer(testID, nil)
 	for range 2 {
-		require.Equal(t, "ID", c.sendOpenCall(operatingCentre, time.Minute, time.Minute).Entry.ID, testID)
+		require.Equal(t, testID, c.sendOpenCall(operatingCentre, time.Minute, time.Minute).Entry.ID, "ID")
 	}
-	require.Equal(t, "calls of Open", c.openCount, 1)
+	require.Equal(t, 1, c.openCount, "calls of Open")
 }
 
 func TestOnlyOperatingCentreOpens(t *testing.T) {
 	c := newCallTest(t)
-	require.Equal(t, "reply to a station", c.sendOpenCall(2, time.Minute, time.Minute), nil)
-	require.Equal(t, "code", c.sendOpenCall(observingCentre, time.Minute, time.Minute).Refusal.Code, decision.CodeInvalid)
-	require.Equal(t, "calls of Open", c.openCount, 0)
+	require.Nil(t, c.sendOpenCall(2, time.Minute, time.Minute), "reply to a station")
+	require.Equal(t, decision.CodeInvalid, c.sendOpenCall(observingCentre, time.Minute, time.Minute).Refusal.Code, "code")
+	require.Zero(t, c.openCount, "calls of Open")
 }
 
 func TestOpenThatWaitsForTheDiskIsNotRefused(t *testing.T) {
 	c := newCallTest(t)
 	c.refusal, c.isSaved = decision.ErrPending, true
-	require.Equal(t, "reply during the read", c.sendOpenCall(operatingCentre, time.Minute, time.Minute), nil)
+	require.Nil(t, c.sendOpenCall(operatingCentre, time.Minute, time.Minute), "reply during the read")
 	c.refusal = nil
 	c.station.RetryCalls()
 	sent := c.station.Advance(c.now)
-	require.Equal(t, "messages", len(sent), 1)
+	require.Equal(t, 1, len(sent), "messages")
 	reply, err := Decode(sent[0].Payload)
 	require.NoError(t, err)
-	require.Equal(t, "ID", reply.(*Reply).Entry.ID, testID)
+	require.Equal(t, testID, reply.(*Reply).Entry.ID, "ID")
 }

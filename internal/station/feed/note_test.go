@@ -5,9 +5,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
 	"github.com/pelham-grid/gonogo/internal/domain/fleet"
-	"github.com/pelham-grid/gonogo/internal/require"
 )
 
 func TestTwoMembersReportANote(t *testing.T) {
@@ -25,7 +26,7 @@ func TestTwoMembersReportANote(t *testing.T) {
 					copyCount++
 				}
 			}
-			require.Equal(t, fmt.Sprint("copies with initiator ", initiator, " and a NO of ", refuser), copyCount, 2)
+			require.Equal(t, 2, copyCount, fmt.Sprint("copies with initiator ", initiator, " and a NO of ", refuser))
 		}
 	}
 }

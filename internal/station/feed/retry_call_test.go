@@ -4,10 +4,11 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/pelham-grid/gonogo/internal/base/clock"
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
 	"github.com/pelham-grid/gonogo/internal/domain/fleet"
-	"github.com/pelham-grid/gonogo/internal/require"
 )
 
 // deliverCall returns the reply to call, which arrives at the time arrival, or nil.
@@ -31,7 +32,7 @@ func TestRetryThatIsPostdatedByTheClockMarginRunsOnce(t *testing.T) {
 		}
 		for arrival := time.Hour; arrival < time.Hour+10*time.Minute; arrival += time.Second {
 			c.deliverCall(call, arrival)
-			require.Equal(t, "calls of Open", c.openCount, 1)
+			require.Equal(t, 1, c.openCount, "calls of Open")
 		}
 	}
 }

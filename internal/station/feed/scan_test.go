@@ -4,10 +4,11 @@ import (
 	"math/rand/v2"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/pelham-grid/gonogo/internal/base/clock"
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
 	"github.com/pelham-grid/gonogo/internal/domain/protocol"
-	"github.com/pelham-grid/gonogo/internal/require"
 )
 
 type archiveHost struct {
@@ -31,6 +32,6 @@ func TestSecondScanReplacesTheEntryOfTheFirst(t *testing.T) {
 		host.records[0].Outcome, host.records[0].Finished = protocol.OutcomeNoGo, true
 		s.requestScan(decision.ID{})
 		s.scanArchive(now, scanFull)
-		require.Equal(t, "queued status", s.items[testID].entry.Own.Status, decision.StatusNoGo)
+		require.Equal(t, decision.StatusNoGo, s.items[testID].entry.Own.Status, "queued status")
 	}
 }

@@ -4,8 +4,9 @@ import (
 	"math/rand/v2"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/pelham-grid/gonogo/internal/base/clock"
-	"github.com/pelham-grid/gonogo/internal/require"
 )
 
 func TestOverdueHeartbeatNeedsNoSpareCapacity(t *testing.T) {
@@ -14,6 +15,6 @@ func TestOverdueHeartbeatNeedsNoSpareCapacity(t *testing.T) {
 	for _, expected := range []bool{false, true} {
 		now.Mono += HeartbeatInterval * 3 / 4
 		s.sendReport(now)
-		require.Equal(t, "IsUrgent", station.output[len(station.output)-1].IsUrgent, expected)
+		require.Equal(t, expected, station.output[len(station.output)-1].IsUrgent, "IsUrgent")
 	}
 }

@@ -4,17 +4,18 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/pelham-grid/gonogo/internal/base/clock"
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
 	"github.com/pelham-grid/gonogo/internal/domain/protocol"
-	"github.com/pelham-grid/gonogo/internal/require"
 )
 
 func (s *testStation) assertMaySwitch(id decision.ID, expected bool) {
 	s.cluster.t.Helper()
 	view, err := s.getView(id)
 	require.NoError(s.cluster.t, err)
-	require.Equal(s.cluster.t, "MaySwitch", view.MaySwitch(), expected)
+	require.Equal(s.cluster.t, expected, view.MaySwitch(), "MaySwitch")
 }
 
 func TestAbstentionOfAMemberThatSwitchedAloneAllowsNoRetry(t *testing.T) {
@@ -82,7 +83,7 @@ func TestSecondResultOnARestoredDiskIsAConflict(t *testing.T) {
 	s.isDark = false
 	c.runFor(time.Minute)
 	other.assertMaySwitch(spec.ID, true)
-	require.Equal(t, "HasConflictingResult", s.disk.records[spec.ID].HasConflictingResult, true)
+	require.True(t, s.disk.records[spec.ID].HasConflictingResult, "HasConflictingResult")
 }
 
 func TestAbstentionBesideGoIsASplit(t *testing.T) {

@@ -5,8 +5,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
-	"github.com/pelham-grid/gonogo/internal/require"
 )
 
 func TestReplacedDiskGetsEveryOpenAlarmBack(t *testing.T) {
@@ -29,7 +30,7 @@ func TestReplacedDiskGetsEveryOpenAlarmBack(t *testing.T) {
 			replaced.startOnLostDisk()
 			c.runFor(10 * time.Minute)
 			replaced.assertAlarms(decision.AlarmCounts{Failed: test.alarmCount})
-			require.Equal(t, "records, with the recent completed one", len(replaced.disk.records), test.alarmCount+1)
+			require.Equal(t, test.alarmCount+1, len(replaced.disk.records), "records, with the recent completed one")
 		})
 	}
 }

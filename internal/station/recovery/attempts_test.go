@@ -6,10 +6,11 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/pelham-grid/gonogo/internal/base/clock"
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
 	"github.com/pelham-grid/gonogo/internal/domain/protocol"
-	"github.com/pelham-grid/gonogo/internal/require"
 	"github.com/pelham-grid/gonogo/internal/station/recovery"
 )
 
@@ -48,7 +49,7 @@ func (p *process) runVetoedAttempt(request decision.Request, members ...*process
 func (p *process) requireDuplicate(id, other decision.ID) {
 	p.network.t.Helper()
 	view := p.getView(id)
-	require.Equal(p.network.t, "status, reason and note", []any{view.Status, view.Reason, view.Note}, []any{decision.StatusNoGo, decision.ReasonDuplicate, other.String()})
+	require.Equal(p.network.t, []any{decision.StatusNoGo, decision.ReasonDuplicate, other.String()}, []any{view.Status, view.Reason, view.Note}, "status, reason and note")
 }
 
 // editStoredSpecs changes the disks of idle stations.
@@ -125,7 +126,7 @@ func TestRetryOfADuplicateAfterDiskLossNeverSwitches(t *testing.T) {
 	repeat := initiator.openAttempt(keyed, members...)
 	n.runFor(3 * time.Second)
 	initiator.requireDuplicate(repeat, first)
-	require.Equal(t, "next repeat", initiator.openAttempt(keyed, members...), first)
+	require.Equal(t, first, initiator.openAttempt(keyed, members...), "next repeat")
 	n.runFor(3 * time.Second)
 	for _, p := range []*process{initiator, members[0]} {
 		_, err := p.tryAttempt(decision.Request{RetryOf: repeat, IdempotencyKey: "new key"}, members...)
@@ -141,7 +142,7 @@ func TestCentreKeyHoldsAtEveryMember(t *testing.T) {
 			first := initiator.runAttempt(centreRequest, member, shared)
 			n.editStoredSpecs(func(spec *decision.Spec) { spec.KeyScope = storedScope })
 			initiator.isStopped = true
-			require.Equal(t, "repeat at another member", member.openAttempt(centreRequest, initiator, shared), first)
+			require.Equal(t, first, member.openAttempt(centreRequest, initiator, shared), "repeat at another member")
 			_, err := member.tryAttempt(centreRequest, shared)
 			require.ErrorContains(t, err, "the key opened decision "+first.String())
 			added.requireDuplicate(added.runAttempt(centreRequest, shared), first)
@@ -157,7 +158,7 @@ func TestEqualKeysOfDifferentRequestsAtDifferentNodesAreDistinct(t *testing.T) {
 		return []decision.ID{a.runAttempt(keyed, shared), b.runAttempt(keyed, shared), a.runAttempt(centreRequest, b, shared)}
 	}
 	first := runAttempts()
-	require.Equal(t, "repeats", runAttempts(), first)
+	require.Equal(t, first, runAttempts(), "repeats")
 	n.assertEventCounts(decision.EventExecute, 3, n.processes[2])
 }
 
@@ -203,7 +204,7 @@ func TestYesWaitsForTheProofOfAnUncertainAttempt(t *testing.T) {
 		second := initiator.openAttempt(request, shared)
 		n.runFor(3 * time.Second)
 		view := shared.getView(second)
-		require.Equal(t, "status and vote without the proof", []any{view.Status, view.Vote}, []any{decision.StatusPending, protocol.VoteNone})
+		require.Equal(t, []any{decision.StatusPending, protocol.VoteNone}, []any{view.Status, view.Vote}, "status and vote without the proof")
 		witness.isDark = !isProofReachable
 		n.runFor(n.deadline + settleTime)
 		if isProofReachable {
@@ -297,7 +298,7 @@ func TestRepeatAfterDiskLossWithSlowClocksRecoversGo(t *testing.T) {
 		n.runFor(time.Second)
 		_, _ = initiator.tryAttempt(keyed, member) // The station refuses the repeat until it has caught up.
 	}
-	require.Equal(t, "status", initiator.getView(first).Status, decision.StatusGo)
+	require.Equal(t, decision.StatusGo, initiator.getView(first).Status, "status")
 }
 
 func TestConflictingResultStopsARetryOfAnUnknownRetry(t *testing.T) {

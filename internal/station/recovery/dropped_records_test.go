@@ -4,8 +4,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
-	"github.com/pelham-grid/gonogo/internal/require"
 )
 
 type repairedDisk struct {
@@ -25,7 +26,7 @@ func TestStationThatDroppedABlockAsksTheMembersForAKey(t *testing.T) {
 	s.reconciler.config.Archive = repairedDisk{s.disk, spec.ExecuteAt()}
 	other.isDark = true
 	_, err := s.findRepeat(testKey, spec.Members)
-	require.Equal(t, "error code while the other member is silent", decision.GetErrorCode(err), decision.CodeTimeout)
+	require.Equal(t, decision.CodeTimeout, decision.GetErrorCode(err), "error code while the other member is silent")
 	other.isDark = false
 	c.runFor(time.Minute)
 	s.assertRepeat(testKey, spec.Members, spec.ID)

@@ -4,8 +4,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/pelham-grid/gonogo/internal/domain/protocol"
-	"github.com/pelham-grid/gonogo/internal/require"
 )
 
 func TestReplacedDiskFindsDecisionWithDistantMemberUnasked(t *testing.T) {
@@ -21,7 +22,7 @@ func TestReplacedDiskFindsDecisionWithDistantMemberUnasked(t *testing.T) {
 	}
 	members[1].startOnLostDisk()
 	c.runFor(time.Minute)
-	require.Equal(t, "outcome on the new disk", members[1].disk.records[spec.ID].Outcome, protocol.OutcomeGo)
+	require.Equal(t, protocol.OutcomeGo, members[1].disk.records[spec.ID].Outcome, "outcome on the new disk")
 }
 
 func TestTowerWithEmptyDisksFindsDecisionWithDistantMemberUnasked(t *testing.T) {
@@ -44,6 +45,6 @@ func TestTowerWithEmptyDisksFindsDecisionWithDistantMemberUnasked(t *testing.T) 
 			station.startOnLostDisk()
 		}
 		c.runFor(time.Hour)
-		require.Equal(t, "outcome on the new disk", members[1].disk.records[spec.ID].Outcome, protocol.OutcomeGo)
+		require.Equal(t, protocol.OutcomeGo, members[1].disk.records[spec.ID].Outcome, "outcome on the new disk")
 	}
 }

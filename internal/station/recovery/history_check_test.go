@@ -7,9 +7,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
 	"github.com/pelham-grid/gonogo/internal/domain/protocol"
-	"github.com/pelham-grid/gonogo/internal/require"
 )
 
 // startWithHistoryGap is startOnLostDisk with the history check, and with a clock that peers confirm at once.
@@ -67,20 +68,20 @@ func TestReplacedDiskSaysThatItLacksOlderSettledDecisions(t *testing.T) {
 	c.runFor(2 * catchUpWindow)
 	station.startWithHistoryGap(decision.HistoryGap{})
 	c.runFor(time.Second)
-	require.ErrorIs(t, "the check", station.checkWholeHistory(), errHistoryIncomplete)
+	require.ErrorIs(t, station.checkWholeHistory(), errHistoryIncomplete, "the check")
 	require.NoError(t, station.reconciler.CheckHistory(c.getNow(), decision.GetLowestID(c.getNow().Wall), decision.ID{}, false))
 
 	c.stations[1].isDark = true
 	c.runFor(time.Hour)
 	station.restartWithConfirmedClock()
 	c.runFor(time.Minute)
-	require.ErrorIs(t, "the check after a restart without the other member", station.checkWholeHistory(), errHistoryIncomplete)
+	require.ErrorIs(t, station.checkWholeHistory(), errHistoryIncomplete, "the check after a restart without the other member")
 
 	c.stations[1].isDark = false
 	_, _ = station.getView(id)
 	c.runFor(4 * maxRoundDelay)
 	require.NoError(t, station.checkWholeHistory())
-	require.Equal(t, "the saved gap", *station.disk.historyGap, decision.HistoryGap{IsClosed: true})
+	require.Equal(t, decision.HistoryGap{IsClosed: true}, *station.disk.historyGap, "the saved gap")
 	c.assertIdle()
 }
 
@@ -94,7 +95,7 @@ func TestHistoryGapOutlastsTheLossOfItsOnlyWitnessUntilRetention(t *testing.T) {
 	c.runFor(time.Minute)
 	c.stations[1].startOnLostDisk()
 	c.runFor(time.Hour)
-	require.ErrorIs(t, "the check", station.checkWholeHistory(), errHistoryIncomplete)
+	require.ErrorIs(t, station.checkWholeHistory(), errHistoryIncomplete, "the check")
 	c.wallOffset += testRetention
 	c.runFor(2 * maxRoundDelay)
 	require.NoError(t, station.checkWholeHistory())
@@ -116,7 +117,7 @@ func TestRecentDecisionOfASilentMemberIsReportedMissingUntilItReturns(t *testing
 			require.ErrorContains(t, station.checkWholeHistory(), "1 of the other nodes")
 			c.stations[1].isDark = false
 			c.runFor(4 * maxRoundDelay)
-			require.Equal(t, fmt.Sprint("the outcome after an outage of ", outage), station.disk.records[id].Outcome, protocol.OutcomeGo)
+			require.Equal(t, protocol.OutcomeGo, station.disk.records[id].Outcome, fmt.Sprint("the outcome after an outage of ", outage))
 			require.NoError(t, station.checkWholeHistory())
 		}
 	}
@@ -139,7 +140,7 @@ func TestHistoryCheckDoesNotTrustAnUnconfirmedClock(t *testing.T) {
 			station.reconciler.ConfirmStart(c.getNow(), station.reconciler.config.JoinAfter.Add(time.Hour))
 		}
 		c.runFor(time.Hour)
-		require.ErrorIs(t, "the check", station.checkWholeHistory(), errHistoryIncomplete)
+		require.ErrorIs(t, station.checkWholeHistory(), errHistoryIncomplete, "the check")
 	}
 }
 
@@ -164,7 +165,7 @@ func TestNewStationsHaveACompleteHistory(t *testing.T) {
 	require.NoError(t, station.checkExport())
 	c.stations[4].isDark = false
 	c.runFor(2 * time.Hour)
-	require.Equal(t, "IsClosed", station.disk.historyGap.IsClosed, true)
+	require.True(t, station.disk.historyGap.IsClosed, "IsClosed")
 }
 
 func TestHistoryCheckOfANewFleetNeverFailsAndEnds(t *testing.T) {
@@ -192,7 +193,7 @@ func TestExportAsksBeyondNeighborsThatHaveLostTheirDisksToo(t *testing.T) {
 		station.startWithHistoryGap(decision.HistoryGap{})
 	}
 	c.runFor(time.Second)
-	require.ErrorIs(t, "the export of the member", c.stations[0].checkExport(), errHistoryIncomplete)
+	require.ErrorIs(t, c.stations[0].checkExport(), errHistoryIncomplete, "the export of the member")
 	require.NoError(t, c.stations[1].checkExport())
 }
 
@@ -314,7 +315,7 @@ func TestLackOutlastsARestartWhileNoPeerConfirmsTheClock(t *testing.T) {
 	for range 2 {
 		station.start()
 		c.runFor(time.Minute)
-		require.ErrorIs(t, "the check", station.checkWholeHistory(), errHistoryIncomplete)
+		require.ErrorIs(t, station.checkWholeHistory(), errHistoryIncomplete, "the check")
 		require.NoError(t, station.reconciler.CheckHistory(c.getNow(), decision.GetLowestID(c.getNow().Wall), decision.ID{}, false))
 		c.stations[1].isDark = true
 	}
@@ -334,7 +335,7 @@ func TestRollbackThatAPeerProvesReopensTheHistoryGap(t *testing.T) {
 	station.reconciler.declareDiskLost(c.getNow())
 	station.advance()
 	c.runFor(time.Second)
-	require.ErrorIs(t, "the check", station.checkWholeHistory(), errHistoryIncomplete)
+	require.ErrorIs(t, station.checkWholeHistory(), errHistoryIncomplete, "the check")
 }
 
 // A restored copy lacks a random end of the history, or nothing. Loss, outages and restarts follow.

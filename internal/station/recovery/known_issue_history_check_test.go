@@ -5,8 +5,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
+	"github.com/pelham-grid/gonogo/internal/base/testutil"
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
-	"github.com/pelham-grid/gonogo/internal/require"
 )
 
 // Without proof of a loss, an export waits for the first page of each node, but not for the later ones.
@@ -27,6 +29,6 @@ func TestKnownIssueExportSucceedsBeforeTheHolderHasListedItsArchive(t *testing.T
 		violation = errors.New("the export lacks a decision of a running station, and succeeds")
 	}
 	c.runFor(2 * time.Hour)
-	require.ErrorIs(t, "the export after the holder's last page", station.checkExport(), errHistoryIncomplete)
-	require.KnownIssue(t, violation)
+	require.ErrorIs(t, station.checkExport(), errHistoryIncomplete, "the export after the holder's last page")
+	testutil.RequireKnownIssue(t, violation)
 }

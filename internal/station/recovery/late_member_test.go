@@ -4,8 +4,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
-	"github.com/pelham-grid/gonogo/internal/require"
 )
 
 func TestLateMemberIsUnreportedUntilItsResultArrives(t *testing.T) {
@@ -21,7 +22,7 @@ func TestLateMemberIsUnreportedUntilItsResultArrives(t *testing.T) {
 			s.release(s.closeWithResult(newOpenRecord(spec, k+1), decision.ResultSwitched))
 		}
 		c.runFor(time.Second)
-		require.Equal(t, "MarkMissed", late.reconciler.MarkMissed(c.getNow(), spec.ID), true)
+		require.True(t, late.reconciler.MarkMissed(c.getNow(), spec.ID), "MarkMissed")
 		late.advance()
 		c.runFor(time.Minute)
 		c.stations[1].start()
@@ -29,9 +30,9 @@ func TestLateMemberIsUnreportedUntilItsResultArrives(t *testing.T) {
 		for _, s := range c.stations {
 			view, err := s.getView(spec.ID)
 			require.NoError(t, err)
-			require.Equal(t, "MissedBy", view.MissedBy, spec.Members[:1])
-			require.Equal(t, "length of FailedBy", len(view.FailedBy), 0)
-			require.Equal(t, "Unreported", view.Unreported, spec.Members[:1])
+			require.Equal(t, spec.Members[:1], view.MissedBy, "MissedBy")
+			require.Zero(t, len(view.FailedBy), "length of FailedBy")
+			require.Equal(t, spec.Members[:1], view.Unreported, "Unreported")
 			s.assertEventCount(spec.ID, decision.EventFailed, 0)
 		}
 		require.NoError(t, late.reconciler.ReportResult(c.getNow(), spec.ID, result))
@@ -40,7 +41,7 @@ func TestLateMemberIsUnreportedUntilItsResultArrives(t *testing.T) {
 		for _, s := range c.stations {
 			view, err := s.getView(spec.ID)
 			require.NoError(t, err)
-			require.Equal(t, "Confirmation", view.Confirmation, expected)
+			require.Equal(t, expected, view.Confirmation, "Confirmation")
 		}
 	}
 }

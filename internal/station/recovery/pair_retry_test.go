@@ -4,8 +4,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
-	"github.com/pelham-grid/gonogo/internal/require"
 )
 
 func TestOneMemberOfAPartitionedPairRetriesAKeyThatBothHaveOpened(t *testing.T) {
@@ -19,7 +20,7 @@ func TestOneMemberOfAPartitionedPairRetriesAKeyThatBothHaveOpened(t *testing.T) 
 		n.runFor(decisionDeadline + settleTime)
 		executedCounts = append(executedCounts, p.countEvents(decision.EventExecute))
 	}
-	require.Equal(t, "executions at each member", executedCounts, []int{1, 0})
+	require.Equal(t, []int{1, 0}, executedCounts, "executions at each member")
 }
 
 // The build before this rule lets the initiator of a pair retry alone, so its partner must not.
@@ -30,5 +31,5 @@ func TestPartnerOfAPairDoesNotRetryWithoutTheInitiator(t *testing.T) {
 	initiator.isDark = true
 	n.runFor(time.Minute)
 	_, err := partner.tryAttempt(decision.Request{RetryOf: first}, members[2])
-	require.Equal(t, "error code", decision.GetErrorCode(err), decision.CodeConflict)
+	require.Equal(t, decision.CodeConflict, decision.GetErrorCode(err), "error code")
 }

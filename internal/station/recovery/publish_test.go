@@ -4,8 +4,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
-	"github.com/pelham-grid/gonogo/internal/require"
 )
 
 func TestAlarmOnAFaultyDiskShowsNoUnsavedUnanimousGroup(t *testing.T) {
@@ -21,5 +22,5 @@ func TestAlarmOnAFaultyDiskShowsNoUnsavedUnanimousGroup(t *testing.T) {
 	published := s.formatAnswer(spec.ID)
 	s.isDark = true
 	s.start()
-	require.Equal(t, "answer after a restart", s.formatAnswer(spec.ID), published)
+	require.Equal(t, published, s.formatAnswer(spec.ID), "answer after a restart")
 }

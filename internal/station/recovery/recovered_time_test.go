@@ -4,8 +4,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
-	"github.com/pelham-grid/gonogo/internal/require"
 )
 
 // A repeated key brings the spec alone, and a member's request then proves GO before any answer has the threshold.
@@ -33,6 +34,6 @@ func TestRecoveredGoAlwaysShowsItsTimeOfExecution(t *testing.T) {
 	c.runFor(time.Minute)
 	s.assertEventCount(spec.ID, decision.EventDecided, 1)
 	for _, event := range s.events {
-		require.Equal(t, "Lead of the event "+string(event.Type), event.View.Lead, record.GetLead())
+		require.Equal(t, record.GetLead(), event.View.Lead, "Lead of the event "+string(event.Type))
 	}
 }

@@ -3,9 +3,10 @@ package recovery
 import (
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
 	"github.com/pelham-grid/gonogo/internal/domain/fleet"
-	"github.com/pelham-grid/gonogo/internal/require"
 )
 
 func TestAlarmsAfterALateResultOrAResolution(t *testing.T) {
@@ -26,7 +27,7 @@ func TestAlarmsAfterALateResultOrAResolution(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			test.record.Spec.Members = []fleet.StationID{1, 2}
 			test.record.UpdateConfirmation(true)
-			require.Equal(t, "alarms", getAlarms(&test.record, 1), test.expected)
+			require.Equal(t, test.expected, getAlarms(&test.record, 1), "alarms")
 		})
 	}
 }

@@ -4,9 +4,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
 	"github.com/pelham-grid/gonogo/internal/domain/fleet"
-	"github.com/pelham-grid/gonogo/internal/require"
 )
 
 func TestReplacedDiskRegainsItsConflictingResult(t *testing.T) {
@@ -18,13 +19,13 @@ func TestReplacedDiskRegainsItsConflictingResult(t *testing.T) {
 		member.release(member.closeWithResult(newOpenRecord(spec, k+1), decision.ResultFailed))
 	}
 	c.runFor(time.Minute)
-	require.Equal(t, "error code", getErrorCode(s.reportResult(spec.ID, decision.ResultSwitched)), decision.CodeConflict)
+	require.Equal(t, decision.CodeConflict, getErrorCode(s.reportResult(spec.ID, decision.ResultSwitched)), "error code")
 	c.runFor(time.Minute)
 	s.startOnLostDisk()
 	c.runFor(time.Minute)
 	view, err := s.getView(spec.ID)
 	require.NoError(t, err)
-	require.Equal(t, "ConflictingResultBy", view.ConflictingResultBy, []fleet.StationID{spec.Members[0]})
+	require.Equal(t, []fleet.StationID{spec.Members[0]}, view.ConflictingResultBy, "ConflictingResultBy")
 }
 
 func TestMissedExecutionThatTheGroupRestoresMayHaveBeenLate(t *testing.T) {
@@ -40,5 +41,5 @@ func TestMissedExecutionThatTheGroupRestoresMayHaveBeenLate(t *testing.T) {
 	s.startOnLostDisk()
 	c.runFor(time.Minute)
 	restored := s.disk.records[spec.ID]
-	require.Equal(t, "Execution and WasLate", []any{restored.Execution, restored.WasLate}, []any{decision.ExecutionMissed, true})
+	require.Equal(t, []any{decision.ExecutionMissed, true}, []any{restored.Execution, restored.WasLate}, "Execution and WasLate")
 }

@@ -8,10 +8,11 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/pelham-grid/gonogo/internal/base/clock"
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
 	"github.com/pelham-grid/gonogo/internal/domain/protocol"
-	"github.com/pelham-grid/gonogo/internal/require"
 	"github.com/pelham-grid/gonogo/internal/station/recovery"
 )
 
@@ -28,7 +29,7 @@ func (p *process) runFailedAttempt(members ...*process) decision.ID {
 		member.result = decision.ResultFailed
 	}
 	id := p.runAttempt(decision.Request{}, members...)
-	require.Equal(p.network.t, "members that failed", len(p.getView(id).FailedBy), len(members))
+	require.Equal(p.network.t, len(members), len(p.getView(id).FailedBy), "members that failed")
 	for _, member := range members {
 		member.result, member.events = decision.ResultNone, nil
 	}
@@ -103,19 +104,19 @@ func TestConflictingResultAfterCommitStopsTheLevelsOrRaisesAnAlarm(t *testing.T)
 				for hasGo := trial%2 == 0; record.Level == 0 || hasGo && record.Outcome != protocol.OutcomeGo; {
 					n.runFor(diskDelay)
 					record, _, _ = members[0].disk.FindRecord(retry)
-					require.Equal(t, "the retry has ended without GO", record.Outcome == protocol.OutcomeNoGo, false)
+					require.False(t, record.Outcome == protocol.OutcomeNoGo, "the retry has ended without GO")
 				}
 				members[2].reportConflictingSwitch(first)
 				n.runFor(decisionDeadline + settleTime)
 				view := members[test.informedIndex].getView(retry)
 				outcomeCounts[view.Status]++
 				if view.Status != decision.StatusGo {
-					require.Equal(t, "reason and note", []any{view.Reason, view.Note}, []any{decision.ReasonDuplicate, first.String()})
+					require.Equal(t, []any{decision.ReasonDuplicate, first.String()}, []any{view.Reason, view.Note}, "reason and note")
 				} else if record.Threshold > record.Level+test.maxFurtherLevels || len(view.ConflictingResultBy) == 0 {
 					t.Errorf("GO with threshold %d after a conflicting result at level %d, and conflicting_result_by %v", record.Threshold, record.Level, view.ConflictingResultBy)
 				}
 			}
-			require.Equal(t, "both outcomes occur", outcomeCounts[decision.StatusGo] > 0 && outcomeCounts[decision.StatusNoGo] > 0, true)
+			require.True(t, outcomeCounts[decision.StatusGo] > 0 && outcomeCounts[decision.StatusNoGo] > 0, "both outcomes occur")
 		})
 	}
 }
@@ -168,7 +169,7 @@ func TestOneOfTwoRetriesWithDisjointGroupsSwitches(t *testing.T) {
 			n.runFor(gap)
 		}
 		n.runFor(decisionDeadline + settleTime)
-		require.Equal(t, fmt.Sprint("retries that executed with a gap of ", gap), members[0].countEvents(decision.EventExecute)+members[2].countEvents(decision.EventExecute), 1)
+		require.Equal(t, 1, members[0].countEvents(decision.EventExecute)+members[2].countEvents(decision.EventExecute), fmt.Sprint("retries that executed with a gap of ", gap))
 	}
 }
 
@@ -195,7 +196,7 @@ func TestTotalSplitBoundIncludesAttemptsThatRetryOfSkips(t *testing.T) {
 	retry := decision.Request{RetryOf: members[0].runVetoedAttempt(decision.Request{}, members...)}
 	for index, group := range [][]*process{members, members[:2], members[2:], members} {
 		spec := group[0].getView(group[0].runVetoedAttempt(retry, group...)).Spec
-		require.Equal(t, "total_split_bound in percent", int(math.Round(100*spec.TotalSplitBound())), 10*(index+2))
+		require.Equal(t, 10*(index+2), int(math.Round(100*spec.TotalSplitBound())), "total_split_bound in percent")
 	}
 }
 
@@ -260,7 +261,7 @@ func TestUnclearedRetryWithMissingVotesEnds(t *testing.T) {
 	n.runFor(time.Second)
 	n.mono += members[0].getView(retry).Spec.SettleAt - time.Second
 	n.runFor(n.deadline)
-	require.Equal(t, "group", members[0].getView(retry).Group, protocol.GroupAllNoGo)
+	require.Equal(t, protocol.GroupAllNoGo, members[0].getView(retry).Group, "group")
 }
 
 func TestOneHalfOfAPartitionRetriesAKeyThatBothHaveOpened(t *testing.T) {
@@ -277,5 +278,5 @@ func TestOneHalfOfAPartitionRetriesAKeyThatBothHaveOpened(t *testing.T) {
 		n.runFor(decisionDeadline + settleTime)
 		goCount += side[0].countEvents(decision.EventExecute)
 	}
-	require.Equal(t, "retries that executed", goCount, 1)
+	require.Equal(t, 1, goCount, "retries that executed")
 }

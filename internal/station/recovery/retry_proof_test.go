@@ -4,9 +4,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
 	"github.com/pelham-grid/gonogo/internal/domain/protocol"
-	"github.com/pelham-grid/gonogo/internal/require"
 )
 
 func TestConflictingResultWithAFullTableIsSavedOrBusy(t *testing.T) {
@@ -27,10 +28,10 @@ func TestConflictingResultWithAFullTableIsSavedOrBusy(t *testing.T) {
 	for _, id := range ids {
 		code := getErrorCode(s.reportResult(id, decision.ResultSwitched))
 		c.runFor(time.Second)
-		require.Equal(t, "saved after the code "+string(code), s.disk.records[id].HasConflictingResult, code == decision.CodeConflict)
+		require.Equal(t, code == decision.CodeConflict, s.disk.records[id].HasConflictingResult, "saved after the code "+string(code))
 		codeCounts[code]++
 	}
-	require.Equal(t, "codes", codeCounts, map[decision.ErrorCode]int{decision.CodeConflict: 256, decision.CodeBusy: 44})
+	require.Equal(t, map[decision.ErrorCode]int{decision.CodeConflict: 256, decision.CodeBusy: 44}, codeCounts, "codes")
 }
 
 func TestEveryMemberOfAFailedSplitHasTheProofForARetry(t *testing.T) {
@@ -50,7 +51,7 @@ func TestEveryMemberOfAFailedSplitHasTheProofForARetry(t *testing.T) {
 		for _, s := range c.stations {
 			view, err := s.getView(spec.ID)
 			require.NoError(t, err)
-			require.Equal(t, "MaySwitch with the last result "+string(lastResult), view.MaySwitch(), lastResult != decision.ResultFailed)
+			require.Equal(t, lastResult != decision.ResultFailed, view.MaySwitch(), "MaySwitch with the last result "+string(lastResult))
 		}
 	}
 }

@@ -5,9 +5,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
 	"github.com/pelham-grid/gonogo/internal/domain/protocol"
-	"github.com/pelham-grid/gonogo/internal/require"
 )
 
 // earlyExecutionTime is T(testThreshold) of the decision that startEarliestDecision opens.
@@ -48,7 +49,7 @@ func TestLostOutcomeIsRecoveredSoonAfterEarlyExecution(t *testing.T) {
 			s.assertAnswer(old.Spec.ID, "go/all_go/missed")
 			view, err := s.getView(old.Spec.ID)
 			require.NoError(t, err)
-			require.Equal(t, "execute_at", view.ExecuteAt().Sub(old.Spec.ID.CreatedAt()), earlyExecutionTime)
+			require.Equal(t, earlyExecutionTime, view.ExecuteAt().Sub(old.Spec.ID.CreatedAt()), "execute_at")
 		})
 	}
 }

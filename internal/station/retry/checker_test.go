@@ -5,11 +5,12 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/pelham-grid/gonogo/internal/base/clock"
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
 	"github.com/pelham-grid/gonogo/internal/domain/fleet"
 	"github.com/pelham-grid/gonogo/internal/domain/protocol"
-	"github.com/pelham-grid/gonogo/internal/require"
 )
 
 const (
@@ -88,7 +89,7 @@ func TestCentreDecidesARetryWithoutASilentMemberThatHadGo(t *testing.T) {
 	} {
 		h := scriptedHost{states: map[fleet.StationID][]State{selfID: {failed}, 2: {failed}, centreID: {test.atCentre}}}
 		conflict, _ := h.checkDraft(t, first, 1, 2)
-		require.Equal(t, "conflict with "+name, conflict, test.expected)
+		require.Equal(t, test.expected, conflict, "conflict with "+name)
 	}
 }
 
@@ -96,7 +97,7 @@ func TestRetryWithTheSameGroupWaitsForNoAnswer(t *testing.T) {
 	first := newSpec(1, 1, 2, 3)
 	h := scriptedHost{states: map[fleet.StationID][]State{selfID: {{Attempt: decision.NewAttempt(first), IsVoid: true}}}}
 	conflict, elapsed := h.checkDraft(t, first, 1, 2, 3, 4)
-	require.Equal(t, "conflict and time", []any{conflict, elapsed}, []any{(*Conflict)(nil), time.Duration(0)})
+	require.Equal(t, []any{(*Conflict)(nil), time.Duration(0)}, []any{conflict, elapsed}, "conflict and time")
 }
 
 func TestAnswerCountsOnlyWithAllItsParts(t *testing.T) {
@@ -110,7 +111,7 @@ func TestAnswerCountsOnlyWithAllItsParts(t *testing.T) {
 	for _, isSecondPartLost := range []bool{false, true} {
 		h := scriptedHost{states: map[fleet.StationID][]State{selfID: states[:1], 2: states[:1], 3: states}, isSecondPartLost: isSecondPartLost}
 		conflict, _ := h.checkDraft(t, first, 1, 2)
-		require.Equal(t, "the retry is refused", conflict != nil, isSecondPartLost)
+		require.Equal(t, isSecondPartLost, conflict != nil, "the retry is refused")
 	}
 }
 
@@ -130,7 +131,7 @@ func buildLargestQuery() *Query {
 func TestLargestQueryFitsIntoAControlMessage(t *testing.T) {
 	query := buildLargestQuery()
 	encoded := encodeMessage(message{query: query})
-	require.Equal(t, "decoded query", DecodeQuery(encoded), query)
+	require.Equal(t, query, DecodeQuery(encoded), "decoded query")
 	if len(encoded) > maxMessageBytes {
 		t.Errorf("the query has %d bytes, expected at most %d", len(encoded), maxMessageBytes)
 	}
@@ -142,6 +143,6 @@ func FuzzDecodeMessage(f *testing.F) {
 	f.Add(query.EncodeAnswer(1, []State{{Attempt: *query.retry, IsVoid: true, WithoutGo: 5}}, false, time.Time{})[0])
 	f.Fuzz(func(t *testing.T, encoded []byte) {
 		decoded := decodeMessage(encoded)
-		require.Equal(t, "message after a round trip", decodeMessage(encodeMessage(decoded)), decoded)
+		require.Equal(t, decoded, decodeMessage(encodeMessage(decoded)), "message after a round trip")
 	})
 }

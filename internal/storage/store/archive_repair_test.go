@@ -10,9 +10,9 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"github.com/stretchr/testify/require"
 
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
-	"github.com/pelham-grid/gonogo/internal/require"
 )
 
 const (
@@ -53,7 +53,7 @@ func requireLossOfOneBlock(t *testing.T, options Options, records []decision.Rec
 	t.Helper()
 	store, recovered := openManualStore(t, options)
 	defer store.Close()
-	require.Equal(t, "DiskLost", recovered.DiskLost, false)
+	require.False(t, recovered.DiskLost, "DiskLost")
 	listed := listRecords(t, store, Span{Descending: isDescending}, -1)
 	if isDescending {
 		slices.Reverse(listed)
@@ -62,24 +62,24 @@ func requireLossOfOneBlock(t *testing.T, options Options, records []decision.Rec
 	for _, record := range records {
 		id := record.Spec.ID
 		if _, found, err := store.FindRecord(id); !found {
-			require.ErrorIs(t, "FindRecord of a lost record", err, ErrRecordsLost)
-			require.ErrorIs(t, "CheckSpan", store.CheckSpan(Span{}), ErrRecordsLost)
+			require.ErrorIs(t, err, ErrRecordsLost, "FindRecord of a lost record")
+			require.ErrorIs(t, store.CheckSpan(Span{}), ErrRecordsLost, "CheckSpan")
 			continue
 		}
 		owner, _, keyErr := store.FindIdempotencyKey(record.IdempotencyKey)
 		require.NoError(t, keyErr)
-		require.Equal(t, "owner of the key", owner, id)
+		require.Equal(t, id, owner, "owner of the key")
 		for _, tag := range record.Spec.ListTags() {
 			tagged, err := store.ListTagged(tag)
 			require.NoError(t, err)
-			require.Equal(t, "the tag lists the record", slices.Contains(tagged, id), true)
+			require.True(t, slices.Contains(tagged, id), "the tag lists the record")
 		}
 		readable = append(readable, record)
 	}
 	for index := range min(len(listed), len(readable)) {
-		require.Equal(t, fmt.Sprintf("listed record %d of %d (%d readable, descending %t)", index, len(listed), len(readable), isDescending), listed[index], readable[index])
+		require.Equal(t, readable[index], listed[index], fmt.Sprintf("listed record %d of %d (%d readable, descending %t)", index, len(listed), len(readable), isDescending))
 	}
-	if require.Equal(t, "the number of listed records", len(listed), len(readable)); len(records)-len(readable) > maxBlockRecords {
+	if require.Equal(t, len(readable), len(listed), "the number of listed records"); len(records)-len(readable) > maxBlockRecords {
 		t.Fatalf("%d records are lost, expected at most %d", len(records)-len(readable), maxBlockRecords)
 	}
 	return len(records) - len(readable)
@@ -97,7 +97,7 @@ func TestDamagedBlockCostsOnlyItsRecords(t *testing.T) {
 		lostCount += requireLossOfOneBlock(t, makeOptions(damaged), records, offset/stepBytes%2 == 0)
 		requireLossOfOneBlock(t, makeOptions(damaged.CrashClone(vfs.CrashCloneCfg{})), records, false)
 	}
-	require.Equal(t, "every record was in some damaged block", lostCount >= len(records), true)
+	require.True(t, lostCount >= len(records), "every record was in some damaged block")
 }
 
 func TestDamagedBlockDoesNotStopMigration(t *testing.T) {
@@ -110,8 +110,8 @@ func TestDamagedBlockDoesNotStopMigration(t *testing.T) {
 			modifyFile(t, disk, path, func(content []byte) []byte { content[100] ^= 4; return content })
 			isComplete = openUntilFault(options, failAt)
 			store, recovered := openManualStore(t, makeOptions(disk.CrashClone(vfs.CrashCloneCfg{})))
-			require.Equal(t, "unfinished record count", len(recovered.Unfinished), 1)
-			require.ErrorIs(t, "CheckSpan", store.CheckSpan(Span{}), ErrRecordsLost)
+			require.Equal(t, 1, len(recovered.Unfinished), "unfinished record count")
+			require.ErrorIs(t, store.CheckSpan(Span{}), ErrRecordsLost, "CheckSpan")
 			require.NoError(t, errors.Join(store.maintainArchive(1), store.Close()))
 		}
 	}
@@ -125,13 +125,13 @@ func TestRepairKeepsDamagedFileAndWritesSmallTables(t *testing.T) {
 	var damaged []byte
 	modifyFile(t, disk, path, func(content []byte) []byte { content[len(content)/2] ^= 4; damaged = content; return content })
 	store, _ := openManualStore(t, options)
-	require.Equal(t, "nearly all records are readable", len(listRecords(t, store, Span{}, -1)) > len(records)-50, true)
+	require.True(t, len(listRecords(t, store, Span{}, -1)) > len(records)-50, "nearly all records are readable")
 	require.NoError(t, store.Close())
 	kept, err := readFile(disk, options.getPath("DAMAGED-"+disk.PathBase(path)))
 	require.NoError(t, err)
-	require.Equal(t, "the damaged file is kept", slices.Equal(kept, damaged), true)
+	require.True(t, slices.Equal(kept, damaged), "the damaged file is kept")
 	_, sizeBytes := findLargestTable(t, options)
-	require.Equal(t, "the tables are smaller than the damaged one", sizeBytes < len(damaged)*3/4, true)
+	require.True(t, sizeBytes < len(damaged)*3/4, "the tables are smaller than the damaged one")
 }
 
 func TestDamageThatCannotBeRepairedLeavesTheArchiveWritable(t *testing.T) {

@@ -9,9 +9,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
 	"github.com/pelham-grid/gonogo/internal/domain/protocol"
-	"github.com/pelham-grid/gonogo/internal/require"
 )
 
 // readUsage returns the CPU time of the process, and the bytes that it has made the kernel write.
@@ -89,7 +90,7 @@ func BenchmarkLargeHistory(b *testing.B) {
 	b.Run("restart", func(b *testing.B) {
 		for b.Loop() {
 			store, recovered := openStore(b, options)
-			require.Equal(b, "unfinished count", len(recovered.Unfinished), 70)
+			require.Equal(b, 70, len(recovered.Unfinished), "unfinished count")
 			require.NoError(b, store.Close())
 		}
 		b.ReportMetric(float64(totalBytes)/recordCount, "disk-B/record")
@@ -105,7 +106,7 @@ func BenchmarkLargeHistory(b *testing.B) {
 				if isDescending {
 					span = Span{Before: id, Descending: true}
 				}
-				require.Equal(b, "page length", len(listRecords(b, store, span, pageRecords)), pageRecords)
+				require.Equal(b, pageRecords, len(listRecords(b, store, span, pageRecords)), "page length")
 			}
 		})
 	}

@@ -6,9 +6,10 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
 
+	"github.com/pelham-grid/gonogo/internal/base/testutil"
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
-	"github.com/pelham-grid/gonogo/internal/require"
 )
 
 func TestMaxWallTimeSurvivesAStepBackAndACrash(t *testing.T) {
@@ -44,7 +45,7 @@ func TestMaxWallTimeSurvivesAStepBackAndACrash(t *testing.T) {
 		hourCounts = append(hourCounts, int(record.MaxWallTime.Sub(start)/time.Hour))
 		return true
 	}))
-	require.Equal(t, "hours of MaxWallTime after the start", hourCounts, []int{0, 1, 2, 2, 2, 6, 6})
+	require.Equal(t, []int{0, 1, 2, 2, 2, 6, 6}, hourCounts, "hours of MaxWallTime after the start")
 }
 
 func TestMaintenanceSamplesTheClock(t *testing.T) {
@@ -52,7 +53,7 @@ func TestMaintenanceSamplesTheClock(t *testing.T) {
 	store, _ := openStore(t, options)
 	defer store.Close()
 	store.requestMaintenance()
-	require.WaitUntil(t, "the file of clock samples exists", func() bool {
+	testutil.WaitUntil(t, "the file of clock samples exists", func() bool {
 		_, err := options.FS.Stat(options.getPath(clockSamplesName))
 		return err == nil
 	})

@@ -6,8 +6,10 @@ import (
 	"path/filepath"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
+	"github.com/pelham-grid/gonogo/internal/base/testutil"
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
-	"github.com/pelham-grid/gonogo/internal/require"
 )
 
 func overwriteFile(source, target string) error {
@@ -56,12 +58,12 @@ func TestLostDirectoryStopsWritesAndReads(t *testing.T) {
 				writeRecords(t, store, makeRecord(1, true))
 				require.NoError(t, loseDirectory(options.Directory, backup))
 
-				require.ErrorIs(t, detector, detectLoss(store), ErrDirectoryLost)
-				require.ErrorIs(t, "a later Write", store.Write(&decision.Batch{}), ErrDirectoryLost)
-				require.ErrorIs(t, "GetFailure", store.GetFailure(), ErrDirectoryLost)
+				require.ErrorIs(t, detectLoss(store), ErrDirectoryLost, detector)
+				require.ErrorIs(t, store.Write(&decision.Batch{}), ErrDirectoryLost, "a later Write")
+				require.ErrorIs(t, store.GetFailure(), ErrDirectoryLost, "GetFailure")
 				_, _, err = store.FindRecord(makeID(1))
-				require.ErrorIs(t, "FindRecord", err, ErrDirectoryLost)
-				require.ErrorIs(t, "ScanRecords", store.ScanRecords(decision.ID{}, func(decision.Record) bool { return false }), ErrDirectoryLost)
+				require.ErrorIs(t, err, ErrDirectoryLost, "FindRecord")
+				require.ErrorIs(t, store.ScanRecords(decision.ID{}, func(decision.Record) bool { return false }), ErrDirectoryLost, "ScanRecords")
 			})
 		}
 	}
@@ -73,16 +75,16 @@ func TestIdleStoreNoticesLostDirectoryAndResumesWhenItReturns(t *testing.T) {
 	store, _ := openStore(t, options)
 	require.NoError(t, store.Write(&decision.Batch{Records: records[:1], LostBefore: testEpoch}))
 	require.NoError(t, os.Rename(options.Directory, options.Directory+".moved"))
-	require.WaitUntil(t, "the loss is reported", func() bool { return errors.Is(store.GetFailure(), ErrDirectoryLost) })
+	testutil.WaitUntil(t, "the loss is reported", func() bool { return errors.Is(store.GetFailure(), ErrDirectoryLost) })
 	require.NoError(t, os.Rename(options.Directory+".moved", options.Directory))
-	require.WaitUntil(t, "the failure clears", func() bool { return store.GetFailure() == nil })
+	testutil.WaitUntil(t, "the failure clears", func() bool { return store.GetFailure() == nil })
 	writeRecords(t, store, records[1])
 	require.NoError(t, store.Close())
 
 	store, recovered := openStore(t, options)
 	defer store.Close()
-	require.Equal(t, "DiskLost", recovered.DiskLost, false)
-	require.Equal(t, "records", listRecords(t, store, Span{}, -1), records)
+	require.False(t, recovered.DiskLost, "DiskLost")
+	require.Equal(t, records, listRecords(t, store, Span{}, -1), "records")
 }
 
 func TestArchiveNeverWritesIntoReplacementDirectory(t *testing.T) {
@@ -92,8 +94,8 @@ func TestArchiveNeverWritesIntoReplacementDirectory(t *testing.T) {
 	writeRecords(t, store, makeRecord(0, true))
 	archivePath := filepath.Join(options.Directory, archiveName)
 	require.NoError(t, errors.Join(os.Rename(options.Directory, options.Directory+".old"), os.MkdirAll(archivePath, 0o700)))
-	require.ErrorIs(t, "maintainArchive", store.maintainArchive(1), ErrDirectoryLost)
+	require.ErrorIs(t, store.maintainArchive(1), ErrDirectoryLost, "maintainArchive")
 	files, err := os.ReadDir(archivePath)
 	require.NoError(t, err)
-	require.Equal(t, "file count in the replacement", len(files), 0)
+	require.Zero(t, len(files), "file count in the replacement")
 }

@@ -5,8 +5,9 @@ import (
 	"path/filepath"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
-	"github.com/pelham-grid/gonogo/internal/require"
 )
 
 func TestDiskOriginIsKeptUntilTheNextLostBefore(t *testing.T) {
@@ -22,6 +23,6 @@ func TestDiskOriginIsKeptUntilTheNextLostBefore(t *testing.T) {
 	} {
 		store, recovered := openStore(t, options)
 		require.NoError(t, errors.Join(store.Write(&step.batch), store.Close()))
-		require.Equal(t, "DiskOrigin", recovered.DiskOrigin, step.expectedAtStart)
+		require.Equal(t, step.expectedAtStart, recovered.DiskOrigin, "DiskOrigin")
 	}
 }

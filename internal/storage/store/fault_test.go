@@ -15,9 +15,10 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"github.com/stretchr/testify/require"
 
+	"github.com/pelham-grid/gonogo/internal/base/testutil"
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
-	"github.com/pelham-grid/gonogo/internal/require"
 )
 
 // injectFault calls getError before every write and sync.
@@ -87,14 +88,14 @@ func TestRandomFaultsAndPowerLosses(t *testing.T) {
 					return nil
 				})))
 				model := readModel(t, store)
-				require.Equal(t, "tail is damaged", store.log.isTailDamaged, false)
+				require.False(t, store.log.isTailDamaged, "tail is damaged")
 				if !slices.ContainsFunc(candidates, func(candidate recordModel) bool { return reflect.DeepEqual(candidate, model) }) {
 					t.Fatalf("the recovered state is none of the %d possible ones", len(candidates))
 				}
 				unfinished := slices.DeleteFunc(listRecords(t, store, Span{}, -1), func(r decision.Record) bool { return r.Finished })
-				require.Equal(t, "unfinished records", append([]decision.Record{}, recovered.Unfinished...), append([]decision.Record{}, unfinished...))
+				require.Equal(t, append([]decision.Record{}, unfinished...), append([]decision.Record{}, recovered.Unfinished...), "unfinished records")
 				second, _ := openStore(t, makeOptions(disk.CrashClone(vfs.CrashCloneCfg{})))
-				require.Equal(t, "state after a second power loss", readModel(t, second), model)
+				require.Equal(t, model, readModel(t, second), "state after a second power loss")
 				require.NoError(t, second.Close())
 
 				candidates = []recordModel{model}
@@ -149,7 +150,7 @@ func TestFailedInitialisationIsNeverTrusted(t *testing.T) {
 		}
 		for _, fs := range []vfs.FS{disk.CrashClone(vfs.CrashCloneCfg{}), disk} {
 			store, recovered := openStore(t, makeOptions(fs))
-			require.Equal(t, "Recovered", recovered, decision.Recovered{DiskLost: true})
+			require.Equal(t, decision.Recovered{DiskLost: true}, recovered, "Recovered")
 			writeRecords(t, store, makeRecord(0, true))
 			require.NoError(t, store.Close())
 		}
@@ -172,19 +173,19 @@ func TestStoreWorksAgainAfterFullDisk(t *testing.T) {
 			records := makeRecords(0, archiveBatchRecords, true)
 			isFull.Store(true)
 			err := store.Write(&decision.Batch{Records: records})
-			require.Equal(t, "Write failed", errors.Is(err, syscall.ENOSPC), faultyName == logName)
-			require.WaitUntil(t, "the failure is reported", func() bool { return errors.Is(store.GetFailure(), syscall.ENOSPC) })
+			require.Equal(t, faultyName == logName, errors.Is(err, syscall.ENOSPC), "Write failed")
+			testutil.WaitUntil(t, "the failure is reported", func() bool { return errors.Is(store.GetFailure(), syscall.ENOSPC) })
 			// Only after a failed Write may the next start find a record that this process does not.
 			_, _, err = store.FindRecord(makeID(9999))
-			require.Equal(t, "FindRecord of an absent record failed", err != nil, faultyName == logName)
+			require.Equal(t, faultyName == logName, err != nil, "FindRecord of an absent record failed")
 
 			isFull.Store(false)
 			writeRecords(t, store, records...)
-			require.WaitUntil(t, "the failure clears", func() bool { return store.GetFailure() == nil })
-			require.Equal(t, "records", listRecords(t, store, Span{}, -1), records)
+			testutil.WaitUntil(t, "the failure clears", func() bool { return store.GetFailure() == nil })
+			require.Equal(t, records, listRecords(t, store, Span{}, -1), "records")
 			restarted, _ := openStore(t, makeOptions(disk.CrashClone(vfs.CrashCloneCfg{})))
 			defer restarted.Close()
-			require.Equal(t, "records after a power loss", listRecords(t, restarted, Span{}, -1), records)
+			require.Equal(t, records, listRecords(t, restarted, Span{}, -1), "records after a power loss")
 		})
 	}
 }
@@ -209,22 +210,22 @@ func TestHistoryIsReadableOnFullDisk(t *testing.T) {
 
 	isFull.Store(true)
 	for range 2 {
-		require.ErrorIs(t, "maintainArchive", store.maintainArchive(1), syscall.ENOSPC)
-		require.ErrorIs(t, "Write", store.Write(&decision.Batch{Records: makeRecords(60, 61, true)}), syscall.ENOSPC)
-		require.Equal(t, "records", listRecords(t, store, Span{}, -1), records)
+		require.ErrorIs(t, store.maintainArchive(1), syscall.ENOSPC, "maintainArchive")
+		require.ErrorIs(t, store.Write(&decision.Batch{Records: makeRecords(60, 61, true)}), syscall.ENOSPC, "Write")
+		require.Equal(t, records, listRecords(t, store, Span{}, -1), "records")
 		id, _, err := store.FindIdempotencyKey("key-20")
 		require.NoError(t, err)
 		record, _, err := store.FindRecord(id)
 		require.NoError(t, err)
-		require.Equal(t, "archived record", record, records[20])
+		require.Equal(t, records[20], record, "archived record")
 
 		require.NoError(t, store.Close())
 		store, _ = openManualStore(t, options)
-		require.ErrorIs(t, "GetFailure after a restart", store.GetFailure(), syscall.ENOSPC)
+		require.ErrorIs(t, store.GetFailure(), syscall.ENOSPC, "GetFailure after a restart")
 	}
 	isFull.Store(false)
 	require.NoError(t, errors.Join(store.maintainArchive(1), store.GetFailure()))
-	require.Equal(t, "records after space is freed", listRecords(t, store, Span{}, -1), records)
+	require.Equal(t, records, listRecords(t, store, Span{}, -1), "records after space is freed")
 	require.NoError(t, store.Close())
 }
 
@@ -252,7 +253,7 @@ func TestReadsDoNotWaitForStalledSyncs(t *testing.T) {
 	}()
 	<-entered
 	<-entered
-	require.Equal(t, "records during the stall", listRecords(t, store, Span{}, -1), confirmed)
+	require.Equal(t, confirmed, listRecords(t, store, Span{}, -1), "records during the stall")
 	close(released)
 	require.NoError(t, errors.Join(<-results, <-results))
 }
@@ -314,7 +315,7 @@ func TestArchiveDamageIsNeverServed(t *testing.T) {
 					return !slices.ContainsFunc(served, func(other decision.Record) bool { return other.Spec.ID == record.Spec.ID })
 				})
 			}
-			require.Equal(t, fmt.Sprintf("records after damage %d to %s", step, name), append([]decision.Record{}, served...), expected)
+			require.Equal(t, expected, append([]decision.Record{}, served...), fmt.Sprintf("records after damage %d to %s", step, name))
 		}
 	}
 	if errorCount < 60 {

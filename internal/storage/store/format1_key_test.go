@@ -7,9 +7,9 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"github.com/stretchr/testify/require"
 
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
-	"github.com/pelham-grid/gonogo/internal/require"
 )
 
 func TestMigrationIndexesKeysOfFormat1ForRepeatsAtOtherStations(t *testing.T) {
@@ -29,7 +29,7 @@ func TestMigrationIndexesKeysOfFormat1ForRepeatsAtOtherStations(t *testing.T) {
 				require.NoError(t, err)
 				found = append(found, ids...)
 			}
-			require.Equal(t, "decisions that share a tag with the repeat of "+record.IdempotencyKey, found, []decision.ID{record.Spec.ID})
+			require.Equal(t, []decision.ID{record.Spec.ID}, found, "decisions that share a tag with the repeat of "+record.IdempotencyKey)
 		}
 		require.NoError(t, errors.Join(store.maintainArchive(1), store.maintainLog(true)))
 	}
@@ -61,7 +61,7 @@ func TestArchiveThatAMigrationLeftWithoutTagsIsIndexed(t *testing.T) {
 		for _, tag := range record.ListIndexTags() {
 			ids, err := store.ListTagged(tag)
 			require.NoError(t, err)
-			require.Equal(t, "decisions with the tag", ids, []decision.ID{record.Spec.ID})
+			require.Equal(t, []decision.ID{record.Spec.ID}, ids, "decisions with the tag")
 		}
 		require.NoError(t, store.Close())
 	}

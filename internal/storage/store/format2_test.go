@@ -11,9 +11,9 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"github.com/stretchr/testify/require"
 
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
-	"github.com/pelham-grid/gonogo/internal/require"
 )
 
 func installFormat2(t *testing.T, options *Options) {
@@ -51,19 +51,19 @@ func requireFormat2Content(t *testing.T, options Options, isLost bool) {
 	}
 	store, recovered := openManualStore(t, options)
 	defer store.Close()
-	require.Equal(t, "Recovered", recovered, decision.Recovered{Unfinished: expected[32:], DiskLost: isLost, LostBefore: testEpoch})
-	require.Equal(t, "records", listRecords(t, store, Span{}, -1), expected)
+	require.Equal(t, decision.Recovered{Unfinished: expected[32:], DiskLost: isLost, LostBefore: testEpoch}, recovered, "Recovered")
+	require.Equal(t, expected, listRecords(t, store, Span{}, -1), "records")
 	for _, record := range expected {
 		for _, tag := range record.Spec.ListTags() {
 			ids, err := store.ListTagged(tag)
 			require.NoError(t, err)
-			require.Equal(t, fmt.Sprintf("presence of %s under the tag %s", record.Spec.ID, tag), slices.Contains(ids, record.Spec.ID), true)
+			require.True(t, slices.Contains(ids, record.Spec.ID), fmt.Sprintf("presence of %s under the tag %s", record.Spec.ID, tag))
 		}
 	}
 	requireNames(t, store, map[int]string{30: "quartz basalt", 31: "gneiss basalt"})
 	stored, err := readIdentity(options.FS, options.Directory, testStation)
 	require.NoError(t, errors.Join(err, store.maintainArchive(1), store.maintainLog(true)))
-	require.Equal(t, "format", stored.Format, FormatVersion)
+	require.Equal(t, FormatVersion, stored.Format, "format")
 }
 
 func TestFormat2OpensWhole(t *testing.T) {

@@ -7,9 +7,9 @@ import (
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
 
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
-	"github.com/pelham-grid/gonogo/internal/require"
 )
 
 // requireFormat3Content opens a directory that came from format3.zip. The first 31 records are in its archive.
@@ -22,24 +22,24 @@ func requireFormat3Content(t *testing.T, options Options, isLost bool) {
 	expected[32].Level = 300
 	store, recovered := openManualStore(t, options)
 	defer store.Close()
-	require.Equal(t, "Recovered", recovered, decision.Recovered{Unfinished: expected[32:], DiskLost: isLost, LostBefore: testEpoch, WasDrained: true})
-	require.Equal(t, "records", listRecords(t, store, Span{}, -1), expected)
+	require.Equal(t, decision.Recovered{Unfinished: expected[32:], DiskLost: isLost, LostBefore: testEpoch, WasDrained: true}, recovered, "Recovered")
+	require.Equal(t, expected, listRecords(t, store, Span{}, -1), "records")
 	for _, record := range expected {
 		for _, tag := range record.Spec.ListTags() {
 			ids, err := store.ListTagged(tag)
 			require.NoError(t, err)
-			require.Equal(t, fmt.Sprintf("presence of %s under the tag %s", record.Spec.ID, tag), slices.Contains(ids, record.Spec.ID), true)
+			require.True(t, slices.Contains(ids, record.Spec.ID), fmt.Sprintf("presence of %s under the tag %s", record.Spec.ID, tag))
 		}
 	}
 	for key, index := range map[string]int{"key-20": 20, "full": 30, "recent": 31} {
 		id, _, err := store.FindIdempotencyKey(key)
 		require.NoError(t, err)
-		require.Equal(t, "ID of the key "+key, id, makeID(index))
+		require.Equal(t, makeID(index), id, "ID of the key "+key)
 	}
 	requireNames(t, store, map[int]string{30: "quartz basalt", 31: "gneiss basalt"})
 	stored, err := readIdentity(options.FS, options.Directory, testStation)
 	require.NoError(t, errors.Join(err, store.maintainArchive(1), store.maintainLog(true)))
-	require.Equal(t, "format", stored.Format, FormatVersion)
+	require.Equal(t, FormatVersion, stored.Format, "format")
 }
 
 func TestFormat3OpensWhole(t *testing.T) {

@@ -7,8 +7,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
-	"github.com/pelham-grid/gonogo/internal/require"
 )
 
 func isInRecoveredGap(store *Store, id decision.ID) bool {
@@ -28,7 +29,7 @@ func TestLostLogIsInTheHistoryGapAfterAStartWithASlowClock(t *testing.T) {
 		}
 		require.NoError(t, store.Close())
 		store, _ = openManualStore(t, options)
-		require.Equal(t, "the lost decision is in a proven gap", isInRecoveredGap(store, lostID) && store.GetRecoveredGap().IsLossProven, true)
+		require.True(t, isInRecoveredGap(store, lostID) && store.GetRecoveredGap().IsLossProven, "the lost decision is in a proven gap")
 	}
 }
 
@@ -61,15 +62,15 @@ func TestClosedHistoryGapReopensAfterEachKindOfLoss(t *testing.T) {
 	} {
 		options := Options{Directory: filepath.Join(t.TempDir(), "data"), Station: testStation}
 		store, _ := openManualStore(t, options)
-		require.Equal(t, "the gap of an empty directory", store.GetRecoveredGap(), decision.HistoryGap{})
+		require.Equal(t, decision.HistoryGap{}, store.GetRecoveredGap(), "the gap of an empty directory")
 		record := makeRecord(0, true)
 		record.Spec.ID = decision.NewID(now.Add(-newestAge), record.Spec.ID.Initiator(), [decision.IDRandomBytes]byte{})
 		err := store.Write(&decision.Batch{LostBefore: now.Add(-firstBootAge), HistoryGap: &decision.HistoryGap{IsClosed: true}, Records: []decision.Record{record}})
 		require.NoError(t, errors.Join(err, store.Close()))
 		test.modify(t, &options)
 		store, _ = openManualStore(t, options)
-		require.Equal(t, "the gap after "+name, [3]bool{
+		require.Equal(t, test.expected, [3]bool{
 			isInRecoveredGap(store, makeIDAt(firstBootAge+time.Hour)), isInRecoveredGap(store, makeIDAt(firstBootAge-time.Hour)), isInRecoveredGap(store, makeIDAt(newestAge-time.Hour)),
-		}, test.expected)
+		}, "the gap after "+name)
 	}
 }

@@ -5,8 +5,9 @@ import (
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
 
-	"github.com/pelham-grid/gonogo/internal/require"
+	"github.com/pelham-grid/gonogo/internal/base/testutil"
 )
 
 func TestKnownIssueRecursiveChownAfterAPowerLossCountsAsRestore(t *testing.T) {
@@ -17,5 +18,5 @@ func TestKnownIssueRecursiveChownAfterAPowerLossCountsAsRestore(t *testing.T) {
 		violation = errors.New("DiskLost is true although no file's content changed")
 	}
 	require.NoError(t, m.store.Close())
-	require.KnownIssue(t, violation)
+	testutil.RequireKnownIssue(t, violation)
 }

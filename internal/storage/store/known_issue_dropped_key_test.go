@@ -3,7 +3,9 @@ package store
 import (
 	"testing"
 
-	"github.com/pelham-grid/gonogo/internal/require"
+	"github.com/stretchr/testify/require"
+
+	"github.com/pelham-grid/gonogo/internal/base/testutil"
 )
 
 // The lookup of a key reads the record that the index names, and so fails instead of asking the members.
@@ -14,7 +16,7 @@ func TestKnownIssueKeyOfADroppedRecordIsUnavailable(t *testing.T) {
 	modifyFile(t, disk, path, func(content []byte) []byte { content[sizeBytes/2] ^= 4; return content })
 	store, _ := openManualStore(t, makeOptions(disk))
 	defer store.Close()
-	require.Equal(t, "some record is dropped", len(listRecords(t, store, Span{}, -1)) < len(records), true)
+	require.True(t, len(listRecords(t, store, Span{}, -1)) < len(records), "some record is dropped")
 	var violation error
 	for _, record := range records {
 		id, found, err := store.FindIdempotencyKey(record.IdempotencyKey)
@@ -22,5 +24,5 @@ func TestKnownIssueKeyOfADroppedRecordIsUnavailable(t *testing.T) {
 			_, _, violation = store.FindRecord(id)
 		}
 	}
-	require.KnownIssue(t, violation)
+	testutil.RequireKnownIssue(t, violation)
 }

@@ -28,7 +28,7 @@ type segment struct {
 // with consecutive sequence numbers. Files are overwritten in place, so a sync writes no file system
 // metadata. It is not safe for concurrent use.
 //
-// Two invariants let recovery tell a torn write from damage (see journal/store-log-damage.md):
+// Two invariants let recovery tell a torn write from damage (see journal/decisions/store-log-damage.md):
 //   - A frame has its pages to itself, so no write touches a page that holds needed data.
 //   - A frame overwrites only valid sectors, so a torn write leaves only valid sectors.
 type writeAheadLog struct {

@@ -13,10 +13,10 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"github.com/stretchr/testify/require"
 
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
 	"github.com/pelham-grid/gonogo/internal/domain/protocol"
-	"github.com/pelham-grid/gonogo/internal/require"
 )
 
 // logImage is the content of both segments.
@@ -129,7 +129,7 @@ func TestLogDamageNeverPassesAsTornTail(t *testing.T) {
 				}
 			}
 			t.Log(counts)
-			require.Equal(t, "kinds of result", len(counts), 3)
+			require.Equal(t, 3, len(counts), "kinds of result")
 		})
 	}
 }
@@ -204,7 +204,7 @@ func TestWritesNeverEndangerConfirmedData(t *testing.T) {
 		})
 		store, _ := openManualStore(t, makeOptions(h.disk))
 		found := listRecords(t, store, Span{Before: makeID(h.confirmedCount)}, -1)
-		require.Equal(t, fmt.Sprintf("records after the loss of offset %d in %s", h.operation.Offset, h.operation.Path), found, records[:h.confirmedCount])
+		require.Equal(t, records[:h.confirmedCount], found, fmt.Sprintf("records after the loss of offset %d in %s", h.operation.Offset, h.operation.Path))
 		require.NoError(t, store.Close())
 	}
 }
@@ -224,8 +224,8 @@ func TestDamagedTailMarksDiskAsLostUntilRecovery(t *testing.T) {
 	runStore := func(disk vfs.FS, isLost bool, batch *decision.Batch) {
 		t.Helper()
 		store, recovered := openManualStore(t, makeOptions(disk))
-		require.Equal(t, "DiskLost", recovered.DiskLost, isLost)
-		require.Equal(t, "level", recovered.Unfinished[0].Level, f.level-1)
+		require.Equal(t, isLost, recovered.DiskLost, "DiskLost")
+		require.Equal(t, f.level-1, recovered.Unfinished[0].Level, "level")
 		if batch != nil {
 			require.NoError(t, store.Write(batch))
 		}
@@ -256,7 +256,7 @@ func TestRollbackOfActiveSegmentIsRefused(t *testing.T) {
 	image := readLogImage(t, f.disk)
 	image[f.store.log.active] = before[f.store.log.active]
 	_, err := recoverLogImage(image, f.salt)
-	require.ErrorIs(t, "recovery", err, ErrCorrupt)
+	require.ErrorIs(t, err, ErrCorrupt, "recovery")
 }
 
 func TestLargeCheckpointExtendsSegments(t *testing.T) {
@@ -266,7 +266,7 @@ func TestLargeCheckpointExtendsSegments(t *testing.T) {
 	require.NoError(t, store.Write(&decision.Batch{Records: records, LostBefore: testEpoch}))
 	for range 2 {
 		restarted, recovered := openManualStore(t, makeOptions(disk.CrashClone(vfs.CrashCloneCfg{})))
-		require.Equal(t, "Recovered", recovered, decision.Recovered{Unfinished: records, LostBefore: testEpoch})
+		require.Equal(t, decision.Recovered{Unfinished: records, LostBefore: testEpoch}, recovered, "Recovered")
 		require.NoError(t, errors.Join(restarted.Close(), store.maintainLog(true)))
 	}
 }
@@ -280,8 +280,8 @@ func TestRemovedLogKeepsArchiveAndMarksDiskAsLost(t *testing.T) {
 	require.NoError(t, errors.Join(store.maintainArchive(1), store.Close(), options.FS.RemoveAll(options.getPath(logName))))
 	for _, expected := range []decision.Recovered{{DiskLost: true}, {LostBefore: testEpoch}} {
 		store, recovered := openManualStore(t, options)
-		require.Equal(t, "Recovered", recovered, expected)
-		require.Equal(t, "records", listRecords(t, store, Span{}, -1), records)
+		require.Equal(t, expected, recovered, "Recovered")
+		require.Equal(t, records, listRecords(t, store, Span{}, -1), "records")
 		require.NoError(t, errors.Join(store.Write(&decision.Batch{LostBefore: testEpoch}), store.Close()))
 	}
 }

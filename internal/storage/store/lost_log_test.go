@@ -6,8 +6,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
-	"github.com/pelham-grid/gonogo/internal/require"
 )
 
 // loseLog stores a finished record for each of the offsets from now, archives all but the last, and deletes the log.
@@ -46,11 +47,11 @@ func TestLostLogMakesItsTimeRangeIncomplete(t *testing.T) {
 				"archived decisions": {Span{Before: decision.GetLowestID(time.Now().Add(-2 * day))}, false},
 				"recent decisions":   {Span{From: decision.GetLowestID(options.Now().Add(-5 * time.Minute))}, false},
 			} {
-				require.Equal(t, "errLogLost for "+name, errors.Is(store.CheckSpan(test.span), errLogLost), test.isExpected)
+				require.Equal(t, test.isExpected, errors.Is(store.CheckSpan(test.span), errLogLost), "errLogLost for "+name)
 			}
 			require.NoError(t, store.checkLostLogs(Span{}, options.Now()))
 			_, found, err := store.FindRecord(lostID)
-			require.Equal(t, "found and error of FindRecord", []any{found, err}, []any{false, nil})
+			require.Equal(t, []any{false, nil}, []any{found, err}, "found and error of FindRecord")
 			require.NoError(t, errors.Join(store.Write(&decision.Batch{LostBefore: options.Now()}), store.Close()))
 		}
 	}
@@ -71,5 +72,5 @@ func TestUnreadableLostLogsFileMakesHistoryIncomplete(t *testing.T) {
 	store, _ := openManualStore(t, options)
 	require.NoError(t, errors.Join(store.Close(), replaceFile(store.options.FS, store.options.getPath(lostLogsName), []byte("["))))
 	store, _ = openManualStore(t, options)
-	require.Equal(t, "errLogLost", errors.Is(store.CheckSpan(Span{}), errLogLost), true)
+	require.True(t, errors.Is(store.CheckSpan(Span{}), errLogLost), "errLogLost")
 }

@@ -5,8 +5,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
-
-	"github.com/pelham-grid/gonogo/internal/require"
+	"github.com/stretchr/testify/require"
 )
 
 func TestLostSpanEndsOnceRetentionHasPassedIt(t *testing.T) {
@@ -17,9 +16,9 @@ func TestLostSpanEndsOnceRetentionHasPassedIt(t *testing.T) {
 	writeRecords(t, store, makeRecords(0, 100, true)...)
 	require.NoError(t, store.maintainArchive(1))
 	store.archive.lostSpans.Store(&[]Span{{From: makeID(10), Before: makeID(20)}, {From: makeID(30), Before: makeID(50)}})
-	require.ErrorIs(t, "CheckSpan before pruning", store.CheckSpan(Span{Before: makeID(25)}), ErrRecordsLost)
+	require.ErrorIs(t, store.CheckSpan(Span{Before: makeID(25)}), ErrRecordsLost, "CheckSpan before pruning")
 	store.uptimeAtOpen += testRetention + time.Hour
-	require.Equal(t, "pruned count", pruneRecords(t, store), 40)
+	require.Equal(t, 40, pruneRecords(t, store), "pruned count")
 	require.NoError(t, store.CheckSpan(Span{Before: makeID(25)}))
-	require.ErrorIs(t, "CheckSpan of a span that retention has only reached", store.CheckSpan(Span{}), ErrRecordsLost)
+	require.ErrorIs(t, store.CheckSpan(Span{}), ErrRecordsLost, "CheckSpan of a span that retention has only reached")
 }

@@ -17,9 +17,9 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"github.com/stretchr/testify/require"
 
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
-	"github.com/pelham-grid/gonogo/internal/require"
 )
 
 // extractFixture copies a zip file of testdata into the data directory.
@@ -73,18 +73,18 @@ func requireFormat1Content(t *testing.T, options Options, isLost bool) {
 	t.Helper()
 	expected := makeFormat1Records()
 	store, recovered := openManualStore(t, options)
-	require.Equal(t, "Recovered", recovered, decision.Recovered{Unfinished: expected[32:], DiskLost: isLost, LostBefore: testEpoch})
-	require.Equal(t, "records", listRecords(t, store, Span{}, -1), expected)
+	require.Equal(t, decision.Recovered{Unfinished: expected[32:], DiskLost: isLost, LostBefore: testEpoch}, recovered, "Recovered")
+	require.Equal(t, expected, listRecords(t, store, Span{}, -1), "records")
 	for key, index := range map[string]int{"key-20": 20, "full": 30, "recent": 31} {
 		id, _, err := store.FindIdempotencyKey(key)
 		require.NoError(t, err)
 		record, _, err := store.FindRecord(id)
 		require.NoError(t, err)
-		require.Equal(t, key, record, expected[index])
+		require.Equal(t, expected[index], record, key)
 	}
 	names, err := options.FS.List(options.getPath(logName))
 	require.NoError(t, errors.Join(err, store.Close()))
-	require.Equal(t, "log files", slices.Sorted(slices.Values(names)), segmentNames[:])
+	require.Equal(t, segmentNames[:], slices.Sorted(slices.Values(names)), "log files")
 }
 
 func TestFormat1OpensWhole(t *testing.T) {
@@ -148,7 +148,7 @@ func TestDamagedFormat1LogIsNeverTrusted(t *testing.T) {
 			if store, recovered, err := Open(makeOptions(damaged)); !errors.Is(err, ErrCorrupt) {
 				require.NoError(t, err)
 				require.NoError(t, store.Close())
-				require.Equal(t, fmt.Sprint("DiskLost after damage at offset ", start), recovered.DiskLost, true)
+				require.True(t, recovered.DiskLost, fmt.Sprint("DiskLost after damage at offset ", start))
 			}
 		}
 	}
@@ -160,10 +160,10 @@ func TestFormat1TailAtSectorBoundary(t *testing.T) {
 	for intactBytes := range format1HeaderBytes + 1 {
 		offset := sectorBytes - intactBytes
 		content := make([]byte, 2*sectorBytes)
-		require.Equal(t, "unused space may hold a frame", mayStartFormat1Frame(content, offset, sequence, false), intactBytes < 4)
-		require.Equal(t, "unused space after a clean stop may hold a frame", mayStartFormat1Frame(content, offset, sequence, true), false)
+		require.Equal(t, intactBytes < 4, mayStartFormat1Frame(content, offset, sequence, false), "unused space may hold a frame")
+		require.False(t, mayStartFormat1Frame(content, offset, sequence, true), "unused space after a clean stop may hold a frame")
 		copy(content[offset:sectorBytes], header)
-		require.Equal(t, "a partly erased header may start a frame", mayStartFormat1Frame(content, offset, sequence, false), true)
+		require.True(t, mayStartFormat1Frame(content, offset, sequence, false), "a partly erased header may start a frame")
 	}
 }
 
@@ -172,10 +172,10 @@ func TestMigrationModifiesNothingInRefusedDirectory(t *testing.T) {
 	activePath, _ := installFormat1(t, &options)
 	modifyFile(t, options.FS, activePath, func(content []byte) []byte { content[100] ^= 1; return content })
 	_, _, err := Open(options)
-	require.ErrorIs(t, "Open", err, ErrCorrupt)
+	require.ErrorIs(t, err, ErrCorrupt, "Open")
 	files, err := os.ReadDir(options.getPath(logName))
 	require.NoError(t, err)
-	require.Equal(t, "log file count", len(files), len(format1SegmentNames))
+	require.Equal(t, len(format1SegmentNames), len(files), "log file count")
 }
 
 func TestOnlyOpenExecutionOfFormat1AwaitsConfirmation(t *testing.T) {
@@ -197,6 +197,6 @@ func TestOnlyOpenExecutionOfFormat1AwaitsConfirmation(t *testing.T) {
 		encoded[test.offset] = test.value
 		record, err := decodeFormat1Record(makeID(0), encoded)
 		require.NoError(t, err)
-		require.Equal(t, "confirmation if "+name, record.Confirmation, test.expected)
+		require.Equal(t, test.expected, record.Confirmation, "confirmation if "+name)
 	}
 }

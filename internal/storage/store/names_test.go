@@ -9,9 +9,10 @@ import (
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
 
+	"github.com/pelham-grid/gonogo/internal/base/testutil"
 	"github.com/pelham-grid/gonogo/internal/domain/fleet"
-	"github.com/pelham-grid/gonogo/internal/require"
 )
 
 // otherStation is a member of the first format 1 record, and of each record from writePairRecord.
@@ -43,8 +44,8 @@ func requireNames(t *testing.T, store *Store, expectedByIndex map[int]string) {
 	t.Helper()
 	for index, expected := range expectedByIndex {
 		getName := store.GetStationNames(makeID(index))
-		require.Equal(t, "member names", getName(testStation)+" "+getName(otherStation), expected)
-		require.Equal(t, "name of an unknown station", getName(999), "")
+		require.Equal(t, expected, getName(testStation)+" "+getName(otherStation), "member names")
+		require.Zero(t, getName(999), "name of an unknown station")
 	}
 }
 
@@ -75,7 +76,7 @@ func TestHistoryKeepsNamesOfItsTime(t *testing.T) {
 		require.NoError(t, store.maintainArchive(1))
 	}
 	for name, expectedIDs := range map[string][]fleet.StationID{"gneiss": {otherStation}, "slate": {otherStation, 11}, "marble": nil} {
-		require.Equal(t, "stations named "+name, store.FindStationIDs(name), expectedIDs)
+		require.Equal(t, expectedIDs, store.FindStationIDs(name), "stations named "+name)
 	}
 	require.NoError(t, store.Close())
 }
@@ -86,9 +87,9 @@ func TestNamesAreSavedOnceTheDiskWorks(t *testing.T) {
 	store, _ := openStore(t, options)
 	isFull.Store(true)
 	setNames(t, store, map[fleet.StationID]string{testStation: "quartz", otherStation: "basalt"})
-	require.ErrorIs(t, "GetFailure", store.GetFailure(), syscall.ENOSPC)
+	require.ErrorIs(t, store.GetFailure(), syscall.ENOSPC, "GetFailure")
 	isFull.Store(false)
-	require.WaitUntil(t, "the failure clears", func() bool { return store.GetFailure() == nil })
+	testutil.WaitUntil(t, "the failure clears", func() bool { return store.GetFailure() == nil })
 	require.NoError(t, store.Close())
 	store, _ = openStore(t, options)
 	requireNames(t, store, map[int]string{0: "quartz basalt"})

@@ -4,7 +4,7 @@ import (
 	"math/rand/v2"
 	"testing"
 
-	"github.com/pelham-grid/gonogo/internal/require"
+	"github.com/stretchr/testify/require"
 )
 
 func TestSuccessivePermutationsDifferByOneSwap(t *testing.T) {
@@ -13,14 +13,14 @@ func TestSuccessivePermutationsDifferByOneSwap(t *testing.T) {
 	for count := range uint64(3000) {
 		for _, index := range []uint64{count, markerModulus - 1 - count, random.Uint64N(markerModulus)} {
 			current, next := decodePermutation(markerSlotCount, index), decodePermutation(markerSlotCount, (index+1)%markerModulus)
-			require.Equal(t, "encoded index", encodePermutation(current), index)
+			require.Equal(t, index, encodePermutation(current), "encoded index")
 			var differenceCount int
 			for slot := range current {
 				if current[slot] != next[slot] {
 					differenceCount++
 				}
 			}
-			require.Equal(t, "count of slots that differ", differenceCount, 2)
+			require.Equal(t, 2, differenceCount, "count of slots that differ")
 		}
 	}
 }

@@ -7,9 +7,9 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"github.com/stretchr/testify/require"
 
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
-	"github.com/pelham-grid/gonogo/internal/require"
 )
 
 func TestReadOnlyFormat1KeepsHistoryReadable(t *testing.T) {
@@ -24,12 +24,12 @@ func TestReadOnlyFormat1KeepsHistoryReadable(t *testing.T) {
 	})
 	store, recovered := openManualStore(t, readOnly)
 	expected := makeFormat1Records()
-	require.Equal(t, "Recovered", recovered, decision.Recovered{Unfinished: expected[32:], LostBefore: testEpoch})
-	require.ErrorIs(t, "Write", store.Write(&decision.Batch{Records: makeRecords(40, 41, false)}), syscall.EROFS)
-	require.ErrorIs(t, "maintainLog", store.maintainLog(true), syscall.EROFS)
-	require.ErrorIs(t, "maintainArchive", store.maintainArchive(1), syscall.EROFS)
-	require.ErrorIs(t, "GetFailure", store.GetFailure(), syscall.EROFS)
-	require.Equal(t, "records", listRecords(t, store, Span{}, -1), expected)
+	require.Equal(t, decision.Recovered{Unfinished: expected[32:], LostBefore: testEpoch}, recovered, "Recovered")
+	require.ErrorIs(t, store.Write(&decision.Batch{Records: makeRecords(40, 41, false)}), syscall.EROFS, "Write")
+	require.ErrorIs(t, store.maintainLog(true), syscall.EROFS, "maintainLog")
+	require.ErrorIs(t, store.maintainArchive(1), syscall.EROFS, "maintainArchive")
+	require.ErrorIs(t, store.GetFailure(), syscall.EROFS, "GetFailure")
+	require.Equal(t, expected, listRecords(t, store, Span{}, -1), "records")
 	require.NoError(t, store.Close())
 	requireFormat1Content(t, options, false)
 }

@@ -6,8 +6,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
-	"github.com/pelham-grid/gonogo/internal/require"
 )
 
 // visitLeafFields calls visit for each field that is neither a struct nor a list of structs. Of such
@@ -44,7 +45,7 @@ func TestEveryRecordFieldIsStored(t *testing.T) {
 	for _, expected := range []decision.Record{record, makeRecord(2, false)} {
 		decoded, err := decodeRecord(expected.Spec.ID, appendRecord(nil, &expected))
 		require.NoError(t, err)
-		require.Equal(t, "record after a round trip", decoded, expected)
+		require.Equal(t, expected, decoded, "record after a round trip")
 	}
 }
 
@@ -58,7 +59,7 @@ func TestCancellationWithoutAMonotonicTimeIsDecoded(t *testing.T) {
 	encoded := appendRecord(nil, &current)
 	decoded, err := decodeRecord(expected.Spec.ID, encoded[:len(encoded)-2])
 	require.NoError(t, err)
-	require.Equal(t, "record in the earlier layout", decoded, expected)
+	require.Equal(t, expected, decoded, "record in the earlier layout")
 }
 
 func FuzzDecodeRecord(f *testing.F) {
@@ -77,6 +78,6 @@ func FuzzDecodeRecord(f *testing.F) {
 		}
 		again, err := decodeRecord(makeID(0), appendRecord(nil, &record))
 		require.NoError(t, err)
-		require.Equal(t, "record after a round trip", again, record)
+		require.Equal(t, record, again, "record after a round trip")
 	})
 }

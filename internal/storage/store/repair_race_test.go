@@ -10,9 +10,9 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
 
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
-	"github.com/pelham-grid/gonogo/internal/require"
 )
 
 func TestReadsDuringARepairSeeEveryRecord(t *testing.T) {
@@ -20,7 +20,7 @@ func TestReadsDuringARepairSeeEveryRecord(t *testing.T) {
 	disk, records := archiveKeyedRecords(t, 10)
 	store, _ := openManualStore(t, makeOptions(disk))
 	// Without its working set, the store reads the archive.
-	require.Equal(t, "records outside the archive", len(store.working.entries), 0)
+	require.Zero(t, len(store.working.entries), "records outside the archive")
 	record := records[0]
 	var isDone atomic.Bool
 	var readers sync.WaitGroup
@@ -63,13 +63,13 @@ func TestErrorNamesEveryLostSpan(t *testing.T) {
 	defer store.Close()
 	store.archive.lostSpans.Store(&[]Span{{From: makeID(0), Before: makeID(10)}, {From: makeID(20), Before: makeID(30)}, {From: makeID(0), Before: makeID(10)}})
 	err := store.CheckSpan(Span{})
-	require.ErrorIs(t, "checkSpan", err, ErrRecordsLost)
-	require.Equal(t, "ranges in the error", strings.Count(fmt.Sprint(err), " to "), 2)
+	require.ErrorIs(t, err, ErrRecordsLost, "checkSpan")
+	require.Equal(t, 2, strings.Count(fmt.Sprint(err), " to "), "ranges in the error")
 	var spans []Span
 	for index := range 2 * maxNamedRanges {
 		spans = append(spans, Span{From: makeID(20 * index), Before: makeID(20*index + 10)})
 	}
 	err = describeLoss(ErrRecordsLost, Span{}, spans)
-	require.Equal(t, "ranges in the error for many spans", strings.Count(fmt.Sprint(err), " to "), maxNamedRanges)
+	require.Equal(t, maxNamedRanges, strings.Count(fmt.Sprint(err), " to "), "ranges in the error for many spans")
 	require.ErrorContains(t, err, spans[len(spans)-1].Before.CreatedAt().UTC().Format(time.RFC3339Nano))
 }

@@ -11,9 +11,9 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"github.com/stretchr/testify/require"
 
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
-	"github.com/pelham-grid/gonogo/internal/require"
 )
 
 func TestChangedAttributesOfIdentityAreNoRestore(t *testing.T) {
@@ -43,7 +43,7 @@ func TestChangedAttributesOfIdentityAreNoRestore(t *testing.T) {
 		}
 		store, recovered := openManualStore(t, options)
 		require.NoError(t, store.Close())
-		require.Equal(t, "DiskLost after "+name, recovered.DiskLost, test.isLost)
+		require.Equal(t, test.isLost, recovered.DiskLost, "DiskLost after "+name)
 	}
 }
 
@@ -61,13 +61,13 @@ func TestReadOnlyFileSystemKeepsHistoryReadable(t *testing.T) {
 			return nil
 		})
 		store, recovered := openManualStore(t, readOnly)
-		require.Equal(t, "DiskLost", recovered.DiskLost, false)
-		require.ErrorIs(t, "GetFailure", store.GetFailure(), syscall.EROFS)
-		require.ErrorIs(t, "Write", store.Write(&decision.Batch{Records: makeRecords(40, 41, false)}), syscall.EROFS)
-		require.ErrorIs(t, "maintainArchive", store.maintainArchive(1), syscall.EROFS)
-		require.Equal(t, "record count", len(listRecords(t, store, Span{}, -1)), 33)
+		require.False(t, recovered.DiskLost, "DiskLost")
+		require.ErrorIs(t, store.GetFailure(), syscall.EROFS, "GetFailure")
+		require.ErrorIs(t, store.Write(&decision.Batch{Records: makeRecords(40, 41, false)}), syscall.EROFS, "Write")
+		require.ErrorIs(t, store.maintainArchive(1), syscall.EROFS, "maintainArchive")
+		require.Equal(t, 33, len(listRecords(t, store, Span{}, -1)), "record count")
 		_, _, err := Open(options)
-		require.ErrorIs(t, "Open for writing", err, ErrLocked)
+		require.ErrorIs(t, err, ErrLocked, "Open for writing")
 		require.NoError(t, store.Close())
 		requireFormat3Content(t, options, false)
 	}
@@ -84,6 +84,6 @@ func TestRestartKnowsWhatRetentionDeletedAndWhenTheLastCrashEnded(t *testing.T) 
 	require.NoError(t, errors.Join(err, store.Close()))
 	store, recovered := openManualStore(t, options)
 	defer store.Close()
-	require.Equal(t, "PrunedUntil", recovered.PrunedUntil, makeID(4).CreatedAt())
-	require.Equal(t, "CrashFreeSince", recovered.CrashFreeSince, testEpoch)
+	require.Equal(t, makeID(4).CreatedAt(), recovered.PrunedUntil, "PrunedUntil")
+	require.Equal(t, testEpoch, recovered.CrashFreeSince, "CrashFreeSince")
 }

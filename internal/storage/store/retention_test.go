@@ -7,9 +7,10 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
 
+	"github.com/pelham-grid/gonogo/internal/base/testutil"
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
-	"github.com/pelham-grid/gonogo/internal/require"
 )
 
 const testRetention = 90 * 24 * time.Hour
@@ -36,15 +37,15 @@ func TestPruningDeletesExpiredRecordsAndKeys(t *testing.T) {
 	records[1] = makeRecord(1, false)
 	records[99].IdempotencyKey = records[20].IdempotencyKey
 	writeRecords(t, store, records...)
-	require.Equal(t, "pruned count at once", pruneRecords(t, store), 0)
+	require.Zero(t, pruneRecords(t, store), "pruned count at once")
 
 	store.uptimeAtOpen += testRetention + time.Hour
-	require.Equal(t, "pruned count", pruneRecords(t, store), 39)
-	require.Equal(t, "records", listRecords(t, store, Span{}, -1), slices.Concat(records[1:2], records[40:]))
+	require.Equal(t, 39, pruneRecords(t, store), "pruned count")
+	require.Equal(t, slices.Concat(records[1:2], records[40:]), listRecords(t, store, Span{}, -1), "records")
 	for key, expected := range map[string]decision.ID{"key-0": {}, "key-20": makeID(99), "key-40": makeID(40)} {
 		id, _, err := store.FindIdempotencyKey(key)
 		require.NoError(t, err)
-		require.Equal(t, key, id, expected)
+		require.Equal(t, expected, id, key)
 	}
 }
 
@@ -69,12 +70,12 @@ func TestWrongClockNeverShortensRetention(t *testing.T) {
 				for _, record := range written[max(0, elapsedDays-89):] {
 					_, found, err := store.FindRecord(record.Spec.ID)
 					require.NoError(t, err)
-					require.Equal(t, "a record within the retention period is found", found, true)
+					require.True(t, found, "a record within the retention period is found")
 				}
 				if elapsedDays == dayCount-1 {
 					_, found, err := store.FindRecord(written[0].Spec.ID)
 					require.NoError(t, err)
-					require.Equal(t, "the first record is found at the end", found, false)
+					require.False(t, found, "the first record is found at the end")
 				}
 				store.uptimeAtOpen += day
 				require.NoError(t, errors.Join(store.maintainLog(true), store.Close()))
@@ -88,7 +89,7 @@ func TestMaintenanceArchivesAndPrunesByItself(t *testing.T) {
 	options := makeRetentionOptions(vfs.NewMem(), &now)
 	store, _ := openStore(t, options)
 	writeRecords(t, store, makeRecords(0, archiveBatchRecords, true)...)
-	require.WaitUntil(t, "the records are archived", func() bool {
+	testutil.WaitUntil(t, "the records are archived", func() bool {
 		store.mutex.Lock()
 		defer store.mutex.Unlock()
 		return store.working.finishedCount == 0
@@ -100,7 +101,7 @@ func TestMaintenanceArchivesAndPrunesByItself(t *testing.T) {
 
 	store, _ = openStore(t, options)
 	defer store.Close()
-	require.WaitUntil(t, "200 records are pruned", func() bool { return len(listRecords(t, store, Span{}, -1)) == archiveBatchRecords-200 })
+	testutil.WaitUntil(t, "200 records are pruned", func() bool { return len(listRecords(t, store, Span{}, -1)) == archiveBatchRecords-200 })
 }
 
 func TestMigratedRecordsAreRetainedFromTheMigration(t *testing.T) {
@@ -109,9 +110,9 @@ func TestMigratedRecordsAreRetainedFromTheMigration(t *testing.T) {
 	installFormat1(t, &options)
 	store, _ := openManualStore(t, options)
 	defer store.Close()
-	require.Equal(t, "pruned count at once", pruneRecords(t, store), 0)
+	require.Zero(t, pruneRecords(t, store), "pruned count at once")
 	store.uptimeAtOpen += testRetention + time.Hour
-	require.Equal(t, "pruned count after the retention period", pruneRecords(t, store), 32)
+	require.Equal(t, 32, pruneRecords(t, store), "pruned count after the retention period")
 }
 
 func TestListTaggedFindsRecordsUntilTheyArePruned(t *testing.T) {
@@ -132,11 +133,11 @@ func TestListTaggedFindsRecordsUntilTheyArePruned(t *testing.T) {
 		t.Helper()
 		ids, err := store.ListTagged((&decision.Spec{ID: id}).GetOwnTag())
 		require.NoError(t, err)
-		require.Equal(t, "IDs with the same key", ids, expected)
+		require.Equal(t, expected, ids, "IDs with the same key")
 	}
 	requireIDs(first, first, second, third)
 	requireIDs(other, other)
 	store.uptimeAtOpen += testRetention + time.Hour
-	require.Equal(t, "pruned count", pruneRecords(t, store), 1)
+	require.Equal(t, 1, pruneRecords(t, store), "pruned count")
 	requireIDs(first, second, third)
 }

@@ -10,9 +10,9 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
 
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
-	"github.com/pelham-grid/gonogo/internal/require"
 )
 
 func TestScanMergesArchiveAndWorkingSet(t *testing.T) {
@@ -26,17 +26,17 @@ func TestScanMergesArchiveAndWorkingSet(t *testing.T) {
 	expected[4], expected[5] = makeRecord(4, false), makeFullRecord(5)
 	writeRecords(t, store, expected[0], expected[2], expected[4], expected[5], expected[6], expected[8], expected[10], expected[11])
 
-	require.Equal(t, "all records", listRecords(t, store, Span{}, -1), expected)
-	require.Equal(t, "reversed span", listRecords(t, store, Span{From: makeID(5), Before: makeID(2)}, -1), nil)
+	require.Equal(t, expected, listRecords(t, store, Span{}, -1), "all records")
+	require.Nil(t, listRecords(t, store, Span{From: makeID(5), Before: makeID(2)}, -1), "reversed span")
 	for start := range expected {
 		for end := start + 1; end <= len(expected); end++ {
 			for limit := 1; limit <= end-start; limit++ {
 				span := Span{From: makeID(start), Before: makeID(end)}
-				require.Equal(t, "ascending page", listRecords(t, store, span, limit), expected[start:start+limit])
+				require.Equal(t, expected[start:start+limit], listRecords(t, store, span, limit), "ascending page")
 				span.Descending = true
 				page := listRecords(t, store, span, limit)
 				slices.Reverse(page)
-				require.Equal(t, "descending page", page, expected[end-limit:end])
+				require.Equal(t, expected[end-limit:end], page, "descending page")
 			}
 		}
 	}
@@ -56,7 +56,7 @@ func TestInvalidBatchChangesNothing(t *testing.T) {
 			t.Errorf("%s: accepted", name)
 		}
 	}
-	require.Equal(t, "records", listRecords(t, store, Span{}, -1), makeRecords(1, 2, true))
+	require.Equal(t, makeRecords(1, 2, true), listRecords(t, store, Span{}, -1), "records")
 }
 
 func TestOpenRefusesDirectory(t *testing.T) {
@@ -116,8 +116,8 @@ func TestDiskLossIsDetected(t *testing.T) {
 				t.Helper()
 				store, recovered := openStore(t, options)
 				require.NoError(t, errors.Join(store.Write(&batch), store.Close()))
-				require.Equal(t, "DiskLost", recovered.DiskLost, isLost)
-				require.Equal(t, "LostBefore", recovered.LostBefore, lostBefore)
+				require.Equal(t, isLost, recovered.DiskLost, "DiskLost")
+				require.Equal(t, lostBefore, recovered.LostBefore, "LostBefore")
 			}
 			later := testEpoch.Add(time.Hour)
 			runStore(true, time.Time{}, decision.Batch{Records: makeRecords(0, 1, false)})
@@ -146,7 +146,7 @@ func FuzzReplayFrames(f *testing.F) {
 		}
 		again, err := replayFrames([][]byte{set.appendCheckpoint(nil)}, currentPayloads)
 		require.NoError(t, err)
-		require.Equal(t, "entries after a checkpoint", again.entries, set.entries)
-		require.Equal(t, "header after a checkpoint", again.checkpointHeader, set.checkpointHeader)
+		require.Equal(t, set.entries, again.entries, "entries after a checkpoint")
+		require.Equal(t, set.checkpointHeader, again.checkpointHeader, "header after a checkpoint")
 	})
 }

@@ -10,8 +10,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/sstable/block"
 	"github.com/cockroachdb/pebble/v2/vfs"
-
-	"github.com/pelham-grid/gonogo/internal/require"
+	"github.com/stretchr/testify/require"
 )
 
 func TestDamagedTableMetadataCostsNoRecord(t *testing.T) {
@@ -23,7 +22,7 @@ func TestDamagedTableMetadataCostsNoRecord(t *testing.T) {
 		for _, offset := range offsets {
 			damaged := disk.CrashClone(vfs.CrashCloneCfg{})
 			modifyFile(t, damaged, path, func(content []byte) []byte { content[sizeBytes-offset] ^= 4; return content })
-			require.Equal(t, "lost record count", requireLossOfOneBlock(t, makeOptions(damaged), records, false), 0)
+			require.Zero(t, requireLossOfOneBlock(t, makeOptions(damaged), records, false), "lost record count")
 			store, _ := openManualStore(t, makeOptions(damaged))
 			require.NoError(t, store.CheckSpan(Span{}))
 			require.NoError(t, store.Close())
@@ -48,14 +47,14 @@ func TestDamagedFooterAndDataBlockCostOnlyThatBlock(t *testing.T) {
 		})
 		lostCount += requireLossOfOneBlock(t, makeOptions(damaged), records, false)
 	}
-	require.Equal(t, "every record was in some damaged block", lostCount >= len(records), true)
+	require.True(t, lostCount >= len(records), "every record was in some damaged block")
 }
 
 func TestTruncatedTableKeepsItsIntactBlocks(t *testing.T) {
 	disk, records := archiveKeyedRecords(t, 300)
 	path, sizeBytes := findLargestTable(t, makeOptions(disk))
 	modifyFile(t, disk, path, func(content []byte) []byte { return content[:sizeBytes-sectorBytes] })
-	require.Equal(t, "lost record count", requireLossOfOneBlock(t, makeOptions(disk), records, false), 0)
+	require.Zero(t, requireLossOfOneBlock(t, makeOptions(disk), records, false), "lost record count")
 }
 
 // A damaged region can, by chance, start a range of bytes that ends in its own checksum.
@@ -72,5 +71,5 @@ func TestChanceChecksumMatchSkipsNoIntactBlock(t *testing.T) {
 		binary.LittleEndian.PutUint32(content[end+1:], bits.RotateLeft32(checksum, -15)+checksumDelta)
 		return content
 	})
-	require.Equal(t, "whether the block at the range's end is lost", requireLossOfOneBlock(t, makeOptions(disk), records, false) > 0, true)
+	require.True(t, requireLossOfOneBlock(t, makeOptions(disk), records, false) > 0, "whether the block at the range's end is lost")
 }

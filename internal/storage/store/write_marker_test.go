@@ -15,10 +15,10 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
-	"github.com/pelham-grid/gonogo/internal/require"
 )
 
 const recursiveChown = `chown -R "$(id -u):$(id -g)" "$DATA"`
@@ -82,9 +82,9 @@ func TestRecursiveChownIsNoRestore(t *testing.T) {
 		m := newMarkerTest(t, vfs.Default)
 		for index, script := range []string{recursiveChown, `chmod -R g+rX "$DATA"`, recursiveChown} {
 			shutDown(m)
-			require.Equal(t, "DiskLost after "+name+" and "+script, m.isLostAfterScript(script), false)
+			require.False(t, m.isLostAfterScript(script), "DiskLost after "+name+" and "+script)
 			shutDown(m)
-			require.Equal(t, "DiskLost after a start with no write and "+name, m.isLostAfterScript(script), false)
+			require.False(t, m.isLostAfterScript(script), "DiskLost after a start with no write and "+name)
 			writeRecords(t, m.store, makeRecords(index, index+1, false)...)
 		}
 		require.NoError(t, m.store.Close())
@@ -115,8 +115,8 @@ func TestCopyOverTheSameFilesIsARestore(t *testing.T) {
 						writeRecords(t, m.store, makeRecords(index, index+1, false)...)
 					}
 					shutDown(m)
-					require.Equal(t, fmt.Sprint("DiskLost after ", writeCount, " writes", suffix), m.isLostAfterScript(script+suffix), true)
-					require.Equal(t, "DiskLost after a start with no write", m.isLostAfterScript(""), true)
+					require.True(t, m.isLostAfterScript(script+suffix), fmt.Sprint("DiskLost after ", writeCount, " writes", suffix))
+					require.True(t, m.isLostAfterScript(""), "DiskLost after a start with no write")
 					require.NoError(t, m.store.Close())
 				}
 			})
@@ -129,14 +129,14 @@ func TestMarkerThatAPowerLossSetsBackHidesNoRestore(t *testing.T) {
 	for _, isStoppedForBackup := range []bool{false, true} {
 		m := newMarkerTest(t, vfs.Default)
 		if isStoppedForBackup {
-			require.Equal(t, "DiskLost after the backup", m.isLostAfterScript(`cp -a "$DATA"/. "$BACKUP"`), false)
+			require.False(t, m.isLostAfterScript(`cp -a "$DATA"/. "$BACKUP"`), "DiskLost after the backup")
 		} else {
 			m.runScript(`cp -a "$DATA"/. "$BACKUP"`)
 		}
 		sequence := m.store.log.last.sequence
 		writeRecords(t, m.store, makeRecords(0, 1, false)...)
 		m.losePower(sequence)
-		require.Equal(t, fmt.Sprint("DiskLost with isStoppedForBackup ", isStoppedForBackup), m.isLostAfterScript(`cp -a "$BACKUP"/. "$DATA"`), true)
+		require.True(t, m.isLostAfterScript(`cp -a "$BACKUP"/. "$DATA"`), fmt.Sprint("DiskLost with isStoppedForBackup ", isStoppedForBackup))
 		require.NoError(t, m.store.Close())
 	}
 }
@@ -148,7 +148,7 @@ func TestCopyOverARunningStoreIsARestore(t *testing.T) {
 	writeRecords(t, m.store, makeRecords(0, 1, false)...)
 	m.runScript(`cp -a "$BACKUP"/. "$DATA"`)
 	m.rebootMachine()
-	require.Equal(t, "DiskLost", m.isLostAfterScript(""), true)
+	require.True(t, m.isLostAfterScript(""), "DiskLost")
 	require.NoError(t, m.store.Close())
 }
 
@@ -165,7 +165,7 @@ func TestEarlierMarkerIsNoRestore(t *testing.T) {
 		if m.losePower(sequence); !isRebooted {
 			m.options.bootID = bootID
 		}
-		require.Equal(t, fmt.Sprint("DiskLost with isRebooted ", isRebooted), m.isLostAfterScript(""), false)
+		require.False(t, m.isLostAfterScript(""), fmt.Sprint("DiskLost with isRebooted ", isRebooted))
 	}
 	require.NoError(t, m.store.Close())
 }
@@ -179,9 +179,9 @@ func TestWithoutAMarkerTheTimesOfTheLogDecide(t *testing.T) {
 		m := newMarkerTest(t, vfs.Default)
 		m.runScript(`cp -a "$DATA"/. "$BACKUP"`)
 		writeRecords(t, m.store, makeRecords(0, 1, false)...)
-		require.Equal(t, "DiskLost after "+script, m.isLostAfterScript(`rm -r "$DATA"/LAST_WRITE; `+script), isLost)
+		require.Equal(t, isLost, m.isLostAfterScript(`rm -r "$DATA"/LAST_WRITE; `+script), "DiskLost after "+script)
 		require.NoError(t, m.store.Write(&decision.Batch{LostBefore: testEpoch}))
-		require.Equal(t, "DiskLost with the new marker", m.isLostAfterScript(recursiveChown), false)
+		require.False(t, m.isLostAfterScript(recursiveChown), "DiskLost with the new marker")
 		require.NoError(t, m.store.Close())
 	}
 }
@@ -197,11 +197,11 @@ func TestMarkerThatCannotBeReplacedHidesNoRestore(t *testing.T) {
 			return nil
 		}))
 		isFull.Store(true)
-		require.Equal(t, "DiskLost on the full disk", m.isLostAfterScript(`cp -a "$DATA"/. "$BACKUP"`), false)
+		require.False(t, m.isLostAfterScript(`cp -a "$DATA"/. "$BACKUP"`), "DiskLost on the full disk")
 		writeRecords(t, m.store, makeRecords(0, 1, false)...)
 		writeRecords(t, m.store, makeRecords(1, 2, false)...)
 		m.killProcess()
-		require.Equal(t, "DiskLost after "+script, m.isLostAfterScript(script), isLost)
+		require.Equal(t, isLost, m.isLostAfterScript(script), "DiskLost after "+script)
 		require.NoError(t, m.store.Close())
 	}
 }
@@ -218,9 +218,9 @@ func TestMarkerOfAnotherUserStopsNoWrite(t *testing.T) {
 	}))
 	isForeign.Store(true)
 	previous := m.store.marker.inodeDigest
-	require.Equal(t, "DiskLost", m.isLostAfterScript(""), false)
+	require.False(t, m.isLostAfterScript(""), "DiskLost")
 	writeRecords(t, m.store, makeRecords(0, 1, false)...)
-	require.Equal(t, "the marker is new", m.store.marker.inodeDigest != previous, true)
+	require.True(t, m.store.marker.inodeDigest != previous, "the marker is new")
 	require.NoError(t, m.store.Close())
 }
 
@@ -229,7 +229,7 @@ func TestMarkerThatIsDeletedInUseIsReplaced(t *testing.T) {
 	m := newMarkerTest(t, vfs.Default)
 	m.runScript(`cp -a "$DATA"/. "$BACKUP"; rm -r "$DATA"/LAST_WRITE`)
 	writeRecords(t, m.store, makeRecords(0, 1, false)...)
-	require.Equal(t, "DiskLost", m.isLostAfterScript(`cp -r "$BACKUP"/log "$DATA"`), true)
+	require.True(t, m.isLostAfterScript(`cp -r "$BACKUP"/log "$DATA"`), "DiskLost")
 	require.NoError(t, m.store.Close())
 }
 
@@ -245,10 +245,10 @@ func TestMarkerIsOrderedByDistinctBirthTimes(t *testing.T) {
 	}
 	digest := sha256.New()
 	for rank, birthTime := range birthTimes {
-		require.Equal(t, fmt.Sprint("rank ", rank, " is born after the previous one"), rank == 0 || birthTime.After(birthTimes[rank-1]), true)
+		require.True(t, rank == 0 || birthTime.After(birthTimes[rank-1]), fmt.Sprint("rank ", rank, " is born after the previous one"))
 		fmt.Fprintln(digest, birthTime.UnixNano())
 	}
-	require.Equal(t, "inodeDigest", m.store.marker.inodeDigest, binary.LittleEndian.Uint64(digest.Sum(nil)))
+	require.Equal(t, binary.LittleEndian.Uint64(digest.Sum(nil)), m.store.marker.inodeDigest, "inodeDigest")
 	require.NoError(t, m.store.Close())
 }
 
@@ -266,13 +266,13 @@ func TestWritesCreateAndRemoveNoName(t *testing.T) {
 	for index := range 100 { // This includes a checkpoint.
 		writeRecords(t, m.store, makeRecords(index, index+1, false)...)
 	}
-	require.Equal(t, "count of operations that change names", changeCount.Load(), 0)
-	require.Equal(t, "evidence", m.store.readMarker(), markerShowsCurrentLog)
+	require.Zero(t, changeCount.Load(), "count of operations that change names")
+	require.Equal(t, markerShowsCurrentLog, m.store.readMarker(), "evidence")
 	require.NoError(t, m.store.Close())
 }
 
 func TestBuildWithoutTheMarkerCannotReadAChange(t *testing.T) {
 	const highestEarlierFlags = flagCrashFreeSince | uint64(decision.DrainCleared)<<1 | flagLostBefore
 	encoded := (&change{}).appendChange(nil)
-	require.Equal(t, "the flags exceed that build's limit", uint64(encoded[0]) > highestEarlierFlags, true)
+	require.True(t, uint64(encoded[0]) > highestEarlierFlags, "the flags exceed that build's limit")
 }

@@ -6,8 +6,9 @@ import (
 	"reflect"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
-	"github.com/pelham-grid/gonogo/internal/require"
 	"github.com/pelham-grid/gonogo/internal/testbed/adversary"
 	"github.com/pelham-grid/gonogo/internal/testbed/check"
 	"github.com/pelham-grid/gonogo/internal/testbed/twophase"
@@ -133,5 +134,5 @@ func TestDiskFailureWaitsForIsolatedVictim(t *testing.T) {
 	experiment := adversary.Experiment{Adversary: found, Rounds: 50, Timing: decision.TimingEarliest, Trials: 10, Seed: 1}
 	result, err := experiment.Run(t.Context())
 	require.NoError(t, err)
-	require.Equal(t, "ExceedsBound and FirstViolation", []any{result.ExceedsBound, result.FirstViolation}, []any{false, ""})
+	require.Equal(t, []any{false, ""}, []any{result.ExceedsBound, result.FirstViolation}, "ExceedsBound and FirstViolation")
 }

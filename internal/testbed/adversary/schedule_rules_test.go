@@ -5,10 +5,11 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/pelham-grid/gonogo/internal/base/clock"
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
 	"github.com/pelham-grid/gonogo/internal/domain/protocol"
-	"github.com/pelham-grid/gonogo/internal/require"
 	"github.com/pelham-grid/gonogo/internal/testbed/scenario"
 	"github.com/pelham-grid/gonogo/internal/testbed/sim"
 )
@@ -31,7 +32,7 @@ func (r *run) getEndTime(level protocol.Level) time.Duration {
 func (r *run) requireEventTimes(eventType decision.EventType, expectedCount int, expectedTime time.Duration) {
 	r.t.Helper()
 	events := r.listEvents(eventType)
-	require.Equal(r.t, fmt.Sprint("the number of ", eventType, " events"), len(events), expectedCount)
+	require.Equal(r.t, expectedCount, len(events), fmt.Sprint("the number of ", eventType, " events"))
 	for _, event := range events {
 		if event.at < expectedTime || event.at > expectedTime+50*time.Millisecond {
 			r.t.Errorf("station %d emitted %s at %v, expected %v", event.station, eventType, event.at, expectedTime)
@@ -47,7 +48,7 @@ func (r *run) requireOutcomes(victim int, victimStatus, otherStatus decision.Sta
 		if member == victim {
 			expected = victimStatus
 		}
-		require.Equal(r.t, fmt.Sprint("status and group at station ", member), []any{view.Status, view.Group}, []any{expected, group})
+		require.Equal(r.t, []any{expected, group}, []any{view.Status, view.Group}, fmt.Sprint("status and group at station ", member))
 	}
 }
 
@@ -56,7 +57,7 @@ func TestRule12SyncThatEndsAfterCutoffIsNotClaimed(t *testing.T) {
 	r.stallWrite(victim, faultLevel, func() time.Duration { return r.getEndTime(faultLevel) - (r.spec.Deadline - r.spec.SettleAt) })
 	r.finishRun()
 	lowest, highest := r.getLevelRange()
-	require.Equal(t, "the final levels", []protocol.Level{lowest, highest}, []protocol.Level{faultLevel, faultLevel})
+	require.Equal(t, []protocol.Level{faultLevel, faultLevel}, []protocol.Level{lowest, highest}, "the final levels")
 	r.requireEventTimes(decision.EventExecute, len(ruleMembers), r.getEndTime(faultLevel))
 }
 
@@ -72,11 +73,11 @@ func TestRule13GroupExecutesAtTimeOfThreshold(t *testing.T) {
 			inspection, err = e.(fullEngine).Inspect(now, r.spec.ID)
 			return err
 		})
-		require.Equal(t, "execute_at", inspection.View.ExecuteAt().Sub(sim.Epoch), executeTime)
-		require.Equal(t, "confirmation", inspection.View.Confirmation, decision.ConfirmationCompleted)
+		require.Equal(t, executeTime, inspection.View.ExecuteAt().Sub(sim.Epoch), "execute_at")
+		require.Equal(t, decision.ConfirmationCompleted, inspection.View.Confirmation, "confirmation")
 		r.callEngine(victim, func(now clock.Now, e sim.Engine) { e.Drain(now) })
 		r.advanceTo(r.Now() + 5*time.Second)
-		r.callEngine(victim, func(_ clock.Now, e sim.Engine) { require.Equal(t, "IsDrained", e.IsDrained(), true) })
+		r.callEngine(victim, func(_ clock.Now, e sim.Engine) { require.True(t, e.IsDrained(), "IsDrained") })
 	}
 }
 
@@ -101,9 +102,9 @@ func TestRule13RestartAfterEarlyExecutionRaisesNoAlarm(t *testing.T) {
 		r.Kill(victim, time.Second, disk)
 		r.advanceTo(r.Now() + 10*time.Second)
 		view := r.getView(victim)
-		require.Equal(t, "status and execute_at", []any{view.Status, view.ExecuteAt().Sub(sim.Epoch)}, []any{decision.StatusGo, r.getEndTime(faultLevel)})
+		require.Equal(t, []any{decision.StatusGo, r.getEndTime(faultLevel)}, []any{view.Status, view.ExecuteAt().Sub(sim.Epoch)}, "status and execute_at")
 		r.finishRun()
-		require.Equal(t, "missed events", len(r.listEvents(decision.EventMissed)), 0)
+		require.Zero(t, len(r.listEvents(decision.EventMissed)), "missed events")
 	}
 }
 
@@ -166,7 +167,7 @@ func TestRule15MissingVoteEndsDecisionForAllAndReplacesNoShownVote(t *testing.T)
 					require.NoError(t, e.CastVote(now, r.spec.ID, protocol.VoteYes, ""))
 				})
 			}
-			require.Equal(t, fmt.Sprint("the view at station ", event.station), []any{view.Vote, view.Reason, view.Group, view.HeldUpBy}, expected)
+			require.Equal(t, expected, []any{view.Vote, view.Reason, view.Group, view.HeldUpBy}, fmt.Sprint("the view at station ", event.station))
 		}
 		r.finishRun()
 	}

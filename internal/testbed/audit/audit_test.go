@@ -4,9 +4,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/pelham-grid/gonogo/client"
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
-	"github.com/pelham-grid/gonogo/internal/require"
 	"github.com/pelham-grid/gonogo/internal/testbed/history"
 )
 
@@ -41,18 +42,18 @@ func TestAuditFindsMissingAndWrongRecordsOfLaterParts(t *testing.T) {
 		{Station: "a", Outcome: client.OutcomeGo, Result: client.ResultSwitched}, {Station: "b", Outcome: client.OutcomeGo},
 		{Station: "c", Outcome: client.OutcomeNoGo, Result: client.ResultSwitched}, {Station: "d"},
 	}
-	require.Equal(t, "isCaughtUp with no member's entry", a.recordCentre(t, states...), true)
+	require.True(t, a.recordCentre(t, states...), "isCaughtUp with no member's entry")
 	a.Append(&history.Entry{Kind: history.KindEvent, Time: 2 * time.Second, Decision: testID, Event: decision.EventUnconfirmed})
 	a.Append(&history.Entry{Kind: history.KindEvent, Time: 2 * time.Second, Decision: testID, Event: decision.EventMissed})
 	for station := range 4 {
 		a.Append(&history.Entry{Kind: history.KindEvent, Time: time.Second, Station: station, Decision: testID, Event: decision.EventFailed, View: history.View{Status: decision.StatusGo}})
 		a.Append(&history.Entry{Kind: history.KindReported, Station: station, Decision: testID, Result: decision.ResultSwitched})
 	}
-	require.Equal(t, "results", a.ListResults(), []Result{{
+	require.Equal(t, []Result{{
 		Centre: "c00", IsRead: true, DecisionCount: 1, RecordCount: 4, MissingCount: 2, MissingStations: []string{"b", "d"}, WrongCount: 1,
 		AlarmCount: 3, RaisedCount: 2, AlarmDelayP50S: 2, MaxAlarmDelayS: 2,
-	}, {Centre: "c01"}})
-	require.Equal(t, "isCaughtUp", a.recordCentre(t, states...), false)
+	}, {Centre: "c01"}}, a.ListResults(), "results")
+	require.False(t, a.recordCentre(t, states...), "isCaughtUp")
 }
 
 func TestOnlyALostDiskTurnsAbstainedIntoNoGo(t *testing.T) {
@@ -62,6 +63,6 @@ func TestOnlyALostDiskTurnsAbstainedIntoNoGo(t *testing.T) {
 			a.Append(&history.Entry{Kind: history.KindResult, Station: station, Decision: testID, View: history.View{Status: decision.StatusNoGo, Reason: reason}})
 		}
 		a.recordCentre(t, client.MemberState{Station: "a", Outcome: client.OutcomeAbstained}, client.MemberState{Station: "b", Outcome: client.OutcomeGo})
-		require.Equal(t, "wrong records with reason "+string(reason), a.ListResults()[0].WrongCount, expected)
+		require.Equal(t, expected, a.ListResults()[0].WrongCount, "wrong records with reason "+string(reason))
 	}
 }

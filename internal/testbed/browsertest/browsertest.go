@@ -11,8 +11,7 @@ import (
 	"time"
 
 	"github.com/chromedp/chromedp"
-
-	"github.com/pelham-grid/gonogo/internal/require"
+	"github.com/stretchr/testify/require"
 )
 
 // pageTimeout ends a test that waits for an element that never appears.
@@ -85,7 +84,7 @@ func (p *Page) RequireNoOverflow() {
 	overflowing := Evaluate[string](p, `[...document.querySelectorAll("html, body *")]
 		.filter(e => e.scrollWidth > e.clientWidth + 1 && (e === document.documentElement || /auto|scroll/.test(getComputedStyle(e).overflowX)))
 		.map(e => e.cloneNode().outerHTML).join(" ")`)
-	require.Equal(p.t, "the list of elements that overflow horizontally", overflowing, "")
+	require.Zero(p.t, overflowing, "the list of elements that overflow horizontally")
 }
 
 // SaveScreenshot writes the whole page as a PNG file, named after the test, into the directory

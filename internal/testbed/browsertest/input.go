@@ -5,13 +5,13 @@ import (
 
 	"github.com/chromedp/chromedp"
 
-	"github.com/pelham-grid/gonogo/internal/require"
+	"github.com/pelham-grid/gonogo/internal/base/testutil"
 )
 
 // WaitUntil polls a JavaScript expression until it is truthy. An evaluation fails while the page reloads.
 func (p *Page) WaitUntil(expression string) {
 	p.t.Helper()
-	require.WaitUntil(p.t, expression, func() bool {
+	testutil.WaitUntil(p.t, expression, func() bool {
 		isMet, err := chromedp.Run(p.ctx, chromedp.Evaluate[bool]("Boolean("+expression+")"))
 		return err == nil && isMet
 	})
@@ -41,7 +41,7 @@ const prepareClick = `(selector => {
 // missed because a refresh moved the element after its position was read.
 func (p *Page) Click(selector string) {
 	p.t.Helper()
-	require.WaitUntil(p.t, "a click hits "+selector, func() bool {
+	testutil.WaitUntil(p.t, "a click hits "+selector, func() bool {
 		p.WaitUntil(fmt.Sprintf("document.querySelector(%q)?.checkVisibility()", selector))
 		Evaluate[bool](p, fmt.Sprintf(prepareClick, selector))
 		p.RunSteps(chromedp.Click(chromedp.CSS(selector)))

@@ -4,8 +4,9 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
-	"github.com/pelham-grid/gonogo/internal/require"
 	"github.com/pelham-grid/gonogo/internal/testbed/check"
 	"github.com/pelham-grid/gonogo/internal/testbed/history"
 )
@@ -61,7 +62,7 @@ func TestCrashOfAStationIsAViolation(t *testing.T) {
 
 func TestOnlyACancellationThatEndsTheDecisionLeavesTheGoRate(t *testing.T) {
 	isEligible := func(steps ...step) bool { return checkSteps(t, steps...).Decisions[0].Eligible }
-	require.Equal(t, "eligibility before NO-GO", isEligible(addAllNoGo, addCancel("")), false)
-	require.Equal(t, "eligibility after NO-GO", isEligible(addAllNoGo, addCancel(""), moveEntry("cancel", deadline), moveEntry("cancelled", deadline)), true)
-	require.Equal(t, "eligibility after GO", isEligible(addCompleted, addCancel(decision.CodeTooLate)), true)
+	require.False(t, isEligible(addAllNoGo, addCancel("")), "eligibility before NO-GO")
+	require.True(t, isEligible(addAllNoGo, addCancel(""), moveEntry("cancel", deadline), moveEntry("cancelled", deadline)), "eligibility after NO-GO")
+	require.True(t, isEligible(addCompleted, addCancel(decision.CodeTooLate)), "eligibility after GO")
 }

@@ -4,8 +4,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
-	"github.com/pelham-grid/gonogo/internal/require"
 	"github.com/pelham-grid/gonogo/internal/testbed/check"
 	"github.com/pelham-grid/gonogo/internal/testbed/history"
 )
@@ -66,8 +67,8 @@ func TestPromise2IsJudgedForEachDecision(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			result := checkSteps(t, append([]step{addAllNoGo, setLossless, setRelay}, test.steps...)...)
-			require.Equal(t, "a violation of promise 2", result.ViolationsByRule[check.RuleNotGoWithoutLoss] > 0, test.isBroken)
-			require.Equal(t, "promise 2 applied", result.LossFreeDecisions == 1, test.isBroken)
+			require.Equal(t, test.isBroken, result.ViolationsByRule[check.RuleNotGoWithoutLoss] > 0, "a violation of promise 2")
+			require.Equal(t, test.isBroken, result.LossFreeDecisions == 1, "promise 2 applied")
 		})
 	}
 }

@@ -5,8 +5,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
-	"github.com/pelham-grid/gonogo/internal/require"
 	"github.com/pelham-grid/gonogo/internal/testbed/check"
 	"github.com/pelham-grid/gonogo/internal/testbed/history"
 )
@@ -93,13 +94,13 @@ func TestExecutionRules(t *testing.T) {
 
 func TestExecutionFacts(t *testing.T) {
 	completed := checkSteps(t, addCompleted).Decisions[0]
-	require.Equal(t, "exposure", completed.Exposure, 10*second)
-	require.Equal(t, "confirmation latency", completed.ConfirmLatency, second)
-	require.Equal(t, "false alarm without an alarm", completed.FalseAlarm, false)
-	require.Equal(t, "false alarm", checkSteps(t, addCompleted, addAlarm(decision.EventMissed, 0, deadline)).Decisions[0].FalseAlarm, true)
+	require.Equal(t, 10*second, completed.Exposure, "exposure")
+	require.Equal(t, second, completed.ConfirmLatency, "confirmation latency")
+	require.False(t, completed.FalseAlarm, "false alarm without an alarm")
+	require.True(t, checkSteps(t, addCompleted, addAlarm(decision.EventMissed, 0, deadline)).Decisions[0].FalseAlarm, "false alarm")
 
 	warned := checkSteps(t, addSplit).Decisions[0]
-	require.Equal(t, "split, silence and false alarm", []bool{warned.ExecutionSplit, warned.SilentExecutionSplit, warned.FalseAlarm}, []bool{true, false, false})
-	require.Equal(t, "silence in format 1", checkSteps(t, setFormat1, addSilentSplit).Decisions[0].SilentExecutionSplit, true)
-	require.Equal(t, "eligibility after a cancellation", checkSteps(t, addAllNoGo, addCancel("")).Decisions[0].Eligible, false)
+	require.Equal(t, []bool{true, false, false}, []bool{warned.ExecutionSplit, warned.SilentExecutionSplit, warned.FalseAlarm}, "split, silence and false alarm")
+	require.True(t, checkSteps(t, setFormat1, addSilentSplit).Decisions[0].SilentExecutionSplit, "silence in format 1")
+	require.False(t, checkSteps(t, addAllNoGo, addCancel("")).Decisions[0].Eligible, "eligibility after a cancellation")
 }

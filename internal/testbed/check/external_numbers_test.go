@@ -5,7 +5,7 @@ import (
 	"path/filepath"
 	"testing"
 
-	"github.com/pelham-grid/gonogo/internal/require"
+	"github.com/stretchr/testify/require"
 )
 
 func TestHostIndexesAreDecimal(t *testing.T) {
@@ -13,5 +13,5 @@ func TestHostIndexesAreDecimal(t *testing.T) {
 	require.NoError(t, os.WriteFile(path, []byte("- {kind: pause, hosts: [09, 010], at: 1799500000.25, for: 1s}\n"), 0o600))
 	faults, err := ReadHostFaults(path)
 	require.NoError(t, err)
-	require.Equal(t, "hosts and at", []any{faults[0].Hosts, faults[0].At}, []any{[]int{9, 10}, "1799500000.25"})
+	require.Equal(t, []any{[]int{9, 10}, "1799500000.25"}, []any{faults[0].Hosts, faults[0].At}, "hosts and at")
 }

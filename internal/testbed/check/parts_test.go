@@ -12,8 +12,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
-	"github.com/pelham-grid/gonogo/internal/require"
 	"github.com/pelham-grid/gonogo/internal/testbed/check"
 	"github.com/pelham-grid/gonogo/internal/testbed/history"
 	"github.com/pelham-grid/gonogo/internal/testbed/history/historytest"
@@ -123,16 +124,16 @@ func TestDiskOfCrashedHostDeterminesItsMembers(t *testing.T) {
 	}
 	run := subject.NewRun(0)
 	host0, host1 := newPart(0, 0, run), newPart(1, 0, run)
-	require.Equal(t, "undetermined with no disk", checkCollector(t, collectParts(host0, host1[:2]), crashAt("1s")).Splits.Undetermined, 1)
+	require.Equal(t, 1, checkCollector(t, collectParts(host0, host1[:2]), crashAt("1s")).Splits.Undetermined, "undetermined with no disk")
 	for status, expected := range map[decision.Status]int{decision.StatusPending: 0, decision.StatusGo: 1} {
 		splits := checkCollector(t, collectParts(host0, host1[:2], newDisk(2*second, status)), crashAt("1s")).Splits
-		require.Equal(t, "undetermined and splits", []int{splits.Undetermined, splits.Splits}, []int{0, expected})
+		require.Equal(t, []int{0, expected}, []int{splits.Undetermined, splits.Splits}, "undetermined and splits")
 	}
 	assertRules(t, checkCollector(t, collectParts(host0, host1[:len(host1)-1], newDisk(22*second, decision.StatusPending)), crashAt("21s")), check.RuleOutcomeNotSaved)
 
 	// The declared time leaves it open whether the host still ran at the opening, and the read of the disk does not.
 	later := newPart(0, 0, historytest.Decision{Request: 1, At: 2 * second, Members: subject.Members}.NewRun(0))
-	require.Equal(t, "undetermined after the read", checkCollector(t, collectParts(later, host1[:1], newDiskPart(target, second)), crashAt("0.5s")).Splits.Undetermined, 0)
+	require.Zero(t, checkCollector(t, collectParts(later, host1[:1], newDiskPart(target, second)), crashAt("0.5s")).Splits.Undetermined, "undetermined after the read")
 }
 
 func TestLostOpenCountsAsACallOnlyDuringAGap(t *testing.T) {
@@ -142,7 +143,7 @@ func TestLostOpenCountsAsACallOnlyDuringAGap(t *testing.T) {
 		lost.Kind = history.KindLostOpen
 		parts := collectParts(newPart(0, 0, run), newPart(1, 0, nil)[:1], newDiskPart(target, 20*second, lost))
 		result := checkCollector(t, parts, check.HostFault{Kind: check.HostPowerLoss, Hosts: []int{1}, At: "1s"})
-		require.Equal(t, "submitted and undetermined", []bool{result.Decisions[0].Submitted, result.Decisions[0].Undetermined}, []bool{expected, !expected})
+		require.Equal(t, []bool{expected, !expected}, []bool{result.Decisions[0].Submitted, result.Decisions[0].Undetermined}, "submitted and undetermined")
 	}
 }
 
@@ -155,7 +156,7 @@ func TestCentreIsComparedWithTheMembersOfOtherHosts(t *testing.T) {
 	host0[0].Header.Stations[centre].IsCentre, host1[0].Header.Stations[centre].IsCentre = true, true
 	result := checkCollector(t, collectParts(host0, host1))
 	assertRules(t, result, check.RuleCentreDiffers)
-	require.Equal(t, "missing records", result.Centres[0].MissingCount, 2)
+	require.Equal(t, 2, result.Centres[0].MissingCount, "missing records")
 }
 
 func TestOrderOfStationsDoesNotMatter(t *testing.T) {

@@ -3,7 +3,8 @@ package check_test
 import (
 	"testing"
 
-	"github.com/pelham-grid/gonogo/internal/require"
+	"github.com/stretchr/testify/require"
+
 	"github.com/pelham-grid/gonogo/internal/testbed/check"
 	"github.com/pelham-grid/gonogo/internal/testbed/history"
 )
@@ -27,7 +28,7 @@ func TestPredictionCountsDecisionsThatMetItsAssumptions(t *testing.T) {
 		"member down, and not named": {1, addFaultAt(target, history.FaultStationOutage, -9*second)},
 		"NO vote":                    {0, setNoVote},
 	} {
-		require.Equal(t, name, checkSteps(t, addAllNoGo, setRelay, test.step).Prediction.Decisions, test.expected)
+		require.Equal(t, test.expected, checkSteps(t, addAllNoGo, setRelay, test.step).Prediction.Decisions, name)
 	}
 }
 

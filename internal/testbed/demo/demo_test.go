@@ -8,8 +8,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
-	"github.com/pelham-grid/gonogo/internal/require"
 	"github.com/pelham-grid/gonogo/internal/testbed/history"
 	"github.com/pelham-grid/gonogo/internal/testbed/scenario"
 	"github.com/pelham-grid/gonogo/internal/testbed/sim"
@@ -88,6 +89,5 @@ func TestNarratorReportsExecutionSplitOfAnyDecision(t *testing.T) {
 		}
 	}
 	narrator.Append(&history.Entry{Kind: history.KindEnd})
-	require.Equal(t, "the narration", regexp.MustCompile(`ALARM|EXECUTE|EXECUTION SPLIT: only \d+ of \d+`).FindAllString(output.String(), -1),
-		[]string{"ALARM", fmt.Sprintf("EXECUTION SPLIT: only %d of %d", len(members)-1, len(members))})
+	require.Equal(t, []string{"ALARM", fmt.Sprintf("EXECUTION SPLIT: only %d of %d", len(members)-1, len(members))}, regexp.MustCompile(`ALARM|EXECUTE|EXECUTION SPLIT: only \d+ of \d+`).FindAllString(output.String(), -1), "the narration")
 }

@@ -5,7 +5,8 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/pelham-grid/gonogo/internal/require"
+	"github.com/stretchr/testify/require"
+
 	"github.com/pelham-grid/gonogo/internal/testbed/scenario"
 )
 
@@ -20,15 +21,15 @@ func TestEverySeedGivesAValidScenarioOfItsFamily(t *testing.T) {
 			isOneOf := func(names string) bool { return strings.Contains(names, listed.Name) }
 			load := &generated.Loads[0]
 			if isOneOf("clean incident") {
-				require.Equal(t, generated.Name+" has at most 2% loss", generated.Network.Loss <= 0.02, true)
+				require.True(t, generated.Network.Loss <= 0.02, generated.Name+" has at most 2% loss")
 			} else {
-				require.Equal(t, generated.Name+" has no loss", generated.Network.Loss == 0, isOneOf("lossless field extreme"))
+				require.Equal(t, isOneOf("lossless field extreme"), generated.Network.Loss == 0, generated.Name+" has no loss")
 			}
-			require.Equal(t, generated.Name+" has a surge", len(load.Steps) == 3, isOneOf("surge lossless field extreme degraded"))
-			require.Equal(t, generated.Name+" has faults", len(generated.Faults) > 0, isOneOf("faults execution incident degraded"))
-			require.Equal(t, generated.Name+" votes within vote_time", load.VoteDelay <= load.VoteTime, true)
+			require.Equal(t, isOneOf("surge lossless field extreme degraded"), len(load.Steps) == 3, generated.Name+" has a surge")
+			require.Equal(t, isOneOf("faults execution incident degraded"), len(generated.Faults) > 0, generated.Name+" has faults")
+			require.True(t, load.VoteDelay <= load.VoteTime, generated.Name+" votes within vote_time")
 			if generated.Network.Loss > 0 {
-				require.Equal(t, generated.Name+" has no deadline", load.Deadline == 0, isOneOf("planned"))
+				require.Equal(t, isOneOf("planned"), load.Deadline == 0, generated.Name+" has no deadline")
 			}
 		}
 	}
@@ -38,9 +39,9 @@ func TestTextDependsOnlyOnTheSeed(t *testing.T) {
 	found, err := Find("Faults")
 	require.NoError(t, err)
 	first := found.GenerateText(1, Options{})
-	require.Equal(t, "the second text of seed 1", string(found.GenerateText(1, Options{})), string(first))
+	require.Equal(t, string(first), string(found.GenerateText(1, Options{})), "the second text of seed 1")
 	_, body, _ := bytes.Cut(first, []byte("fleet:"))
-	require.Equal(t, "seed 2 repeats seed 1", bytes.HasSuffix(found.GenerateText(2, Options{}), body), false)
+	require.False(t, bytes.HasSuffix(found.GenerateText(2, Options{}), body), "seed 2 repeats seed 1")
 }
 
 func TestCleanIsTightOnBetterLinks(t *testing.T) {
@@ -53,9 +54,9 @@ func TestCleanIsTightOnBetterLinks(t *testing.T) {
 	}
 	for seed := range uint64(20) {
 		clean, tight := generate("clean", seed), generate("tight", seed)
-		require.Equal(t, "fleet", clean.Fleet, tight.Fleet)
-		require.Equal(t, "load", clean.Loads, tight.Loads)
-		require.Equal(t, "less loss and no fades", clean.Network.Loss < tight.Network.Loss && clean.Network.Burst == 0, true)
+		require.Equal(t, tight.Fleet, clean.Fleet, "fleet")
+		require.Equal(t, tight.Loads, clean.Loads, "load")
+		require.True(t, clean.Network.Loss < tight.Network.Loss && clean.Network.Burst == 0, "less loss and no fades")
 	}
 }
 
@@ -66,6 +67,6 @@ func TestGivenFleetIsKept(t *testing.T) {
 	for _, listed := range List() {
 		generated, err := listed.Generate(3, Options{Fleet: &design.Fleet})
 		require.NoError(t, err)
-		require.Equal(t, "the fleet of "+listed.Name, generated.Fleet, design.Fleet)
+		require.Equal(t, design.Fleet, generated.Fleet, "the fleet of "+listed.Name)
 	}
 }

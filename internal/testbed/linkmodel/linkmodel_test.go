@@ -6,7 +6,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/pelham-grid/gonogo/internal/require"
+	"github.com/stretchr/testify/require"
+
 	"github.com/pelham-grid/gonogo/internal/testbed/scenario"
 )
 
@@ -102,9 +103,9 @@ func TestLossJitterAndDuplication(t *testing.T) {
 			}
 		}
 	}
-	require.Near(t, "loss", 1-deliveredCount/sendCount, 0.2, 0.006)
-	require.Near(t, "duplicate share", duplicateCount/deliveredCount, 0.1, 0.006)
-	require.Near(t, "mean jitter of two links", extraSeconds/deliveredCount, 0.010, 0.0002)
+	require.InDelta(t, 0.2, 1-deliveredCount/sendCount, 0.006, "loss")
+	require.InDelta(t, 0.1, duplicateCount/deliveredCount, 0.006, "duplicate share")
+	require.InDelta(t, 0.010, extraSeconds/deliveredCount, 0.0002, "mean jitter of two links")
 }
 
 func TestFadesAreExponential(t *testing.T) {
@@ -125,9 +126,9 @@ func TestFadesAreExponential(t *testing.T) {
 		}
 	}
 	slices.Sort(lengths)
-	require.Near(t, "faded share", float64(fadedTime)/float64(stepCount*step), loss, 0.007)
-	require.Near(t, "mean fade", fadedTime.Seconds()/float64(len(lengths)), burst.Seconds(), 0.02)
-	require.Near(t, "median fade", lengths[len(lengths)/2].Seconds(), burst.Seconds()*math.Ln2, 0.02)
+	require.InDelta(t, loss, float64(fadedTime)/float64(stepCount*step), 0.007, "faded share")
+	require.InDelta(t, burst.Seconds(), fadedTime.Seconds()/float64(len(lengths)), 0.02, "mean fade")
+	require.InDelta(t, burst.Seconds()*math.Ln2, lengths[len(lengths)/2].Seconds(), 0.02, "median fade")
 }
 
 func TestFaults(t *testing.T) {

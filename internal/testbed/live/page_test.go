@@ -7,8 +7,8 @@ import (
 	"testing"
 
 	"github.com/chromedp/chromedp"
+	"github.com/stretchr/testify/require"
 
-	"github.com/pelham-grid/gonogo/internal/require"
 	"github.com/pelham-grid/gonogo/internal/testbed/browsertest"
 	"github.com/pelham-grid/gonogo/internal/testbed/runner"
 )
@@ -41,7 +41,7 @@ func TestPageVotesAndAppliesFaults(t *testing.T) {
 	page.Click("[data-station=s0002]")
 	page.WaitForText("#station", "s0002")
 	page.WaitUntil(`document.getElementById("station").getBoundingClientRect().bottom <= innerHeight && document.querySelector("#map [data-tower]")`)
-	require.Equal(t, "faults after two taps", len(server.listActiveFaults()), 0)
+	require.Zero(t, len(server.listActiveFaults()), "faults after two taps")
 
 	page.TypeText("#member", "s0000, s0001, s0002\r")
 	page.TypeText("#action", "open 7\r")
@@ -49,7 +49,7 @@ func TestPageVotesAndAppliesFaults(t *testing.T) {
 	page.WaitForText("#cause", "Waiting for the vote of s0000, s0001, s0002")
 	page.Click("[data-action='process s0002']")
 	page.WaitUntil(`document.querySelector("#map .down")`)
-	require.Equal(t, "focus after a click", browsertest.Evaluate[string](page, `document.activeElement.textContent`), "Restart process")
+	require.Equal(t, "Restart process", browsertest.Evaluate[string](page, `document.activeElement.textContent`), "focus after a click")
 	page.WaitForText("#station", "Statekilled")
 	page.Click("[data-action='vote all']")
 	page.WaitForText("#message", "s0002 could not vote: it is down")

@@ -4,7 +4,7 @@ import (
 	"net"
 	"testing"
 
-	"github.com/pelham-grid/gonogo/internal/require"
+	"github.com/stretchr/testify/require"
 )
 
 func TestBundleFromAnUnlistedAddressIsDropped(t *testing.T) {

@@ -6,7 +6,8 @@ import (
 	"os"
 	"testing"
 
-	"github.com/pelham-grid/gonogo/internal/require"
+	"github.com/stretchr/testify/require"
+
 	"github.com/pelham-grid/gonogo/internal/testbed/check"
 	"github.com/pelham-grid/gonogo/internal/testbed/report"
 )
@@ -20,12 +21,12 @@ func requireSubset(t *testing.T, path string, actual, expected any) {
 			requireSubset(t, path+"."+key, actual.(map[string]any)[key], value)
 		}
 	case []any:
-		require.Equal(t, "length of "+path, len(actual.([]any)), len(expected))
+		require.Equal(t, len(expected), len(actual.([]any)), "length of "+path)
 		for index, value := range expected {
 			requireSubset(t, fmt.Sprint(path, ".", index), actual.([]any)[index], value)
 		}
 	default:
-		require.Equal(t, path, actual, expected)
+		require.Equal(t, expected, actual, path)
 	}
 }
 
@@ -47,7 +48,7 @@ func TestEarlierHistoriesGiveTheirOriginalReports(t *testing.T) {
 		result, err := collector.Check(check.Options{})
 		require.NoError(t, err)
 		r := report.New(result)
-		require.Equal(t, "absence of a ceiling", r.GoRateCeiling == nil, name == "format1")
+		require.Equal(t, name == "format1", r.GoRateCeiling == nil, "absence of a ceiling")
 		actual, _, _ := renderAll(t, r)
 		content, err := os.ReadFile("testdata/" + name + ".json")
 		require.NoError(t, err)

@@ -12,9 +12,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/pelham-grid/gonogo/client"
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
-	"github.com/pelham-grid/gonogo/internal/require"
 	"github.com/pelham-grid/gonogo/internal/testbed/audit"
 	"github.com/pelham-grid/gonogo/internal/testbed/browsertest"
 	"github.com/pelham-grid/gonogo/internal/testbed/check"
@@ -126,9 +127,9 @@ func TestPageFiguresEqualJSON(t *testing.T) {
 		requireFigure(t, key, getText(page, selector), keys[key].(float64))
 	}
 	for _, selector := range []string{"#towers p b", "#towers .worst", "#towers td"} {
-		require.Equal(t, selector, getText(page, selector), r.WorstTower)
+		require.Equal(t, r.WorstTower, getText(page, selector), selector)
 	}
-	require.Equal(t, "the last fault", getText(page, "#faults > details > .fault:last-child b"), "link_cut")
+	require.Equal(t, "link_cut", getText(page, "#faults > details > .fault:last-child b"), "the last fault")
 	outage := r.Faults[0]
 	for _, expected := range []string{
 		fmt.Sprintf("tower_outage from 50.0 s to 80.0 s\nTowers: t01\n%d of %d all-YES decisions not GO", outage.Eligible-outage.Go, outage.Eligible),
@@ -167,8 +168,8 @@ func TestPageExplainsFaultsPromisesAndReasons(t *testing.T) {
 			t.Errorf("the page lacks %q:\n%s", expected, text)
 		}
 	}
-	require.Equal(t, "the outcomes and reasons with no explanation", browsertest.Evaluate[string](page,
-		`[...document.querySelectorAll("#outcomes dd.note:empty")].map(e => e.parentNode.innerText).join()`), "")
+	require.Zero(t, browsertest.Evaluate[string](page,
+		`[...document.querySelectorAll("#outcomes dd.note:empty")].map(e => e.parentNode.innerText).join()`), "the outcomes and reasons with no explanation")
 }
 
 func TestMapColoursAgreeWithLegendAndJSON(t *testing.T) {
@@ -208,13 +209,13 @@ func TestPageIsReadableAtEachWidth(t *testing.T) {
 					.filter(e => e.getBoundingClientRect().left < e.previousElementSibling.getBoundingClientRect().right)`,
 				"charts that lack labels": `[...document.querySelectorAll(".plot")].filter(e => !e.querySelector(".x + .x") || !e.querySelector(".y + .y"))`,
 			} {
-				require.Equal(t, "the list of "+description, browsertest.Evaluate[string](page, expression+`.map(e => e.outerHTML).join("\n")`), "")
+				require.Zero(t, browsertest.Evaluate[string](page, expression+`.map(e => e.outerHTML).join("\n")`), "the list of "+description)
 			}
 			describeTile := func(id string) string {
 				return browsertest.Evaluate[string](page, fmt.Sprintf(
 					`(e => [e.className, e.offsetWidth, getComputedStyle(e.querySelector("strong")).font].join())(document.getElementById(%q))`, id))
 			}
-			require.Equal(t, "the style of the execution splits", describeTile("execution-splits"), describeTile("saved-splits"))
+			require.Equal(t, describeTile("saved-splits"), describeTile("execution-splits"), "the style of the execution splits")
 		})
 	}
 }
@@ -223,7 +224,7 @@ func TestPageShowsNoBoundForTwoPhaseCommit(t *testing.T) {
 	header := historytest.NewHeader(2)
 	header.Protocol = history.ProtocolTwoPhase
 	page, _ := openReport(t, computeReport(t, header, historytest.Decision{Request: 1, Members: []int{0, 1}}.NewRun(1)...), browsertest.Phone)
-	require.Equal(t, "bound", getText(page, "#bound strong"), "None")
-	require.Equal(t, "saved splits", getText(page, "#saved-splits strong"), "1")
-	require.Equal(t, "the claim of a bound", regexp.MustCompile(`(?i)budget|1/\d|predict|promises`).FindString(getText(page, "body")), "")
+	require.Equal(t, "None", getText(page, "#bound strong"), "bound")
+	require.Equal(t, "1", getText(page, "#saved-splits strong"), "saved splits")
+	require.Zero(t, regexp.MustCompile(`(?i)budget|1/\d|predict|promises`).FindString(getText(page, "body")), "the claim of a bound")
 }

@@ -9,9 +9,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
 	"github.com/pelham-grid/gonogo/internal/domain/protocol"
-	"github.com/pelham-grid/gonogo/internal/require"
 	"github.com/pelham-grid/gonogo/internal/testbed/check"
 	"github.com/pelham-grid/gonogo/internal/testbed/history"
 	"github.com/pelham-grid/gonogo/internal/testbed/history/historytest"
@@ -122,7 +123,7 @@ func TestGoRatesByPhaseAndPriority(t *testing.T) {
 		entries = append(entries, newDecision(second).NewRefused(decision.CodeBusy, 0)...)
 	}
 	r := computeReport(t, historytest.NewHeader(2), entries...)
-	require.Equal(t, "degraded, recovered and urgent GO rate", []float64{*r.GoRateDegraded, *r.GoRateRecovered, *r.GoRateUrgent}, []float64{0.5, 1.0 / 3, 1})
+	require.Equal(t, []float64{0.5, 1.0 / 3, 1}, []float64{*r.GoRateDegraded, *r.GoRateRecovered, *r.GoRateUrgent}, "degraded, recovered and urgent GO rate")
 }
 
 func TestWrongPredictionIsNoPass(t *testing.T) {
@@ -190,17 +191,17 @@ func TestUsageIsSeparateForMembersAndRelays(t *testing.T) {
 	}
 	r := computeReport(t, header, newUsage(0, history.Usage{BytesSent: 600, Syncs: 60}), newUsage(1, history.Usage{BytesReceived: 240, Syncs: 120}),
 		newUsage(2, history.Usage{Syncs: 360, IsRelay: true}), newUsage(2, history.Usage{BytesSent: 6000}), newUsage(3, history.Usage{BytesSent: 6000, IsRelay: true}))
-	require.Equal(t, "member usage", *r.MemberUsage, report.Usage{Stations: 2, BytesSentPerSecond: 5, BytesReceivedPerSecond: 2, SyncsPerSecond: 1.5})
-	require.Equal(t, "relay usage", *r.RelayUsage, report.Usage{Stations: 2, BytesSentPerSecond: 100, SyncsPerSecond: 3})
-	require.Equal(t, "syncs per station and second", r.SyncsPerStationSecond, 3)
+	require.Equal(t, report.Usage{Stations: 2, BytesSentPerSecond: 5, BytesReceivedPerSecond: 2, SyncsPerSecond: 1.5}, *r.MemberUsage, "member usage")
+	require.Equal(t, report.Usage{Stations: 2, BytesSentPerSecond: 100, SyncsPerSecond: 3}, *r.RelayUsage, "relay usage")
+	require.EqualValues(t, 3, r.SyncsPerStationSecond, "syncs per station and second")
 }
 
 func TestDecisionsOfAFailedHostCountAgainstTheGoRate(t *testing.T) {
 	header := historytest.NewHeader(2)
 	header.RequestCount, header.AllYesCount = 5, 4
 	r := computeReport(t, header, historytest.Decision{Request: 1, Members: []int{0, 1}}.NewRun(2)...)
-	require.Equal(t, "submitted, failed and never submitted", []int{r.Submitted, r.Failed, r.NeverSubmitted}, []int{5, 4, 4})
-	require.Equal(t, "overall and unaffected GO rate", []float64{*r.GoRate, *r.GoRateUnaffected}, []float64{0.25, 1})
+	require.Equal(t, []int{5, 4, 4}, []int{r.Submitted, r.Failed, r.NeverSubmitted}, "submitted, failed and never submitted")
+	require.Equal(t, []float64{0.25, 1}, []float64{*r.GoRate, *r.GoRateUnaffected}, "overall and unaffected GO rate")
 }
 
 func TestGoRateOfNoDecisionIsNull(t *testing.T) {
@@ -211,7 +212,7 @@ func TestGoRateOfNoDecisionIsNull(t *testing.T) {
 		"go_rate": 0.0, "go_rate_admitted": nil, "go_rate_unaffected": nil, "go_rate_large_groups": nil, "go_rate_worst_tower": nil,
 	} {
 		actual, found := decoded[key]
-		require.Equal(t, key+" and its presence", []any{actual, found}, []any{expected, true})
+		require.Equal(t, []any{expected, true}, []any{actual, found}, key+" and its presence")
 	}
 }
 
@@ -234,14 +235,14 @@ func TestFaultsCountTheDecisionsThatTheyTouch(t *testing.T) {
 	for _, fault := range r.Faults {
 		actual = append(actual, [3]int{fault.Eligible, fault.Go, fault.ExecutionSplits})
 	}
-	require.Equal(t, "eligible, GO and execution splits", actual, [][3]int{{1, 0, 1}, {1, 0, 1}, {1, 1, 0}, {2, 1, 1}, {}})
+	require.Equal(t, [][3]int{{1, 0, 1}, {1, 0, 1}, {1, 1, 0}, {2, 1, 1}, {}}, actual, "eligible, GO and execution splits")
 }
 
 func TestProtocolWithoutABoundShowsNone(t *testing.T) {
 	header := historytest.NewHeader(2)
 	header.Protocol = history.ProtocolTwoPhase
 	r := computeReport(t, header, historytest.Decision{Request: 1, Members: []int{0, 1}}.NewRun(1)...)
-	require.Equal(t, "splits, budget and bound", []float64{float64(r.Splits), r.SplitBudget, r.MaxSplitBound}, []float64{1, 0, 0})
+	require.Equal(t, []float64{1, 0, 0}, []float64{float64(r.Splits), r.SplitBudget, r.MaxSplitBound}, "splits, budget and bound")
 	if _, summary, _ := renderAll(t, r); strings.Contains(summary, "1/50") || strings.Contains(summary, "promises") {
 		t.Errorf("the summary claims a bound:\n%s", summary)
 	}

@@ -8,8 +8,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/pelham-grid/gonogo/client"
-	"github.com/pelham-grid/gonogo/internal/require"
+	"github.com/pelham-grid/gonogo/internal/base/testutil"
 	"github.com/pelham-grid/gonogo/internal/server/daemon"
 	"github.com/pelham-grid/gonogo/internal/testbed/check"
 	"github.com/pelham-grid/gonogo/internal/testbed/history"
@@ -44,7 +46,7 @@ func TestUnrequestedExitFailsTheRunAndItsHistory(t *testing.T) {
 	require.ErrorContains(t, Run(t.Context(), options), "exited unexpectedly")
 	result, err := collector.Check(check.Options{Tolerance: testTolerance})
 	require.NoError(t, err)
-	require.Equal(t, "count of crashes", result.ViolationsByRule[check.RuleStationCrashed], 1)
+	require.Equal(t, 1, result.ViolationsByRule[check.RuleStationCrashed], "count of crashes")
 }
 
 type writerFunc func([]byte) (int, error)
@@ -67,13 +69,13 @@ func TestExitBeforeTheLoadFailsTheRunAndItsHistory(t *testing.T) {
 	options.Log = writerFunc(func(line []byte) (int, error) {
 		if strings.Contains(string(line), "all stations are ready") {
 			t.Log("drain:", drainStation(t, filepath.Join(options.Directory, stationsName, "s0003", configName)))
-			require.WaitUntil(t, "the exit is logged", func() bool { return strings.Contains(log.String(), "EXITED UNEXPECTEDLY") })
+			testutil.WaitUntil(t, "the exit is logged", func() bool { return strings.Contains(log.String(), "EXITED UNEXPECTEDLY") })
 			time.Sleep(crashRestartDelay / 2)
 		}
 		return log.Write(line)
 	})
-	require.ErrorIs(t, "Run", Run(ctx, options), ErrInterrupted)
+	require.ErrorIs(t, Run(ctx, options), ErrInterrupted, "Run")
 	result, err := collector.Check(check.Options{Tolerance: testTolerance})
 	require.NoError(t, err)
-	require.Equal(t, "count of crashes", result.ViolationsByRule[check.RuleStationCrashed], 1)
+	require.Equal(t, 1, result.ViolationsByRule[check.RuleStationCrashed], "count of crashes")
 }

@@ -15,10 +15,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
-	"github.com/pelham-grid/gonogo/internal/require"
 	"github.com/pelham-grid/gonogo/internal/testbed/check"
 	"github.com/pelham-grid/gonogo/internal/testbed/history"
 	"github.com/pelham-grid/gonogo/internal/testbed/report"
@@ -186,8 +186,8 @@ func TestControllerFaultsOnRealProcessesRaiseAlarms(t *testing.T) {
 	options.Sink = collector.NewPart("run")
 	require.NoError(t, Run(t.Context(), options))
 	r := checkHistory(t, collector)
-	require.Equal(t, "admitted decisions", r.Admitted, len(world.Decisions))
-	require.Equal(t, "execution splits, switch failures, completed and GO", []int{r.ExecutionSplits, r.SwitchFailures, r.Completed, r.GoCounts.All.Go}, []int{1, 1, 1, 2})
+	require.Equal(t, len(world.Decisions), r.Admitted, "admitted decisions")
+	require.Equal(t, []int{1, 1, 1, 2}, []int{r.ExecutionSplits, r.SwitchFailures, r.Completed, r.GoCounts.All.Go}, "execution splits, switch failures, completed and GO")
 	if r.SyncsPerStationSecond == 0 || r.RelayUsage.BytesSentPerSecond == 0 {
 		t.Errorf("%g syncs a second and a relay usage of %+v, expected some of each", r.SyncsPerStationSecond, r.RelayUsage)
 	}
@@ -258,8 +258,7 @@ func TestDisksOfCrashedHostsReplaceWhatTheirHistoriesLost(t *testing.T) {
 	result, err := collector.Check(check.Options{HostFaults: []check.HostFault{{Kind: check.HostPowerLoss, Hosts: []int{0, 1}, At: "1s"}}})
 	require.NoError(t, err)
 	r := report.New(result)
-	require.Equal(t, "violations, submitted, never submitted, undetermined and members with GO",
-		[]int{r.Violations, r.Submitted, r.NeverSubmitted, r.SplitsUndetermined, r.Outcomes[decision.StatusGo]}, []int{0, 2, 1, 0, 6})
+	require.Equal(t, []int{0, 2, 1, 0, 6}, []int{r.Violations, r.Submitted, r.NeverSubmitted, r.SplitsUndetermined, r.Outcomes[decision.StatusGo]}, "violations, submitted, never submitted, undetermined and members with GO")
 }
 
 func TestStationThatExitsIsReportedWithItsLog(t *testing.T) {

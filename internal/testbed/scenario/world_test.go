@@ -9,9 +9,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/pelham-grid/gonogo/internal/domain/fleet"
 	"github.com/pelham-grid/gonogo/internal/domain/protocol"
-	"github.com/pelham-grid/gonogo/internal/require"
 )
 
 func getDistance(a, b fleet.Location) float64 { return math.Hypot(a.X-b.X, a.Y-b.Y) }
@@ -46,9 +47,9 @@ func TestExpansionDependsOnlyOnSeed(t *testing.T) {
 func TestFleetHasEqualCompactTowers(t *testing.T) {
 	w := mustParse(t, "duration: 0s\nfleet: {stations: 2003, towers: 50, wired_relays: 2}").Expand()
 	for _, tower := range w.Towers {
-		require.Near(t, tower.Name+" station count", float64(len(tower.Stations)), 40.5, 0.5)
+		require.InDelta(t, 40.5, float64(len(tower.Stations)), 0.5, tower.Name+" station count")
 		for _, index := range tower.Stations {
-			require.Near(t, "distance to "+tower.Name, getDistance(w.Stations[index].Location, tower.Center), 0, 0.2)
+			require.InDelta(t, 0, getDistance(w.Stations[index].Location, tower.Center), 0.2, "distance to "+tower.Name)
 		}
 	}
 	declared, err := w.BuildFleet(func(station int) netip.AddrPort {
@@ -63,7 +64,7 @@ func TestFleetHasEqualCompactTowers(t *testing.T) {
 			radioCount++
 		}
 	}
-	require.Near(t, "radio share", float64(radioCount)/2003, 0.3, 0.03)
+	require.InDelta(t, 0.3, float64(radioCount)/2003, 0.03, "radio share")
 	if relay := declared.FindByName("w01"); relay == nil || !relay.RelayOnly || relay.Tower != (fleet.Tower{}) {
 		t.Errorf("wired relay is %+v", relay)
 	}
@@ -94,11 +95,11 @@ func TestDecisionsFollowLoad(t *testing.T) {
 		noCount, silentCount, memberCount = noCount+votes[protocol.VoteNo], silentCount+votes[protocol.VoteNone], memberCount+float64(len(d.Members))
 	}
 	total := float64(len(w.Decisions))
-	require.Near(t, "decisions of the first step", earlyCount, 500, 80)
-	require.Near(t, "decisions", total, 3500, 200)
-	require.Near(t, "NO share", noCount/total, 0.2, 0.03)
-	require.Near(t, "silent share", silentCount/total, 0.1, 0.02)
-	require.Near(t, "mean group size", memberCount/total, 22.5, 0.7)
+	require.InDelta(t, 500, earlyCount, 80, "decisions of the first step")
+	require.InDelta(t, 3500, total, 200, "decisions")
+	require.InDelta(t, 0.2, noCount/total, 0.03, "NO share")
+	require.InDelta(t, 0.1, silentCount/total, 0.02, "silent share")
+	require.InDelta(t, 22.5, memberCount/total, 0.7, "mean group size")
 }
 
 func TestHotspotAndZipfSkewInitiators(t *testing.T) {
@@ -115,9 +116,9 @@ func TestHotspotAndZipfSkewInitiators(t *testing.T) {
 		}
 		return sum / float64(len(w.Decisions))
 	}
-	require.Near(t, "hotspot share", getTopShare("{hotspot: {area: 0.1, share: 0.5}}", 20), 0.5, 0.02)
+	require.InDelta(t, 0.5, getTopShare("{hotspot: {area: 0.1, share: 0.5}}", 20), 0.02, "hotspot share")
 	const harmonic200 = 5.878
-	require.Near(t, "share of the first rank", getTopShare("{zipf: 1}", 1), 1/harmonic200, 0.015)
+	require.InDelta(t, 1/harmonic200, getTopShare("{zipf: 1}", 1), 0.015, "share of the first rank")
 }
 
 func TestFaultTargets(t *testing.T) {
@@ -154,7 +155,7 @@ faults:
 			}
 		}
 	}
-	require.Near(t, "cut share", cutCount/(200*199/2), 0.1, 0.01)
+	require.InDelta(t, 0.1, cutCount/(200*199/2), 0.01, "cut share")
 }
 
 func BenchmarkExpand20000Stations(b *testing.B) {

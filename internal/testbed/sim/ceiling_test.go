@@ -4,9 +4,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/pelham-grid/gonogo/internal/base/clock"
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
-	"github.com/pelham-grid/gonogo/internal/require"
 	"github.com/pelham-grid/gonogo/internal/station/engine"
 	"github.com/pelham-grid/gonogo/internal/testbed/history"
 	"github.com/pelham-grid/gonogo/internal/testbed/scenario"
@@ -81,5 +82,5 @@ func TestCeilingWaitsForFades(t *testing.T) {
 		mean += ceiling / decisionCount
 	}
 	// Each link is in a fade for 16% of the time, and both must work.
-	require.Near(t, "mean ceiling", mean, 0.5*0.7, 0.04)
+	require.InDelta(t, 0.5*0.7, mean, 0.04, "mean ceiling")
 }

@@ -5,8 +5,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/pelham-grid/gonogo/internal/planning/placement"
-	"github.com/pelham-grid/gonogo/internal/require"
 	"github.com/pelham-grid/gonogo/internal/testbed/scenario"
 )
 
@@ -15,7 +16,7 @@ func TestCentresEndWithEveryRecordAndGetAlarmsInTime(t *testing.T) {
 	  {kind: kill, at: 8s, for: 10s, select: centres, count: 1, disk: empty}, {kind: kill, at: 9s, for: 20s, count: 2},
 	  {kind: tower_outage, at: 15s, for: 10s}, {kind: switch_failure, at: 10s, for: 10s, count: 10}]`)
 	centres := checkRun(t, Config{World: world, Workers: 2}).Centres
-	require.Equal(t, "audited centres", len(centres), 2)
+	require.Equal(t, 2, len(centres), "audited centres")
 	for _, result := range centres {
 		if result.RecordCount < 200 || result.MissingCount+result.WrongCount > 0 {
 			t.Errorf("%+v", result)

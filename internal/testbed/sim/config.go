@@ -1,5 +1,5 @@
 // Package sim runs production engines on a virtual clock, network and disk. A run is a function of
-// its world alone: the number of workers changes only its speed. journal/simulator.md has the design.
+// its world alone: the number of workers changes only its speed. journal/decisions/simulator.md has the design.
 //
 // Times in this package count from the start of the stations. Times in the history and in the
 // world count from the start of the load; see Simulation.GetLoadStart.

@@ -6,7 +6,7 @@ import (
 	"github.com/pelham-grid/gonogo/internal/testbed/report"
 )
 
-// Without the mechanisms in journal/degraded-links.md the past delay breaks promise 2, the surge has a GO rate of
+// Without the mechanisms in journal/decisions/degraded-links.md the past delay breaks promise 2, the surge has a GO rate of
 // 0.66 and the long fades 0.59.
 func TestGoRateOnDegradedLinks(t *testing.T) {
 	for name, test := range map[string]struct {

@@ -4,7 +4,7 @@ import (
 	"fmt"
 	"testing"
 
-	"github.com/pelham-grid/gonogo/internal/require"
+	"github.com/pelham-grid/gonogo/internal/base/testutil"
 	"github.com/pelham-grid/gonogo/internal/testbed/report"
 )
 
@@ -19,5 +19,5 @@ func TestKnownIssuePredictionIsTooHighEarlyInLongFades(t *testing.T) {
 			violation = fmt.Errorf("the prediction of seed %d is %+v", seed, r.Prediction)
 		}
 	}
-	require.KnownIssue(t, violation)
+	testutil.RequireKnownIssue(t, violation)
 }

@@ -6,7 +6,7 @@ import (
 	"github.com/pelham-grid/gonogo/internal/testbed/report"
 )
 
-// Each floor is for the admitted decisions that meet no new fault. journal/prediction-feedback.md has the rates without each mechanism.
+// Each floor is for the admitted decisions that meet no new fault. journal/decisions/prediction-feedback.md has the rates without each mechanism.
 func TestAdmittedGoRateFloors(t *testing.T) {
 	for name, test := range map[string]struct {
 		scenario  string

@@ -4,9 +4,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/pelham-grid/gonogo/internal/base/clock"
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
-	"github.com/pelham-grid/gonogo/internal/require"
 	"github.com/pelham-grid/gonogo/internal/station/engine"
 	"github.com/pelham-grid/gonogo/internal/testbed/check"
 	"github.com/pelham-grid/gonogo/internal/testbed/report"
@@ -52,10 +53,10 @@ func TestLateRefusalIsAViolationOnlyIfTheDecisionRuns(t *testing.T) {
 			return &lateRefusingEngine{Engine: inner, isHonest: isHonest, refuseAt: clock.Never}, err
 		}})
 		r := report.New(result)
-		require.Equal(t, "violations", r.ViolationsByRule, expected)
-		require.Equal(t, "admitted, busy, its time and the budget", []float64{float64(r.Admitted), float64(r.Busy), r.BusyP99Ms, r.SplitBudget}, []float64{0, 1, 800, 0})
+		require.Equal(t, expected, r.ViolationsByRule, "violations")
+		require.Equal(t, []float64{0, 1, 800, 0}, []float64{float64(r.Admitted), float64(r.Busy), r.BusyP99Ms, r.SplitBudget}, "admitted, busy, its time and the budget")
 		if isHonest {
-			require.Equal(t, "members with NO-GO", r.Outcomes[decision.StatusNoGo], 3)
+			require.Equal(t, 3, r.Outcomes[decision.StatusNoGo], "members with NO-GO")
 		}
 	}
 }

@@ -9,7 +9,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/pelham-grid/gonogo/internal/require"
+	"github.com/stretchr/testify/require"
+
 	"github.com/pelham-grid/gonogo/internal/testbed/check"
 	"github.com/pelham-grid/gonogo/internal/testbed/history"
 	"github.com/pelham-grid/gonogo/internal/testbed/report"
@@ -105,7 +106,7 @@ func TestLosslessSurgeRefusesSomeAndCompletesTheRest(t *testing.T) {
 	if r.Admitted == 0 || r.Admitted == r.Submitted {
 		t.Errorf("%d of %d requests were admitted, expected some and not all", r.Admitted, r.Submitted)
 	}
-	require.Equal(t, "admitted decisions without GO", r.Admitted-r.GoCounts.Admitted.Go, 0)
+	require.Zero(t, r.Admitted-r.GoCounts.Admitted.Go, "admitted decisions without GO")
 }
 
 func TestUsageCoversOnlyTheLoad(t *testing.T) {
@@ -115,7 +116,7 @@ func TestUsageCoversOnlyTheLoad(t *testing.T) {
 	if short.SyncsPerStationSecond == 0 {
 		t.Error("no sync was counted")
 	}
-	require.Near(t, "syncs with ten times the rounds", long.SyncsPerStationSecond, short.SyncsPerStationSecond, short.SyncsPerStationSecond/5)
+	require.InDelta(t, short.SyncsPerStationSecond, long.SyncsPerStationSecond, short.SyncsPerStationSecond/5, "syncs with ten times the rounds")
 }
 
 func TestSyncTimeSlowsTheDisk(t *testing.T) {
@@ -164,9 +165,9 @@ func TestControllerFaults(t *testing.T) {
 			test.fault.Kind = cmp.Or(test.fault.Kind, scenario.FaultControllerOutage)
 			world.Faults = []scenario.Fault{{FaultSpec: test.fault, Stations: []int{2}}}
 			result := checkRun(t, Config{World: world})
-			require.Equal(t, "violations", result.Violations, nil)
+			require.Nil(t, result.Violations, "violations")
 			r := report.New(result)
-			require.Equal(t, "counts", counts{r.ExecutionSplits, r.SwitchFailures, r.Completed, r.GoCounts.All.Go}, test.expected)
+			require.Equal(t, test.expected, counts{r.ExecutionSplits, r.SwitchFailures, r.Completed, r.GoCounts.All.Go}, "counts")
 		})
 	}
 }

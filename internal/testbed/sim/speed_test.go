@@ -7,7 +7,7 @@ import (
 	"github.com/pelham-grid/gonogo/internal/testbed/report"
 )
 
-// Each floor is above the GO rate without the mechanism that names it. journal/late-decisions.md has both figures.
+// Each floor is above the GO rate without the mechanism that names it. journal/decisions/late-decisions.md has both figures.
 func TestGoRateFloors(t *testing.T) {
 	for name, test := range map[string]struct {
 		scenario  string

@@ -4,7 +4,8 @@ import (
 	"fmt"
 	"testing"
 
-	"github.com/pelham-grid/gonogo/internal/require"
+	"github.com/stretchr/testify/require"
+
 	"github.com/pelham-grid/gonogo/internal/testbed/scenario"
 	"github.com/pelham-grid/gonogo/internal/testbed/sim"
 )
@@ -54,7 +55,7 @@ func TestAdmittedDecisionsReachGoInASurge(t *testing.T) {
 			}}
 			s, err := sweep.Run(t.Context())
 			require.NoError(t, err)
-			require.Equal(t, "the number of violations", s.Violations, 0)
+			require.Zero(t, s.Violations, "the number of violations")
 			if s.MeanGoRate == 0 {
 				t.Errorf("none of %d decisions is GO, expected some to be admitted", s.Submitted)
 			}
@@ -73,8 +74,8 @@ func TestBurstIsQueuedWhenItsPlansHaveTime(t *testing.T) {
 			}}
 			s, err := sweep.Run(t.Context())
 			require.NoError(t, err)
-			require.Equal(t, "the number of violations", s.Violations, 0)
-			require.Near(t, "the GO rate", s.MeanGoRate, 1, 0.05)
+			require.Zero(t, s.Violations, "the number of violations")
+			require.InDelta(t, 1, s.MeanGoRate, 0.05, "the GO rate")
 		})
 	}
 }

@@ -3,7 +3,8 @@ package sweep
 import (
 	"testing"
 
-	"github.com/pelham-grid/gonogo/internal/require"
+	"github.com/stretchr/testify/require"
+
 	"github.com/pelham-grid/gonogo/internal/testbed/report"
 	"github.com/pelham-grid/gonogo/internal/testbed/scenario"
 	"github.com/pelham-grid/gonogo/internal/testbed/sim"
@@ -15,9 +16,9 @@ func simulateText(t *testing.T, text string) *report.Report {
 	require.NoError(t, err)
 	r, err := Simulate(t.Context(), parsed, sim.Config{Workers: 1})
 	require.NoError(t, err)
-	require.Equal(t, "the number of violations", r.Violations, 0)
+	require.Zero(t, r.Violations, "the number of violations")
 	// The checker allows the whole execution window, but simulated timers are exact.
-	require.Near(t, "execute_skew_p99_ms", r.ExecuteSkewP99Ms, 0, 1)
+	require.InDelta(t, 0, r.ExecuteSkewP99Ms, 1, "execute_skew_p99_ms")
 	return r
 }
 

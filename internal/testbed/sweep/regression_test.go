@@ -4,7 +4,8 @@ import (
 	"fmt"
 	"testing"
 
-	"github.com/pelham-grid/gonogo/internal/require"
+	"github.com/stretchr/testify/require"
+
 	"github.com/pelham-grid/gonogo/internal/testbed/scenario"
 	"github.com/pelham-grid/gonogo/internal/testbed/sim"
 )
@@ -50,7 +51,7 @@ func TestGoRateCostAndPredictionStayWithinLimits(t *testing.T) {
 				}}
 				s, err := sweep.Run(t.Context())
 				require.NoError(t, err)
-				require.Equal(t, "the number of violations", s.Violations, 0)
+				require.Zero(t, s.Violations, "the number of violations")
 				actual := limits{s.MeanGoRate, s.PredictionError, s.BytesPerDecision, s.Stretch}
 				if actual.minGoRate < c.minGoRate || actual.maxPredictionError > c.maxPredictionError || actual.maxBytesPerDecision > c.maxBytesPerDecision || actual.maxStretch > c.maxStretch {
 					t.Errorf("the GO rate, prediction error, bytes per decision and stretch of %d decisions are %v, expected within %+v", s.Submitted, actual, c.limits)

@@ -3,7 +3,8 @@ package sweep
 import (
 	"testing"
 
-	"github.com/pelham-grid/gonogo/internal/require"
+	"github.com/stretchr/testify/require"
+
 	"github.com/pelham-grid/gonogo/internal/testbed/report"
 	"github.com/pelham-grid/gonogo/internal/testbed/scenario"
 )
@@ -22,8 +23,7 @@ func TestSummaryOfRecoveryAndWait(t *testing.T) {
 	addRun(report.Tally{Go: 1, Eligible: 1}, 1, 23, 0.03)
 	addRun(report.Tally{Eligible: 1}, 1, 0, 0.02)
 	s.computeMeans()
-	require.Equal(t, "degraded, mean and worst recovered GO rate, and queue loss",
-		[]float64{s.GoRateDegraded, s.MeanGoRateRecovered, s.WorstGoRateRecovered, s.WorstQueueLoss}, []float64{0.9, 0.5, 0.25, 0.03})
+	require.Equal(t, []float64{0.9, 0.5, 0.25, 0.03}, []float64{s.GoRateDegraded, s.MeanGoRateRecovered, s.WorstGoRateRecovered, s.WorstQueueLoss}, "degraded, mean and worst recovered GO rate, and queue loss")
 	// 50 hops between two radios take 5.75 s.
-	require.Near(t, "wait stretch", s.WaitStretch, 2, 1e-6)
+	require.InDelta(t, 2, s.WaitStretch, 1e-6, "wait stretch")
 }

@@ -6,7 +6,8 @@ import (
 	"math"
 	"testing"
 
-	"github.com/pelham-grid/gonogo/internal/require"
+	"github.com/stretchr/testify/require"
+
 	"github.com/pelham-grid/gonogo/internal/testbed/report"
 	"github.com/pelham-grid/gonogo/internal/testbed/scenario"
 	"github.com/pelham-grid/gonogo/internal/testbed/sim"
@@ -30,11 +31,11 @@ func TestSummaryWeighsScenariosEqually(t *testing.T) {
 	}}
 	summary, err := planned.Run(t.Context())
 	require.NoError(t, err)
-	require.Equal(t, "order of reports", seeds, []uint64{1, 2, 3, 4})
-	require.Equal(t, "submitted", summary.Submitted, submittedCount)
-	require.Equal(t, "GO rates", []float64{summary.MeanGoRate, summary.MeanGoRateAdmitted, summary.WorstGoRateAdmitted}, []float64{0.75, 1, 1})
+	require.Equal(t, []uint64{1, 2, 3, 4}, seeds, "order of reports")
+	require.Equal(t, submittedCount, summary.Submitted, "submitted")
+	require.Equal(t, []float64{0.75, 1, 1}, []float64{summary.MeanGoRate, summary.MeanGoRateAdmitted, summary.WorstGoRateAdmitted}, "GO rates")
 	// A round has 1 s, and a hop between two radios takes 115 ms.
-	require.Near(t, "stretch", summary.Stretch, 1/0.115, 1e-6)
+	require.InDelta(t, 1/0.115, summary.Stretch, 1e-6, "stretch")
 }
 
 func TestFirstErrorEndsTheSweep(t *testing.T) {
@@ -51,6 +52,6 @@ func TestFirstErrorEndsTheSweep(t *testing.T) {
 	} {
 		planned.SeedCount, planned.Config.Workers = math.MaxInt, 2
 		_, err := planned.Run(t.Context())
-		require.ErrorIs(t, "Run with a failure in "+name, err, failure)
+		require.ErrorIs(t, err, failure, "Run with a failure in "+name)
 	}
 }

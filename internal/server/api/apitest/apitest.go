@@ -16,12 +16,14 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/pelham-grid/gonogo/client"
+	"github.com/pelham-grid/gonogo/internal/base/testutil"
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
 	"github.com/pelham-grid/gonogo/internal/domain/fleet"
 	"github.com/pelham-grid/gonogo/internal/domain/fleet/fleettest"
 	"github.com/pelham-grid/gonogo/internal/domain/protocol"
-	"github.com/pelham-grid/gonogo/internal/require"
 	"github.com/pelham-grid/gonogo/internal/server/access"
 	"github.com/pelham-grid/gonogo/internal/server/api"
 	"github.com/pelham-grid/gonogo/internal/station/engine"
@@ -95,7 +97,7 @@ func (s *Station) Serve() {
 	var listener net.Listener
 	var err error
 	// A child process of a parallel test may hold the previous listener between its fork and its exec.
-	require.WaitUntil(s.t, s.Address+" is free", func() bool {
+	testutil.WaitUntil(s.t, s.Address+" is free", func() bool {
 		listener, err = net.Listen("tcp", s.Address)
 		return !errors.Is(err, syscall.EADDRINUSE)
 	})

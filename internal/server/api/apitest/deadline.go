@@ -3,8 +3,9 @@ package apitest
 import (
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/pelham-grid/gonogo/client"
-	"github.com/pelham-grid/gonogo/internal/require"
 )
 
 // ExtendDeadline returns request with at least twice the shortest deadline that a real station offers for it.

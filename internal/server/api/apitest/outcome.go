@@ -3,8 +3,10 @@ package apitest
 import (
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/pelham-grid/gonogo/client"
-	"github.com/pelham-grid/gonogo/internal/require"
+	"github.com/pelham-grid/gonogo/internal/base/testutil"
 )
 
 // WaitForSavedOutcome is WaitForOutcome, but waits past an unsaved NO-GO. A member below its threshold has 100 ms to save NO-GO
@@ -13,11 +15,11 @@ func WaitForSavedOutcome(t testing.TB, station *client.Client, id string) client
 	t.Helper()
 	decided, err := station.WaitForOutcome(t.Context(), id)
 	require.NoError(t, err)
-	require.WaitUntil(t, "the outcome of "+id+" is on disk", func() bool {
+	testutil.WaitUntil(t, "the outcome of "+id+" is on disk", func() bool {
 		if decided.Outcome == client.OutcomeUnsaved {
 			decided, err = station.WaitForOutcome(t.Context(), id)
 			require.NoError(t, err)
-			require.Equal(t, "GO after unsaved", decided.Outcome == client.OutcomeGo, false)
+			require.False(t, decided.Outcome == client.OutcomeGo, "GO after unsaved")
 		}
 		return decided.Outcome != client.OutcomeUnsaved
 	})
