@@ -5,27 +5,27 @@ gives the same observation; it does not prove that the run took that path.
 
 | Observation | Result |
 |---|---|
-| 201 for a decision that was then `refused` | Dismissed. A member that has refused a later request with the key votes no in the admitted one, so that [its refusal stays true](bug-refused-key-then-switches.md). The decision is NO-GO for all. `TestHiddenDecisionNeverSwitchesAfterItsRepeatWasRefused` |
+| 201 for a decision that was then `refused` | Dismissed. A member that has refused a later request with the key votes no in the admitted one, so that [its refusal stays true](bugs/actions/refused-key-then-switches.md). The decision is NO-GO for all. `TestHiddenDecisionNeverSwitchesAfterItsRepeatWasRefused` |
 | A repeat returned a second decision after a rollback | Reproduced, and safe. A rollback in place leaves no sign, so the initiator opens again. The members vote no, and the action's state names the first. `TestRolledBackInitiatorOfAPairLearnsOfItsSwitchFromACentre` |
 | Cancellations were refused before `commit_at` | Dismissed. A station that has restarted cannot know whether it had claimed a level, and another attempt can be past its own `commit_at`. `TestRandomOperatorsAndFaults` now fails for any other `too_late` before it |
 | Partial switches had no alarm at a centre when the run ended | Not reproduced. The alarm comes `confirm_timeout` after the window, and needs a link to a member. The same test now requires it at both centres once the links are back |
-| Exit 12 for keys on slow links after a disk loss | [A bug](bug-key-times-out-on-slow-links.md) |
+| Exit 12 for keys on slow links after a disk loss | [A bug](bugs/actions/key-times-out-on-slow-links.md) |
 | Exit 13 from a centre that was being refilled | Reproduced, and safe. Members name a retry whose report the centre still lacks, and the answer changes once it has that. `TestCentreDeniesASwitchOnceItHasTheReportOfEachRetry` |
-| After the loss of a station's and its controller's directories, a released alarm took its interlocks again | [A bug](bug-recovered-alarm-lacks-interlock.md#an-alarm-that-had-been-released) |
-| `busy` for a deadline that a steadily slow station makes too short | [A bug](bug-slow-station-gives-busy.md) |
-| Another `execute_at` after repeated disk losses in a pair | [A bug](bug-recovered-go-has-latest-time.md) |
+| After the loss of a station's and its controller's directories, a released alarm took its interlocks again | [A bug](bugs/controller/recovered-alarm-lacks-interlock.md#an-alarm-that-had-been-released) |
+| `busy` for a deadline that a steadily slow station makes too short | [A bug](bugs/network/slow-station-gives-busy.md) |
+| Another `execute_at` after repeated disk losses in a pair | [A bug](bugs/station/recovered-go-has-latest-time.md) |
 | Members still `recovering` 15 s after a load with differing fleet files | Reproduced, and safe. In 11 of 140 simulated runs, always at a restarted station that other stations' fleet files lacked. They drop its datagrams, and it abstains only once a member has answered |
 | Lost decisions that were found only on request, under rollbacks | Dismissed, from reading. A rollback in place of a whole decision leaves the disk of a station that was never a member, and members that have all results ask nobody. The request searches the fleet, and gets the saved outcome |
-| From reading: a cancellation during the fetch of a retry's previous attempt counts as known | [A bug](bug-retry-outlives-cancel-during-key-lookup.md) |
-| From reading: a centre's margin dates a retry's call after a short restart | [A bug](bug-retry-after-cancel-expires-with-large-clock-error.md). The test shows the date; no copy was run again |
-| A write of the controller's `state.json` that hung 1.3 s before `commit_at` was missed | [A bug](bug-hanging-state-write-is-missed.md) |
-| From reading: a restart before the verification loses the further requests for the age, and earlier pauses of the process are subtracted from an answer | [Two bugs](bug-second-cut-hides-late-switch.md) |
-| The reason `draining` for another member's veto | [A bug](bug-drain-hides-veto-at-centre.md) |
-| `repeated` was absent after a concurrent request at another node | [A bug](bug-repeat-is-not-marked.md) |
+| From reading: a cancellation during the fetch of a retry's previous attempt counts as known | [A bug](bugs/actions/retry-outlives-cancel-during-key-lookup.md) |
+| From reading: a centre's margin dates a retry's call after a short restart | [A bug](bugs/actions/retry-after-cancel-expires-with-large-clock-error.md). The test shows the date; no copy was run again |
+| A write of the controller's `state.json` that hung 1.3 s before `commit_at` was missed | [A bug](bugs/controller/hanging-state-write-is-missed.md) |
+| From reading: a restart before the verification loses the further requests for the age, and earlier pauses of the process are subtracted from an answer | [Two bugs](bugs/clocks/second-cut-hides-late-switch.md) |
+| The reason `draining` for another member's veto | [A bug](bugs/centre/drain-hides-veto-at-centre.md) |
+| `repeated` was absent after a concurrent request at another node | [A bug](bugs/actions/repeat-is-not-marked.md) |
 | `--attempts` exits with 4 at a restarted member, while another node retries | Dismissed. An abstention's reason can hide a cancellation, so the command stops there, as documented. The code 4 has the same proof about the whole action as 3, and a retry that the other command opens later is a stated limit |
 | From reading: a centre finds a key by its 47-bit digest | Dismissed. The initiator then compares 64 more bits, unless it is silent or the centre's fleet file lacks the group. A false repeat also needs the same text and group, so its chance is about n/2^47 after n such requests. It switches nothing. A stated limit, since reports would have to carry the longer digest |
-| From reading: a member that misses a centre's cancellation learns it with an earlier time | [A bug](bug-notice-alone-misses-automatic-retry.md) |
-| From reading: exit code 3 while every member of an attempt that failed everywhere is silent | [A bug](bug-denial-misses-silent-failed-retry.md) |
+| From reading: a member that misses a centre's cancellation learns it with an earlier time | [A bug](bugs/actions/notice-alone-misses-automatic-retry.md) |
+| From reading: exit code 3 while every member of an attempt that failed everywhere is silent | [A bug](bugs/actions/denial-misses-silent-failed-retry.md) |
 
 `abstained` with the group `split` has a test again: `TestAbstentionBesideGoIsASplit`.
 

@@ -1,14 +1,0 @@
-# The key of a decision in a dropped block is `unavailable`
-
-**Found by.** An independent model's test of 74edac2, on real processes.
-
-**Symptom.** The rerun of such a step exits with 8 at that station, although the other member holds the decision. If the record was of 0.1.0, new keys with its action text and group are refused too.
-
-**Cause.** The repair keeps the index entries of the lost records. A lookup reads the record that an entry names, and a read in the lost range is an error.
-
-**Not fixed.** The refusal now [ends with retention](bug-dropped-range-never-expires.md). Deleting the entries would end it at once, but they are the station's last sign that the action may have switched.
-For a record of 0.1.0 the members hold no key, so asking them would not replace that sign, and the refusal could become a second switch.
-
-**Fix to try.** Keep the entries, and ask the members for the ID that one names.
-
-**Test.** `TestKnownIssueKeyOfADroppedRecordIsUnavailable`.
