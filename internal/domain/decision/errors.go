@@ -45,8 +45,10 @@ type Error struct {
 	Nearest *Plan
 	// Alternatives is PlanTable.Alternatives, for CodeInfeasible from a plan request.
 	Alternatives []Plan
-	// Attempt is set for CodeTooLate if it is another attempt of the action that cannot be cancelled.
+	// Attempt is the attempt of the action that causes a CodeTooLate or a CodeConflict, or zero.
 	Attempt ID
+	// Cancellations is set for a CodeConflict that the request can override by naming them.
+	Cancellations []ActionCancellation
 }
 
 // NewError formats an Error. field may be empty.

@@ -198,6 +198,9 @@ const (
 type Batch struct {
 	Records []Record
 	Levels  []LevelUpdate
+	// Actions has each action at most once.
+	Actions []SavedAction
+	Keys    []KeyBinding
 	// LostBefore, unless zero, replaces the stored Recovered.LostBefore.
 	LostBefore time.Time
 	// DiskOrigin goes with LostBefore.

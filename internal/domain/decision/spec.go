@@ -48,6 +48,8 @@ type Spec struct {
 	PredictedGo float64
 	// RetryOf is the previous attempt at the same action, or zero.
 	RetryOf ID
+	// Lineage is zero in a first attempt. See GetLineage.
+	Lineage Lineage
 	// InheritedTag is the action tag of a retry, or zero if the ID in RetryOf implies it.
 	InheritedTag Tag
 	KeyScope     KeyScope

@@ -1,0 +1,159 @@
+package action
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/pelham-grid/gonogo/internal/domain/decision"
+)
+
+// Cause says why an attempt is not runnable.
+type Cause uint8
+
+// Causes. A member votes no for each but CauseNone and CauseAwaited, unless it has already claimed a level.
+const (
+	// CauseNone means that the attempt is runnable: a member may vote yes, and claim level 0.
+	CauseNone Cause = iota
+	// CauseSwitched means that another attempt has switched. It is the one cause that also forbids further levels.
+	CauseSwitched
+	// CauseCancelled means that the attempt does not list every cancellation.
+	CauseCancelled
+	// CauseClosed means that the attempt's number is closed, or that the attempt itself has ended.
+	CauseClosed
+	// CauseGo means that another attempt has GO.
+	CauseGo
+	// CauseSuperseded means that another open attempt takes precedence.
+	CauseSuperseded
+	// CauseAwaited means that only open attempts that must yield are in the way. The member votes no in those if it can,
+	// and otherwise waits for their status until vote_by.
+	CauseAwaited
+)
+
+// Obstacle is the result of the predicate.
+type Obstacle struct {
+	Cause Cause
+	// Attempt is the other attempt that is in the way, or zero.
+	Attempt decision.ID
+	// Cancellations is those that the attempt does not list, for CauseCancelled.
+	Cancellations []decision.ActionCancellation
+}
+
+// FindObstacle is the predicate. An attempt is runnable if its number exceeds Closed, it lists every cancellation, and every
+// other attempt is void or failed. candidate need not be in s.
+func (s *State) FindObstacle(candidate Attempt) Obstacle {
+	findOther := func(isSelected func(*Attempt) bool) (id decision.ID) {
+		if other := s.findGreatest(func(other *Attempt) bool { return other.ID != candidate.ID && isSelected(other) }); other != nil {
+			id = other.ID
+		}
+		return id
+	}
+	if id := findOther(func(other *Attempt) bool { return other.Status == StatusSwitched }); !id.IsZero() {
+		return Obstacle{Cause: CauseSwitched, Attempt: id}
+	}
+	if unlisted := s.listUnlisted(candidate.Listed); len(unlisted) > 0 {
+		return Obstacle{Cause: CauseCancelled, Cancellations: unlisted}
+	}
+	if held, _ := s.FindAttempt(candidate.ID); candidate.Number <= s.Closed || held.Status.PermitsOthers() {
+		return Obstacle{Cause: CauseClosed, Attempt: findOther(func(other *Attempt) bool { return !other.Endings.IsWithdrawn() })}
+	}
+	if id := findOther(func(other *Attempt) bool { return other.Status == StatusGo }); !id.IsZero() {
+		return Obstacle{Cause: CauseGo, Attempt: id}
+	}
+	// An attempt that can get no further yes displaces no other.
+	if id := findOther(func(other *Attempt) bool {
+		return other.Status == StatusOpen && comparePrecedence(*other, candidate) > 0 && len(s.listUnlisted(other.Listed)) == 0
+	}); !id.IsZero() {
+		return Obstacle{Cause: CauseSuperseded, Attempt: id}
+	}
+	if id := findOther(func(other *Attempt) bool { return other.Status == StatusOpen }); !id.IsZero() {
+		return Obstacle{Cause: CauseAwaited, Attempt: id}
+	}
+	return Obstacle{}
+}
+
+// listUnlisted returns every cancellation if the set is full, since it may then have dropped one.
+func (s *State) listUnlisted(listed []decision.CancellationID) (unlisted []decision.ActionCancellation) {
+	for _, cancellation := range s.Cancellations {
+		if len(s.Cancellations) == decision.MaxActionCancellations || !slices.Contains(listed, cancellation.ID) {
+			unlisted = append(unlisted, cancellation)
+		}
+	}
+	return unlisted
+}
+
+// RequiresNo reports whether a member that has claimed no level votes no.
+func (o Obstacle) RequiresNo() bool { return o.Cause != CauseNone && o.Cause != CauseAwaited }
+
+// GetReason returns the reason and the note of that vote.
+func (o Obstacle) GetReason() (reason decision.Reason, note string) {
+	switch {
+	case o.Cause == CauseCancelled:
+		return decision.ReasonCancelled, o.Cancellations[0].Note
+	case o.Attempt.IsZero():
+		return decision.ReasonDuplicate, ""
+	default:
+		return decision.ReasonDuplicate, o.Attempt.String()
+	}
+}
+
+// NewConflict returns the error for a request that the obstacle stops, or nil for CauseNone.
+func (o Obstacle) NewConflict() error {
+	var err *decision.Error
+	switch {
+	case o.Cause == CauseNone:
+		return nil
+	case o.Cause == CauseCancelled && len(o.Cancellations) == decision.MaxActionCancellations:
+		err = decision.NewError(decision.CodeConflict, "", "the action has been cancelled %d times, which forbids further attempts", len(o.Cancellations))
+	case o.Cause == CauseCancelled:
+		var descriptions []string
+		for _, cancellation := range o.Cancellations {
+			descriptions = append(descriptions, fmt.Sprintf("%s by %s, with note %q", cancellation.ID, cmp.Or(cancellation.Caller, "an unnamed caller"), cancellation.Note))
+		}
+		err = decision.NewError(decision.CodeConflict, "after_cancellations", "the action is cancelled, and only a retry that names each cancellation can run: %s", strings.Join(descriptions, "; "))
+		err.Cancellations = o.Cancellations
+	case o.Cause == CauseSwitched:
+		err = decision.NewError(decision.CodeConflict, "", "attempt %s of this action has switched", o.Attempt)
+	case o.Cause == CauseClosed && o.Attempt.IsZero():
+		err = decision.NewError(decision.CodeConflict, "", "this request has already had its attempt; retry the latest attempt of the action")
+	case o.Cause == CauseClosed:
+		err = decision.NewError(decision.CodeConflict, "", "this action has already had attempt %s; follow or retry that one", o.Attempt)
+	default:
+		err = decision.NewError(decision.CodeConflict, "", "attempt %s of this action may switch", o.Attempt)
+	}
+	err.Attempt = o.Attempt
+	return err
+}
+
+// FindRepeat returns the attempt that a request with key and number repeats. The node returns that attempt if the terms
+// match, and otherwise a conflict. A withdrawn attempt counts only once its number is closed.
+func (s *State) FindRepeat(key string, number int) (repeated Attempt, isFound bool) {
+	found := s.findGreatest(func(attempt *Attempt) bool { return attempt.ID.HasDigestOf(key) && !attempt.Endings.IsWithdrawn() })
+	if found == nil && number <= s.Closed {
+		found = s.findGreatest(func(attempt *Attempt) bool { return attempt.ID.HasDigestOf(key) })
+	}
+	if found == nil {
+		return Attempt{}, false
+	}
+	return *found, true
+}
+
+// FindOpeningObstacle is FindObstacle for a request that FindRepeat has not found. lineage is that of the new attempt.
+// With CauseAwaited or CauseGo the state may be out of date, so the node first runs a round with Round.JudgePreparation.
+func (s *State) FindOpeningObstacle(lineage *decision.Lineage) Obstacle {
+	obstacle := s.FindObstacle(Attempt{Number: lineage.Number, Listed: lineage.Listed})
+	switch {
+	case obstacle.Cause == CauseSwitched || obstacle.Cause == CauseClosed:
+	case s.findGreatest(func(other *Attempt) bool {
+		return other.Number >= lineage.Number && !other.Endings.IsWithdrawn() && other.Status != StatusOpen
+	}) != nil:
+		// A second key for one retry would leave an attempt out of the summed risk.
+		return Obstacle{Cause: CauseClosed, Attempt: s.findGreatest(func(other *Attempt) bool { return !other.Endings.IsWithdrawn() }).ID}
+	case obstacle.Cause == CauseSuperseded:
+		obstacle.Cause = CauseAwaited
+	case obstacle.Cause == CauseNone && len(s.Attempts) >= decision.MaxAttempts:
+		obstacle.Cause = CauseClosed
+	}
+	return obstacle
+}

@@ -1,0 +1,148 @@
+package action
+
+import (
+	"slices"
+	"time"
+
+	"github.com/pelham-grid/gonogo/internal/domain/decision"
+	"github.com/pelham-grid/gonogo/internal/domain/fleet"
+)
+
+const (
+	// RoundTimeout ends every round. It leaves a caller with a timeout of 5 s the time to read the answer.
+	RoundTimeout = 4500 * time.Millisecond
+	// OptionalReplyTimeout is how long a round that could answer waits for silent nodes, which may know better.
+	// It covers a few retransmissions on a slow path.
+	OptionalReplyTimeout = time.Second
+)
+
+// Reply is a node's state after it has merged a round's state, voted no where that is required, and synced.
+type Reply struct {
+	State State
+	// LostBefore, unless zero, is the latest creation time of a decision that the station may have lost with a disk that it
+	// knows to be replaced. It includes the clock error, and is zero again once retention has passed it.
+	LostBefore time.Time
+}
+
+// Round collects the replies to one question. The driver sends State to ListTargets, the asking node included, passes each
+// reply to AddReply, and calls one Judge method after each reply and at both timeouts. Only replies to this round's own
+// messages may be added. The asking station saves State as it would that of any other sender.
+type Round struct {
+	// State is the initial state and all replies.
+	State State
+
+	initial State
+	// named is the stations that must be asked although State may not name them.
+	named, centres []fleet.StationID
+	replies        map[fleet.StationID]Reply
+}
+
+// NewRound starts a round. state already has the retry or the cancellation that the round is for, and none of the votes
+// that those cause. named is the fleet's members of a refused request, and otherwise nil.
+func NewRound(state State, named, centres []fleet.StationID) *Round {
+	return &Round{State: state, initial: state, named: named, centres: centres, replies: map[fleet.StationID]Reply{}}
+}
+
+// AddReply takes a reply, in any order and any number of times.
+func (r *Round) AddReply(from fleet.StationID, reply Reply) {
+	r.State.Merge(reply.State)
+	held := r.replies[from]
+	reply.State.Merge(held.State)
+	if held.LostBefore.After(reply.LostBefore) {
+		reply.LostBefore = held.LostBefore
+	}
+	r.replies[from] = reply
+}
+
+// ListTargets returns, in increasing order, the nodes that have not replied, and the stations whose reply lacks part of State.
+// With isPoll it adds the members of the attempts that may still change, which the driver does at intervals.
+func (r *Round) ListTargets(isPoll bool) []fleet.StationID {
+	targets := slices.DeleteFunc(r.listStations(), func(station fleet.StationID) bool {
+		return r.hasReplied(station) && r.replies[station].State.Covers(r.State) &&
+			(!isPoll || r.State.findGreatest(func(attempt *Attempt) bool { return !attempt.Status.PermitsOthers() && attempt.HasMember(station) }) == nil)
+	})
+	targets = append(targets, slices.DeleteFunc(slices.Clone(r.centres), r.hasReplied)...)
+	slices.Sort(targets)
+	return targets
+}
+
+func (r *Round) listStations() []fleet.StationID {
+	stations := slices.Clone(r.named)
+	for _, group := range r.State.FirstGroups {
+		stations = append(stations, group.Members...)
+	}
+	for _, attempt := range r.State.Attempts {
+		stations = append(stations, attempt.Members...)
+	}
+	slices.Sort(stations)
+	return slices.Compact(stations)
+}
+
+func (r *Round) hasReplied(node fleet.StationID) bool {
+	_, hasReplied := r.replies[node]
+	return hasReplied
+}
+
+// isIntactSince reports whether station has replied from a disk that has lost nothing since the creation of id.
+func (r *Round) isIntactSince(station fleet.StationID, id decision.ID) bool {
+	lostBefore := r.replies[station].LostBefore
+	return r.hasReplied(station) && (lostBefore.IsZero() || id.CreatedAt().After(lostBefore))
+}
+
+// isIntact reports whether station has replied from a disk that has lost nothing of the action. Only a first attempt
+// without a key proves when the action began: a key may have opened an earlier one that no reply names.
+func (r *Round) isIntact(station fleet.StationID) bool {
+	var beginning decision.ID
+	if attempts := r.State.Attempts; len(attempts) > 0 && attempts[0].Number == 1 && !attempts[0].ID.HasKey() {
+		beginning = attempts[0].ID
+	}
+	return r.isIntactSince(station, beginning)
+}
+
+func countStations(stations []fleet.StationID, isCounted func(fleet.StationID) bool) (count int) {
+	for _, station := range stations {
+		if isCounted(station) {
+			count++
+		}
+	}
+	return count
+}
+
+func holdsForAll(stations []fleet.StationID, isCounted func(fleet.StationID) bool) bool {
+	return countStations(stations, isCounted) == len(stations)
+}
+
+// IsComplete reports whether each first group has saved required: the whole group, or a quorum with intact disks. A quorum is
+// more than half, or half with the lowest ID, so any two share a member.
+func (r *Round) IsComplete(required State) bool {
+	hasSaved := func(station fleet.StationID) bool {
+		return r.hasReplied(station) && r.replies[station].State.Covers(required)
+	}
+	isCounted := func(station fleet.StationID) bool { return hasSaved(station) && r.isIntact(station) }
+	return len(r.State.FirstGroups) > 0 && !slices.ContainsFunc(r.State.FirstGroups, func(group decision.FirstGroup) bool {
+		doubledCount := 2 * countStations(group.Members, isCounted)
+		isQuorum := doubledCount > len(group.Members) || doubledCount == len(group.Members) && isCounted(group.Members[0])
+		return !holdsForAll(group.Members, hasSaved) && (group.NeedsAll || !isQuorum)
+	})
+}
+
+// hasOptionalReplies reports whether the round need wait no longer for nodes that it does not require. A centre knows only what
+// stations have reported, so its reply matters only if one of them is silent or has lost its disk.
+func (r *Round) hasOptionalReplies(elapsed time.Duration) bool {
+	stations := r.listStations()
+	return elapsed >= OptionalReplyTimeout || holdsForAll(stations, r.isIntact) || holdsForAll(stations, r.hasReplied) && holdsForAll(r.centres, r.hasReplied)
+}
+
+// isConfirmedBy reports whether the round need wait no longer for a member to know better than the status of attempt.
+func (r *Round) isConfirmedBy(attempt *Attempt, elapsed time.Duration) bool {
+	isCurrent := func(station fleet.StationID) bool {
+		return r.hasReplied(station) && r.replies[station].State.Covers(r.initial)
+	}
+	count := countStations(attempt.Members, isCurrent)
+	return attempt.Status == StatusSwitched || elapsed >= RoundTimeout || count == len(attempt.Members) || count > 0 && elapsed >= OptionalReplyTimeout
+}
+
+// ListSilent returns the stations that have not replied, for an error message.
+func (r *Round) ListSilent() []fleet.StationID {
+	return slices.DeleteFunc(r.listStations(), r.hasReplied)
+}
