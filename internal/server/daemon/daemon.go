@@ -68,6 +68,7 @@ func Run(ctx context.Context, config Config, options Options) error {
 		reads: make(chan *engine.Read, 1), retry: make(chan struct{}), answers: map[decision.ID]*pendingAnswer{},
 		certificate: &apiCertificate{config: &d.config, now: d.readWallClock, logger: d.logger},
 	}
+	d.driver.metrics.onSync = options.OnSync
 	if err := d.openComponents(ctx, logs); err != nil {
 		return errors.Join(err, d.closeSockets(), d.closeStore())
 	}

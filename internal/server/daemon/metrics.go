@@ -29,6 +29,8 @@ type metrics struct {
 	// syncStartedAt is relative to createdAt, and zero between syncs.
 	syncStartedAt atomic.Int64
 	createdAt     time.Time
+	// onSync is Options.OnSync.
+	onSync func(time.Duration)
 }
 
 func newMetrics() *metrics {
@@ -100,7 +102,11 @@ func (m *metrics) getSyncAge() time.Duration {
 }
 
 func (m *metrics) finishSync(err error) {
-	m.syncDuration.Observe(m.getSyncAge().Seconds())
+	duration := m.getSyncAge()
+	m.syncDuration.Observe(duration.Seconds())
+	if m.onSync != nil {
+		m.onSync(duration)
+	}
 	m.syncStartedAt.Store(0)
 	if err != nil {
 		m.syncErrors.Inc()

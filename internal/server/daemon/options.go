@@ -5,6 +5,7 @@ import (
 	"net"
 	"net/netip"
 	"os"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -28,6 +29,8 @@ type Options struct {
 	ReloadListener *net.UnixListener
 	// OnListening, if set, is called once both sockets are served.
 	OnListening func(udpAddress, apiAddress netip.AddrPort)
+	// OnSync, if set, is given the time that each batch took to write and sync.
+	OnSync func(time.Duration)
 	// onDriverStarted, if set, precedes OnListening. It lets a test deliver an answer of the engine.
 	onDriverStarted func(*driver)
 }

@@ -29,11 +29,7 @@ func (c *counters) addUsage(station, stationCount int, usage *history.Usage) {
 	if c.usageByStation == nil {
 		c.usageByStation = make([]history.Usage, stationCount)
 	}
-	sum := &c.usageByStation[station]
-	sum.BytesSent += usage.BytesSent
-	sum.BytesReceived += usage.BytesReceived
-	sum.Syncs += usage.Syncs
-	sum.IsRelay = sum.IsRelay || usage.IsRelay
+	c.usageByStation[station].Add(usage)
 }
 
 func (c *counters) addTraffic(at time.Duration, traffic *history.Traffic) {

@@ -18,7 +18,7 @@ func (g *groupCheck) checkExecution(summary *Decision) {
 		summary.ExecuteSkew = lastExecute - firstExecute
 	}
 	if summary.Go && executedCount > 0 {
-		summary.Wait = max(lastExecute-g.startedAt, 0)
+		summary.Wait, summary.Progress = max(lastExecute-g.startedAt, 0), g.measureProgress()
 	}
 	if firstGo, _ := g.findTimeRange((*memberCheck).getGoTime); firstGo != never && g.plan.rounds > 0 {
 		summary.Exposure = max(g.executeAt-firstGo, 0)

@@ -103,6 +103,8 @@ type Decision struct {
 	// Exposure is from the first member's GO to execute_at, and ConfirmLatency from there until all know
 	// that all switched. Wait is from submission to the last execute, with Go. Each is NotMeasured where it does not apply.
 	ExecuteSkew, VetoLatency, ReleaseLatency, Exposure, ConfirmLatency, Wait time.Duration
+	// Progress is empty unless Wait is measured.
+	Progress []GroupProgress
 }
 
 // NotMeasured marks a duration that does not apply to a decision.

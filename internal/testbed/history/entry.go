@@ -224,8 +224,24 @@ type Usage struct {
 	BytesSent     uint64 `json:"bytes_sent,omitempty"`
 	BytesReceived uint64 `json:"bytes_received,omitempty"`
 	Syncs         uint64 `json:"syncs,omitempty"`
+	// CPUTime, RunQueueTime and SyncTime are measured on real processes only. They are the times for which the
+	// station's threads ran, waited for a core, and wrote and synced batches.
+	CPUTime      time.Duration `json:"cpu_ns,omitempty"`
+	RunQueueTime time.Duration `json:"run_queue_ns,omitempty"`
+	SyncTime     time.Duration `json:"sync_ns,omitempty"`
 	// IsRelay is the station's role when the load started.
 	IsRelay bool `json:"relay,omitempty"`
+}
+
+// Add adds the counts of other to u.
+func (u *Usage) Add(other *Usage) {
+	u.BytesSent += other.BytesSent
+	u.BytesReceived += other.BytesReceived
+	u.Syncs += other.Syncs
+	u.CPUTime += other.CPUTime
+	u.RunQueueTime += other.RunQueueTime
+	u.SyncTime += other.SyncTime
+	u.IsRelay = u.IsRelay || other.IsRelay
 }
 
 // Health is the state of the test machine since the previous Health of the same part.

@@ -131,7 +131,7 @@ func TestReadRejectsInvalidInput(t *testing.T) {
 		"the history is empty":           "",
 		"line 1: not a history entry":    "name: storm",
 		"line 1: the first entry":        lines[1],
-		"history version is 5":           strings.Replace(text, `"version":4`, `"version":5`, 1),
+		"history version is 6":           strings.Replace(text, `"version":5`, `"version":6`, 1),
 		"line 2: not a history entry":    lines[0] + "{\n" + lines[1],
 		"unknown entry kind":             lines[0] + `{"k":"other"}`,
 		"station index 3 is outside":     lines[0] + `{"k":"ready","s":3}`,

@@ -8,7 +8,7 @@ import (
 )
 
 // Version is the version of the file format that is written. Every earlier one can be read.
-const Version = 4
+const Version = 5
 
 // line is the JSON form of an Entry. The keys that occur millions of times are short.
 type line struct {

@@ -6,6 +6,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/pelham-grid/gonogo/internal/base/clock"
 )
 
@@ -34,6 +36,20 @@ func TestMissingBundlesAreCountedAndReorderedOnesAreNot(t *testing.T) {
 	if count := peer.getMissingCount(); count != 3 {
 		t.Errorf("missing count is %d, expected 3", count)
 	}
+}
+
+func TestPlacementSpreadsAHotspotOverTheHosts(t *testing.T) {
+	const hostCount = 5
+	world := newTestWorld(t, 2000, 100, "load.rate=5000", "load.hotspot.area=0.15", "load.hotspot.share=0.9")
+	placement, err := NewPlacement(world, hostCount)
+	require.NoError(t, err)
+	memberCounts := make([]int, hostCount)
+	for _, decision := range world.Decisions {
+		for _, member := range decision.Members {
+			memberCounts[placement.StationHosts[member]]++
+		}
+	}
+	require.Less(t, float64(slices.Max(memberCounts)), 1.1*float64(slices.Min(memberCounts)), "memberships by host: %v", memberCounts)
 }
 
 func TestPlacementKeepsEachTowerOnOneHostAndUsesEveryHost(t *testing.T) {

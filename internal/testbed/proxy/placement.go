@@ -2,6 +2,7 @@ package proxy
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/pelham-grid/gonogo/internal/testbed/scenario"
 )
@@ -31,9 +32,9 @@ func NewPlacement(world *scenario.World, hostCount int) (*Placement, error) {
 	}
 	placement := &Placement{hostCount, make([]int, len(world.Stations)), make([]int, len(world.Stations))}
 	getFirstHost := func(tower int) int { return tower * hostCount / len(world.Towers) }
-	for towerIndex, tower := range world.Towers {
-		linkHost := getFirstHost(towerIndex)
-		firstHost, rangeLength := linkHost, max(1, getFirstHost(towerIndex+1)-linkHost)
+	for rank, towerIndex := range orderTowers(world, hostCount) {
+		tower, linkHost := &world.Towers[towerIndex], getFirstHost(rank)
+		firstHost, rangeLength := linkHost, max(1, getFirstHost(rank+1)-linkHost)
 		if rangeLength >= minHostsForDedicatedProxy {
 			firstHost, rangeLength = firstHost+1, rangeLength-1
 		}
@@ -47,6 +48,35 @@ func NewPlacement(world *scenario.World, hostCount int) (*Placement, error) {
 		placement.StationHosts[station], placement.LinkHosts[station] = host, host
 	}
 	return placement, nil
+}
+
+// orderTowers returns the tower indexes in an order whose equal parts, one for each host, have about equal numbers of
+// memberships in the scenario's decisions. In index order a hotspot would fall on one or two hosts.
+func orderTowers(world *scenario.World, hostCount int) []int {
+	loads, byLoad := make([]int, len(world.Towers)), make([]int, len(world.Towers))
+	for index := range world.Decisions {
+		for _, member := range world.Decisions[index].Members {
+			loads[world.Stations[member].Tower]++
+		}
+	}
+	// freeRanks holds, by host, the positions in the result that have no tower yet.
+	freeRanks, hostLoads, order := make([][]int, hostCount), make([]int, hostCount), make([]int, len(world.Towers))
+	for index := range byLoad {
+		host := index * hostCount / len(world.Towers)
+		byLoad[index], freeRanks[host] = index, append(freeRanks[host], index)
+	}
+	slices.SortStableFunc(byLoad, func(a, b int) int { return loads[b] - loads[a] })
+	for _, tower := range byLoad {
+		selected := -1
+		for host, ranks := range freeRanks {
+			if len(ranks) > 0 && (selected < 0 || hostLoads[host] < hostLoads[selected]) {
+				selected = host
+			}
+		}
+		order[freeRanks[selected][0]], freeRanks[selected] = tower, freeRanks[selected][1:]
+		hostLoads[selected] += loads[tower]
+	}
+	return order
 }
 
 // GetStations returns the indexes of the stations whose processes run on host.

@@ -42,6 +42,7 @@ func New(result *check.Result) *Report {
 	r.countDecisions(result)
 	r.computeGoRates(result)
 	r.computePercentiles(result)
+	r.computeMilestones(result)
 	r.computeCalibration(result)
 	r.countTraffic(result)
 	r.computeUsage(result)
@@ -282,14 +283,18 @@ func (r *Report) computeUsage(result *check.Result) {
 			// A station whose host was lost has no usage in the history.
 			if usage := &result.UsageByStation[index]; *usage != (history.Usage{}) && isIncluded(usage, &result.Header.Stations[index]) {
 				stationCount++
-				sum.BytesSent, sum.BytesReceived, sum.Syncs = sum.BytesSent+usage.BytesSent, sum.BytesReceived+usage.BytesReceived, sum.Syncs+usage.Syncs
+				sum.Add(usage)
 			}
 		}
 		if stationCount == 0 {
 			return nil
 		}
 		toRate := func(count uint64) float64 { return divide(float64(count), float64(stationCount)*r.DurationS) }
-		return &Usage{stationCount, toRate(sum.BytesSent), toRate(sum.BytesReceived), toRate(sum.Syncs)}
+		toShare := func(total time.Duration) float64 { return divide(total.Seconds(), float64(stationCount)*r.DurationS) }
+		return &Usage{
+			stationCount, toRate(sum.BytesSent), toRate(sum.BytesReceived), toRate(sum.Syncs),
+			toShare(sum.CPUTime), toShare(sum.RunQueueTime), toShare(sum.SyncTime),
+		}
 	}
 	r.MemberUsage = computeMean(func(usage *history.Usage, station *history.Station) bool {
 		return !usage.IsRelay && station.Tower != ""

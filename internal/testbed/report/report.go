@@ -85,15 +85,16 @@ type Report struct {
 	RepeatedExecutes      int     `json:"repeated_executes"`
 	ExecuteSkewP99Ms      float64 `json:"execute_skew_p99_ms"`
 
-	MaxSplitBound    float64    `json:"max_split_bound"`
-	MedianSplitBound float64    `json:"median_split_bound"`
-	DeadlineP50S     float64    `json:"deadline_p50_s"`
-	DeadlineP99S     float64    `json:"deadline_p99_s"`
-	WaitMeanS        float64    `json:"wait_mean_s"`
-	WaitP99S         float64    `json:"wait_p99_s"`
-	MeanPredictedGo  float64    `json:"mean_predicted_go"`
-	Prediction       Prediction `json:"prediction"`
-	ShortVoteWindows int        `json:"short_vote_windows"`
+	MaxSplitBound    float64     `json:"max_split_bound"`
+	MedianSplitBound float64     `json:"median_split_bound"`
+	DeadlineP50S     float64     `json:"deadline_p50_s"`
+	DeadlineP99S     float64     `json:"deadline_p99_s"`
+	WaitMeanS        float64     `json:"wait_mean_s"`
+	WaitP99S         float64     `json:"wait_p99_s"`
+	MeanPredictedGo  float64     `json:"mean_predicted_go"`
+	Prediction       Prediction  `json:"prediction"`
+	Milestones       []Milestone `json:"milestones"`
+	ShortVoteWindows int         `json:"short_vote_windows"`
 
 	BusyP99Ms   float64 `json:"busy_p99_ms"`
 	VetoCount   int     `json:"vetoes"`
@@ -163,6 +164,10 @@ type Usage struct {
 	BytesSentPerSecond     float64 `json:"bytes_sent_per_second"`
 	BytesReceivedPerSecond float64 `json:"bytes_received_per_second"`
 	SyncsPerSecond         float64 `json:"syncs_per_second"`
+	// CPUShare, RunQueueShare and SyncShare are the times of history.Usage as shares of the load's duration.
+	CPUShare      float64 `json:"cpu_share,omitempty"`
+	RunQueueShare float64 `json:"run_queue_share,omitempty"`
+	SyncShare     float64 `json:"sync_share,omitempty"`
 }
 
 // Machine says how far the test machines, and not the modelled network, shaped the run.

@@ -189,11 +189,33 @@ func TestUsageIsSeparateForMembersAndRelays(t *testing.T) {
 	newUsage := func(station int, usage history.Usage) history.Entry {
 		return history.Entry{Kind: history.KindUsage, Station: station, Usage: &usage}
 	}
-	r := computeReport(t, header, newUsage(0, history.Usage{BytesSent: 600, Syncs: 60}), newUsage(1, history.Usage{BytesReceived: 240, Syncs: 120}),
+	r := computeReport(t, header, newUsage(0, history.Usage{BytesSent: 600, Syncs: 60, CPUTime: 3 * time.Second, RunQueueTime: 6 * time.Second, SyncTime: 12 * time.Second}), newUsage(1, history.Usage{BytesReceived: 240, Syncs: 120}),
 		newUsage(2, history.Usage{Syncs: 360, IsRelay: true}), newUsage(2, history.Usage{BytesSent: 6000}), newUsage(3, history.Usage{BytesSent: 6000, IsRelay: true}))
-	require.Equal(t, report.Usage{Stations: 2, BytesSentPerSecond: 5, BytesReceivedPerSecond: 2, SyncsPerSecond: 1.5}, *r.MemberUsage, "member usage")
+	require.Equal(t, report.Usage{Stations: 2, BytesSentPerSecond: 5, BytesReceivedPerSecond: 2, SyncsPerSecond: 1.5, CPUShare: 0.025, RunQueueShare: 0.05, SyncShare: 0.1}, *r.MemberUsage, "member usage")
 	require.Equal(t, report.Usage{Stations: 2, BytesSentPerSecond: 100, SyncsPerSecond: 3}, *r.RelayUsage, "relay usage")
 	require.EqualValues(t, 3, r.SyncsPerStationSecond, "syncs per station and second")
+}
+
+func TestMilestonesArePercentilesOverMembersAndDecisions(t *testing.T) {
+	members := []int{0, 1, 2, 3, 4, 5, 6, 7, 8, 9}
+	var entries []history.Entry
+	for request := 1; request <= 3; request++ {
+		for _, entry := range (historytest.Decision{Request: request, Members: members}).NewRun(len(members)) {
+			if entry.Event == decision.EventDecided {
+				entry.Time += time.Duration(request*entry.Station) * 100 * time.Millisecond
+			}
+			if entry.Event != decision.EventCompleted || request > 1 || entry.Station > 0 {
+				entries = append(entries, entry)
+			}
+		}
+	}
+	r := computeReport(t, historytest.NewHeader(len(members)), entries...)
+	require.Equal(t, report.Milestone{
+		Name: check.MilestoneDecided, Decisions: 3,
+		Half: report.Percentiles{P50S: 10.8, P99S: 11.2}, P90: report.Percentiles{P50S: 11.6, P99S: 12.4}, All: report.Percentiles{P50S: 11.8, P99S: 12.7},
+	}, r.Milestones[2])
+	require.Equal(t, 3, r.Milestones[1].Decisions, "decisions in which every member voted")
+	require.Equal(t, 2, r.Milestones[4].Decisions, "decisions that every member saw completed")
 }
 
 func TestDecisionsOfAFailedHostCountAgainstTheGoRate(t *testing.T) {

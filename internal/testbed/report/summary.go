@@ -133,6 +133,9 @@ func (r *Report) listRows() []row {
 		if usage != nil {
 			add(label, "%.2f kB/s sent, %.2f kB/s received, %.1f syncs/s (mean of %s)",
 				usage.BytesSentPerSecond/1000, usage.BytesReceivedPerSecond/1000, usage.SyncsPerSecond, formatPlural(usage.Stations, "station"))
+			if usage.CPUShare > 0 {
+				add("", "in each second %.1f ms of CPU, %.1f ms waiting for a core, %.1f ms in syncs", 1000*usage.CPUShare, 1000*usage.RunQueueShare, 1000*usage.SyncShare)
+			}
 		}
 	}
 	addUsage("A member", r.MemberUsage)

@@ -17,8 +17,9 @@ type faultSlot struct {
 	diskFullCount  atomic.Int32
 	// addedSyncTime is the mean time by which each sync is prolonged.
 	addedSyncTime atomic.Int64
-	// syncCount is written by the station.
+	// syncCount and syncTime are written by the station.
 	syncCount atomic.Uint64
+	syncTime  atomic.Int64
 }
 
 // faultTable is a file of faultSlots, by station index, that the runner and its stations map into

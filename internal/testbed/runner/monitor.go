@@ -96,6 +96,10 @@ func (m *monitor) takeUsage() []history.Usage {
 		usage.BytesSent, usage.BytesReceived = m.run.proxy.TakeStationBytes(index)
 		if station != nil {
 			usage.Syncs, usage.IsRelay = station.faults.syncCount.Swap(0), station.isRelay.Load()
+			usage.SyncTime = time.Duration(station.faults.syncTime.Swap(0))
+			if process := station.getProcess(); process != nil {
+				usage.CPUTime, usage.RunQueueTime = process.takeSchedulerTimes()
+			}
 		}
 	}
 	return usages

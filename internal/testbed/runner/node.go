@@ -36,6 +36,7 @@ func RunNode(configPath, faultTablePath string, station int) error {
 	return daemon.Run(context.Background(), config, daemon.Options{
 		Signals: signals,
 		Clock:   slot.readClock,
+		OnSync:  func(duration time.Duration) { slot.syncTime.Add(int64(duration)) },
 		FS:      errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(slot.injectDiskFault)),
 	})
 }

@@ -13,6 +13,8 @@ import (
 	"sync/atomic"
 	"syscall"
 	"time"
+
+	"github.com/prometheus/procfs"
 )
 
 // nodeNiceness is added to the runner's own, so that on a saturated machine the proxy and the
@@ -27,6 +29,8 @@ type process struct {
 	// isExitExpected is set before the runner sends a signal that ends the process.
 	isExitExpected atomic.Bool
 	isDraining     atomic.Bool
+	// takenCPUTime and takenRunQueueTime are the totals at the last takeSchedulerTimes.
+	takenCPUTime, takenRunQueueTime time.Duration
 }
 
 // spawnRequests feeds a few threads that never exit. The kernel sends the parent-death signal
@@ -102,4 +106,21 @@ func (p *process) waitUntilStopped(ctx context.Context) {
 			return
 		}
 	}
+}
+
+// takeSchedulerTimes returns for how long the threads have run, and waited for a core, since the previous call.
+// It is not safe for concurrent use.
+func (p *process) takeSchedulerTimes() (cpuTime, runQueueTime time.Duration) {
+	threads, err := procfs.AllThreads(p.command.Process.Pid)
+	if err != nil || p.hasExited() {
+		return 0, 0
+	}
+	for _, thread := range threads {
+		if stat, err := thread.Schedstat(); err == nil {
+			cpuTime, runQueueTime = cpuTime+time.Duration(stat.RunningNanoseconds), runQueueTime+time.Duration(stat.WaitingNanoseconds)
+		}
+	}
+	cpuTime, p.takenCPUTime = cpuTime-p.takenCPUTime, cpuTime
+	runQueueTime, p.takenRunQueueTime = runQueueTime-p.takenRunQueueTime, runQueueTime
+	return max(cpuTime, 0), max(runQueueTime, 0)
 }

@@ -188,7 +188,7 @@ func TestControllerFaultsOnRealProcessesRaiseAlarms(t *testing.T) {
 	r := checkHistory(t, collector)
 	require.Equal(t, len(world.Decisions), r.Admitted, "admitted decisions")
 	require.Equal(t, []int{1, 1, 1, 2}, []int{r.ExecutionSplits, r.SwitchFailures, r.Completed, r.GoCounts.All.Go}, "execution splits, switch failures, completed and GO")
-	if r.SyncsPerStationSecond == 0 || r.RelayUsage.BytesSentPerSecond == 0 {
+	if r.SyncsPerStationSecond == 0 || r.RelayUsage.BytesSentPerSecond == 0 || r.RelayUsage.CPUShare == 0 || r.RelayUsage.SyncShare == 0 {
 		t.Errorf("%g syncs a second and a relay usage of %+v, expected some of each", r.SyncsPerStationSecond, r.RelayUsage)
 	}
 }
