@@ -105,12 +105,6 @@ func (r *Record) MarkConflictingResult(refused Result) (changed bool) {
 	return changed
 }
 
-// VoidsRetries reports whether this station's own GO, a controller or an operator contradicts any proof that the decision switched nothing.
-func (r *Record) VoidsRetries() bool {
-	isReported := r.Result == ResultSwitched || r.HasConflictingResult || r.Switched|r.Conflicting != 0
-	return !r.Spec.Test && (r.Outcome == protocol.OutcomeGo && r.Result != ResultFailed || isReported || r.Resolution.HasSwitched())
-}
-
 // CountOwnResult adds the station self to the set that Result names. It requires GO, which other members infer from both sets.
 func (r *Record) CountOwnResult(self fleet.StationID) {
 	index, _ := r.Spec.FindMember(self)

@@ -11,16 +11,12 @@ import (
 	"github.com/pelham-grid/gonogo/internal/domain/protocol"
 )
 
-// An action is a request with its repeats and retries, and each of its decisions is an attempt. A member
-// recognizes the attempts of one action by their tags: repeats share the tag of their idempotency key,
-// and a retry also has the tag of the action's first attempt.
-
 // keyFlag marks an ID whose last IDRandomBytes are a digest of its idempotency key. Every member then
 // knows the key well enough to recognize a repeat, at no cost in bytes.
 const keyFlag = 0x80
 
 // Tag is a station ID and the last IDRandomBytes of a decision ID. The station is the initiator, or zero
-// for a key that was used at a control centre. A request tag is instead a digest: see buildRequestTag.
+// for a key that was used at a control centre.
 type Tag [3 + IDRandomBytes]byte
 
 // String starts with a letter, so that a spreadsheet never reads it as a number.
@@ -67,64 +63,19 @@ func (s *Spec) GetOwnTag() Tag {
 	return s.ID.buildTag(s.ID.Initiator())
 }
 
-// ListOwnTags is GetOwnTag, with a second tag for KeyScopeBoth, and the tag that a decision with a key
-// shares with its repeats at any node.
-func (s *Spec) ListOwnTags() []Tag {
-	tags := []Tag{s.GetOwnTag()}
-	if s.KeyScope == KeyScopeBoth {
-		tags = append(tags, s.ID.buildTag(0))
-	}
-	if s.ID.HasKey() {
-		tags = append(tags, s.buildRequestTag(tags[0]))
-	}
-	return tags
+// NewKeyTag returns the own tag of a decision that initiator opens with key in scope.
+func NewKeyTag(key string, scope KeyScope, initiator fleet.StationID) Tag {
+	return (&Spec{ID: NewID(time.Time{}, initiator, DeriveIDSuffix(key, [IDRandomBytes]byte{})), KeyScope: scope}).GetOwnTag()
 }
 
-// GetActionTag returns the own tag of the action's first attempt. A retry of disk format 2 has that of
-// the previous attempt instead.
-func (s *Spec) GetActionTag() Tag {
-	if s.RetryOf.IsZero() {
-		return s.GetOwnTag()
+// GetFormat1Tag finds the GO decisions of disk format 1 with the action text and group of s, at the members that lack their keys.
+func (s *Spec) GetFormat1Tag() Tag {
+	encoded := strconv.AppendBool(codec.AppendBytes(make([]byte, IDRandomBytes), []byte(s.Action)), s.Test)
+	for _, member := range s.Members {
+		encoded = binary.AppendUvarint(encoded, uint64(member))
 	}
-	return cmp.Or(s.InheritedTag, s.RetryOf.buildTag(s.RetryOf.Initiator()))
-}
-
-// ListTags returns the tags under which a member must find the decision.
-func (s *Spec) ListTags() []Tag {
-	switch tags, actionTag := s.ListOwnTags(), s.GetActionTag(); {
-	case s.RetryOf.IsZero():
-		return tags
-	case actionTag.hasKey():
-		// The last tag links the retries of two first attempts that one key opened at different nodes.
-		return append(tags, actionTag, s.buildRequestTag(actionTag))
-	default:
-		return append(tags, actionTag)
-	}
-}
-
-// SetRetryOf makes s the attempt that follows previous.
-func (s *Spec) SetRetryOf(previous *Spec) {
-	s.RetryOf, s.InheritedTag = previous.ID, Tag{}
-	if tag := previous.GetActionTag(); tag != s.GetActionTag() {
-		s.InheritedTag = tag
-	}
-	// The subtraction keeps a rounding error in the sum from adding a whole step.
-	s.PriorBound = math.Ceil(previous.TotalSplitBound()*BoundSteps-1e-6) / BoundSteps
-}
-
-// HasTagFields reports whether CodeTagFields has more than zeros to code.
-func (s *Spec) HasTagFields() bool { return s.KeyScope != KeyScopeInitiator || s.InheritedTag != Tag{} }
-
-// CodeTagFields codes KeyScope and InheritedTag, as stations and centres store them.
-func (s *Spec) CodeTagFields(c *codec.Coder) {
-	hasScope, hasTag := s.KeyScope != KeyScopeInitiator, s.InheritedTag != Tag{}
-	c.Flags(&hasScope, &hasTag)
-	if hasScope {
-		codec.Unsigned(c, &s.KeyScope, uint64(KeyScopeBoth))
-	}
-	if hasTag {
-		c.Fixed(s.InheritedTag[:])
-	}
+	digest := sha256.Sum256(encoded)
+	return Tag(digest[:])
 }
 
 // MaySwitch reports whether the decision has switched equipment or still may, for all that v proves.

@@ -104,12 +104,8 @@ type Record struct {
 	HeldUpBy protocol.MemberSet
 	// Note is the reason that the member in HeldUpBy gave for its NO or its cancellation.
 	Note string
-	// OpenedBy is set at the initiator only, and CancelledBy at the member that cancelled. Both are token names.
+	// OpenedBy is set at the initiator only, and CancelledBy at a member that has saved a cancellation. Both are token names.
 	OpenedBy, CancelledBy string
-	// Cancellations has the latest cancellations of the decision, open or ended, earliest first.
-	Cancellations []HeldCancellation
-	// CancelledAt is zero without a cancellation. Each new one raises it, at least to its own time.
-	CancelledAt time.Time
 	// VotedAt and ResultAt are when this station's controller voted and reported, in whole milliseconds, or zero.
 	VotedAt, ResultAt time.Time
 	// Result is the report of this station's controller.
@@ -147,8 +143,6 @@ type Record struct {
 	// Abstained is the members without GO whose outcome rests only on what a restart found on their disk, which a
 	// rollback can have lowered. FarBelowThreshold is those of them that found no YES, or a level below K-1.
 	Abstained, FarBelowThreshold protocol.MemberSet
-	// Retries lists attempts of this action that leave this station out, and whose members have asked it to save them.
-	Retries []Attempt
 	// IdempotencyKey and RequestDigest are set at the initiator only, and the key only for KeyScopeInitiator.
 	IdempotencyKey string
 	RequestDigest  uint64
@@ -158,6 +152,16 @@ type Record struct {
 	// Finished means that the station has no work left on the decision. Unfinished records are
 	// handed to the engine at start.
 	Finished bool
+}
+
+// MarkCancelled shows cancellation in a record that has no GO. CancelledBy names only the first caller, and the note of a veto stays.
+func (r *Record) MarkCancelled(cancellation *ActionCancellation) (isChanged bool) {
+	previousCaller, previousNote := r.CancelledBy, r.Note
+	r.CancelledBy = cmp.Or(r.CancelledBy, cancellation.Caller)
+	if r.Reason != ReasonVetoed {
+		r.Note = cmp.Or(r.Note, cancellation.Note)
+	}
+	return r.CancelledBy != previousCaller || r.Note != previousNote
 }
 
 // LevelUpdate raises Record.Level of a stored, unfinished record.
@@ -193,6 +197,14 @@ const (
 	DiskOriginFirstBoot
 	DiskOriginReplacement
 )
+
+// DiskLoss describes the decisions within retention that a disk may lack. The zero value means none.
+type DiskLoss struct {
+	// Until is the latest creation time of such a decision.
+	Until time.Time
+	// IsReplacement is false if nothing distinguishes the loss from the station's first boot.
+	IsReplacement bool
+}
 
 // Batch is one atomic write, followed by one sync. A decision appears at most once in it.
 type Batch struct {
@@ -234,9 +246,10 @@ type Recovered struct {
 // Archive is read access to stored records. A read may return a write whose sync has not completed,
 // so the engine reads only decisions that it does not hold in memory.
 type Archive interface {
+	ActionArchive
 	FindRecord(id ID) (record Record, found bool, err error)
 	FindIdempotencyKey(key string) (id ID, found bool, err error)
-	// ListTagged returns the IDs of the records with tag among their Spec.ListTags, in increasing order.
+	// ListTagged returns the IDs of the records that are indexed under tag, in increasing order.
 	ListTagged(tag Tag) ([]ID, error)
 	// ScanRecords visits records with IDs at or above from, in order, until visit returns false.
 	ScanRecords(from ID, visit func(Record) bool) error

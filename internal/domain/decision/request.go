@@ -68,32 +68,20 @@ type Request struct {
 	MinGo *float64
 	// RetryOf is the previous attempt at the same action, or zero.
 	RetryOf ID
-	// ArrivedAt, unless zero, is the time.Now at which the request reached this process's socket. The node derives ReceivedAt from it.
-	ArrivedAt time.Time
-	// ReceivedAt is when the node that the caller asked got the request. Zero means now.
-	ReceivedAt time.Time
-	// HasCentreTime means that ReceivedAt is by a centre's clock, so it cannot be compared with the station's own times.
-	HasCentreTime bool
+	// AfterCancellations names the cancellations that a retry overrides, beside those of RetryOf.
+	AfterCancellations []CancellationID
 	// OpenedBy names the caller's token.
 	OpenedBy       string
 	Test           bool
 	IdempotencyKey string
 	KeyScope       KeyScope
-	// KeyUse does not reach a member through a centre.
 	KeyUse KeyUse
-	// IsLookup asks only for the decision that IdempotencyKey has already opened.
-	IsLookup bool
 	// HasMismatchedNames means that the caller's fleet file gives Members other names, so no decision may be opened.
 	HasMismatchedNames bool
 }
 
-// NeedsKeyQuorum reports whether refusal may be returned only once a quorum of the members has denied an earlier decision
-// of the key. A CodeBusy waits for that only at the caller's request, because it must be prompt.
-func (r *Request) NeedsKeyQuorum(refusal error) bool {
-	code := GetErrorCode(refusal)
-	return r.IdempotencyKey != "" && !r.Test && r.KeyUse != KeyUseFirst &&
-		(code == CodeInvalid || code == CodeInfeasible || code == CodeBusy && r.KeyUse == KeyUseRepeat)
-}
+// MayBeRepeat reports whether an earlier send of the request may have opened a decision.
+func (r *Request) MayBeRepeat() bool { return r.IdempotencyKey != "" && r.KeyUse != KeyUseFirst }
 
 // Plan is one trade-off between deadline and risk.
 type Plan struct {
@@ -119,10 +107,3 @@ type PlanTable struct {
 	Alternatives []Plan
 }
 
-// GetAge returns the time since ArrivedAt, or zero.
-func (r *Request) GetAge() time.Duration {
-	if r.ArrivedAt.IsZero() {
-		return 0
-	}
-	return time.Since(r.ArrivedAt)
-}

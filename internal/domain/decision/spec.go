@@ -50,17 +50,7 @@ type Spec struct {
 	RetryOf ID
 	// Lineage is zero in a first attempt. See GetLineage.
 	Lineage Lineage
-	// InheritedTag is the action tag of a retry, or zero if the ID in RetryOf implies it.
-	InheritedTag Tag
-	KeyScope     KeyScope
-	// FollowsRefusal means that the initiator has refused an earlier decision of the same key, which left the key free.
-	// Only the vote needs it, so it is not stored.
-	FollowsRefusal bool
-	// RequestedRetry has the earliest time at which the request for a caller's retry can have arrived, by any member's
-	// clock, and in the position of the initiator a digest of the cancellations since then that precede the request.
-	// An automatic retry has both of these and the ID's suffix of the caller's retry that it descends from, or zero if it
-	// descends from a first attempt or its initiator does not know. It is stored, but of all messages only an invitation carries it.
-	RequestedRetry ID
+	KeyScope KeyScope
 	// PriorBound is the sum of the split bounds of the previous attempts, rounded up to a multiple of
 	// 1/BoundSteps and at most 1.
 	PriorBound float64

@@ -27,6 +27,44 @@ const (
 
 var errInvalidSpec = errors.New("decision spec is out of range")
 
+// MaxLinkBytes limits the result of EncodeLinks, with room for later fields.
+const MaxLinkBytes = 1024
+
+func (s *Spec) hasLinks() bool {
+	return !s.RetryOf.IsZero() || !s.Lineage.IsZero() || s.KeyScope != KeyScopeInitiator
+}
+
+// EncodeLinks returns the fields that link a decision to the other attempts of its action.
+func (s *Spec) EncodeLinks() []byte {
+	var encoder codec.Coder
+	s.codeLinks(&encoder)
+	return encoder.Output
+}
+
+// DecodeLinks reads the result of EncodeLinks, and ignores the fields that a later version appends.
+func (s *Spec) DecodeLinks(encoded []byte) error {
+	decoder := codec.NewDecoder(encoded)
+	s.codeLinks(decoder)
+	return decoder.FinishPrefix()
+}
+
+func (s *Spec) codeLinks(c *codec.Coder) {
+	isRetry, hasLineage := !s.RetryOf.IsZero(), !s.Lineage.IsZero()
+	c.Flags(&isRetry, &hasLineage)
+	codec.Unsigned(c, &s.KeyScope, uint64(KeyScopeBoth))
+	if isRetry {
+		steps := uint64(math.Round(s.PriorBound * BoundSteps))
+		c.Fixed(s.RetryOf[:])
+		if codec.Unsigned(c, &steps, BoundSteps); c.IsDecoding() {
+			s.PriorBound = float64(steps) / BoundSteps
+		}
+		c.Require(!s.RetryOf.IsZero())
+	}
+	if hasLineage {
+		s.Lineage.Code(c)
+	}
+}
+
 // AppendBody appends the canonical encoding of everything but the ID. The wire format embeds it,
 // and a threshold's seal is bound to it.
 func (s *Spec) AppendBody(out []byte) []byte {
@@ -34,12 +72,10 @@ func (s *Spec) AppendBody(out []byte) []byte {
 	if s.Test {
 		header |= flagTest
 	}
-	if s.RetryOf.IsZero() && !s.HasTagFields() {
-		out = binary.AppendUvarint(out, header)
+	if s.hasLinks() {
+		out = codec.AppendBytes(binary.AppendUvarint(out, header|flagLinks), s.EncodeLinks())
 	} else {
-		out = append(binary.AppendUvarint(out, header|flagLinks), s.RetryOf[:]...)
-		out = binary.AppendUvarint(out, uint64(math.Round(s.PriorBound*BoundSteps)))
-		out = append(append(out, s.InheritedTag[:]...), byte(s.KeyScope))
+		out = binary.AppendUvarint(out, header)
 	}
 	for _, span := range [...]time.Duration{s.VoteBy, s.SettleAt - s.VoteBy, s.CloseAt - s.SettleAt, s.Deadline - s.CloseAt, s.CommitAt, s.CutoffSpan} {
 		out = binary.AppendUvarint(out, uint64(span.Milliseconds()))
@@ -61,11 +97,8 @@ func ReadSpec(reader *codec.Reader, id ID) Spec {
 	}
 	header := reader.ReadUvarint(protocol.MaxRounds<<flagBits | flagTest | flagLinks)
 	spec := Spec{ID: id, Rounds: int(header >> flagBits), Test: header&flagTest != 0}
-	if header&flagLinks != 0 {
-		spec.RetryOf = ID(reader.ReadFixed(len(ID{})))
-		spec.PriorBound = float64(reader.ReadUvarint(BoundSteps)) / BoundSteps
-		spec.InheritedTag = Tag(reader.ReadFixed(len(Tag{})))
-		spec.KeyScope = KeyScope(reader.ReadUvarint(uint64(KeyScopeBoth)))
+	if header&flagLinks != 0 && spec.DecodeLinks(reader.ReadBytes(MaxLinkBytes)) != nil {
+		reader.Fail(errInvalidSpec)
 	}
 	spec.VoteBy = readSpan()
 	spec.SettleAt = spec.VoteBy + readSpan()
@@ -80,7 +113,7 @@ func ReadSpec(reader *codec.Reader, id ID) Spec {
 		spec.Members[i] = previous
 	}
 	spec.Action = string(reader.ReadBytes(MaxActionBytes))
-	if !spec.IsValid() || header&flagLinks != 0 && spec.RetryOf.IsZero() && !spec.HasTagFields() {
+	if !spec.IsValid() || header&flagLinks != 0 && !spec.hasLinks() {
 		reader.Fail(errInvalidSpec)
 	}
 	return spec

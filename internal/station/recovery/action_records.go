@@ -9,92 +9,168 @@ import (
 	"github.com/pelham-grid/gonogo/internal/domain/protocol"
 )
 
-// getLatest returns stored with the changes that are not on disk yet.
-func (r *Reconciler) getLatest(stored *decision.Record) *decision.Record {
-	if e := r.entries[stored.Spec.ID]; e != nil {
-		return new(e.latest)
-	}
-	for _, live := range r.host.ListLiveTagged(stored.Spec.GetOwnTag()) {
-		if live.Spec.ID == stored.Spec.ID {
-			return live
-		}
-	}
-	return stored
+// This file has what the engine needs of the records for the rules of actions.
+
+// StoredAction is what the disk holds of one action.
+type StoredAction struct {
+	State action.State
+	// Records may include writes whose sync has not completed.
+	Records []*decision.Record
 }
 
-// ListActionRecords returns the latest state of the attempts that have one of tags or ids, and of those that a tag or
-// retry_of links to them, oldest first. Only its ID finds a refused decision.
-func (r *Reconciler) ListActionRecords(tags []decision.Tag, ids []decision.ID) ([]*decision.Record, error) {
-	return decision.CollectAttempts(tags, ids, decision.AttemptSource[decision.Record]{
-		ListTagged: r.listAttempts,
-		Find: func(id decision.ID) (*decision.Record, error) {
-			record, err := r.loadRecord(id)
-			if record == nil {
-				return nil, err
-			}
-			return r.getLatest(record), nil
-		},
-		ListLinks: func(record *decision.Record) []decision.Attempt {
-			return append([]decision.Attempt{decision.NewAttempt(&record.Spec)}, record.Retries...)
-		},
+// LoadAction reads an action once for each value of loadID. loadExtra, unless nil, runs with the read and adds to the state.
+func (r *Reconciler) LoadAction(id decision.ActionID, loadID uint64, loadExtra func(decision.ActionID) (action.State, error)) (StoredAction, error) {
+	return loadResult(r, query{kind: queryAction, serial: loadID}, func(archive decision.Archive) (stored StoredAction, err error) {
+		encoded, ids, err := archive.FindAction(id)
+		if err == nil {
+			stored.State, err = action.DecodeState(encoded)
+		}
+		if err == nil {
+			stored.Records, err = fetchRecords(archive, ids)
+		}
+		if loadExtra != nil {
+			extra, extraErr := loadExtra(id)
+			stored.State.Merge(extra)
+			err = errors.Join(err, extraErr)
+		}
+		return stored, err
 	})
 }
 
-// PredatesLoss reports whether the disk may have lost writes since the creation of id.
-func (r *Reconciler) PredatesLoss(id decision.ID) bool { return r.predatesLoss(id) }
+func fetchRecords(archive decision.Archive, ids []decision.ID) (records []*decision.Record, err error) {
+	for index := 0; index < len(ids) && err == nil; index++ {
+		var record *decision.Record
+		if record, err = fetchRecord(archive, ids[index]); record != nil {
+			records = append(records, record)
+		}
+	}
+	return records, err
+}
 
-// SaveRetry adds retry to the record of id, which is not live, and returns decision.ErrPending until that is on disk.
-func (r *Reconciler) SaveRetry(now clock.Now, id decision.ID, retry *decision.Attempt) error {
+// StoredKey is what the disk holds of one idempotency key.
+type StoredKey struct {
+	// BoundID is the result of Archive.FindIdempotencyKey, or zero. Its record is in Records, unless the station lacks it.
+	BoundID decision.ID
+	Records []*decision.Record
+}
+
+// LoadKey reads the decision of key, which may be empty, and the records under tags, once for each value of loadID.
+func (r *Reconciler) LoadKey(key string, tags []decision.Tag, loadID uint64) (StoredKey, error) {
+	return loadResult(r, query{kind: queryKey, serial: loadID}, func(archive decision.Archive) (stored StoredKey, err error) {
+		var ids []decision.ID
+		if key != "" {
+			stored.BoundID, _, err = archive.FindIdempotencyKey(key)
+		}
+		if !stored.BoundID.IsZero() {
+			ids = append(ids, stored.BoundID)
+		}
+		for _, tag := range tags {
+			tagged, listErr := archive.ListTagged(tag)
+			ids, err = append(ids, tagged...), errors.Join(err, listErr)
+		}
+		if slices.SortFunc(ids, decision.CompareIDs); err == nil {
+			stored.Records, err = fetchRecords(archive, slices.Compact(ids))
+		}
+		return stored, err
+	})
+}
+
+// FindRecord returns the latest state of a decision that is not live, or nil. Unlike Get it starts no work.
+func (r *Reconciler) FindRecord(now clock.Now, id decision.ID) (record *decision.Record, isSaved bool, err error) {
+	e, err := r.findEntry(now, id)
+	if e == nil {
+		return nil, false, err
+	}
+	return new(e.latest), e.saved != nil && !e.isDirty && !e.isWriting, nil
+}
+
+// AmendNoGo applies amend to a decision that is not live, once the whole group has NO-GO. amend reports whether it changed
+// the record. isDone means that the result is on disk, or that some member has GO.
+func (r *Reconciler) AmendNoGo(now clock.Now, id decision.ID, amend func(*decision.Record) bool) (isDone bool, err error) {
 	e, err := r.findEntry(now, id)
 	switch {
 	case e == nil:
-		return cmp.Or(err, decision.ErrPending)
-	case e.saved != nil && e.saved.HasRetry(retry.ID):
-		return nil
-	case !e.latest.HasRetry(retry.ID) && r.retainEvidence(now, e):
-		e.latest.AddRetry(retry)
-		if e.isDirty = true; e.latest.Group == protocol.GroupAllNoGo {
-			r.queueWrite(e) // This write before dueAt reveals no threshold.
-		}
-	}
-	return decision.ErrPending
-}
-
-// FetchRecord asks source for a decision that this station has no record of, and reports whether one may still come.
-func (r *Reconciler) FetchRecord(now clock.Now, id decision.ID, source fleet.StationID) bool {
-	if l := r.lookups[id]; l != nil {
-		return !l.isForeign && !r.isExhausted(l)
-	}
-	return !r.isExpired(now, id) && r.addLookupSource(now, id, source)
-}
-
-// FetchAndSaveRecord is FetchRecord that also saves a decision from before the start whose deadline has not passed, so that its
-// tags find it. It must be repeated. The record has only the spec, and the time of its write follows from the caller's query.
-func (r *Reconciler) FetchAndSaveRecord(now clock.Now, id decision.ID, source fleet.StationID) {
-	if r.entries[id] == nil && r.FetchRecord(now, id, source) && r.predatesStart(id) {
-		// A lookup gets no spec before the deadline.
-		answer, _ := r.askMembers(now, inquiry{kind: inquiryID, spec: &decision.Spec{ID: id, Members: []fleet.StationID{source}}})
-		if answer.spec != nil && answer.id == id {
-			r.addFetchedSpec(now, source, &memberState{spec: answer.spec})
-		}
-	}
-	if e := r.entries[id]; e != nil && e.saved == nil && e.isFetched {
+		return false, err
+	case e.saved == nil || e.latest.Group != protocol.GroupAllNoGo:
+		return e.saved != nil && isGroupKnown(e.latest.Group), nil
+	case !amend(&e.latest):
+		return !e.isDirty && !e.isWriting, nil
+	case r.retainEntry(now, e):
+		// The whole group has NO-GO, so a write before dueAt reveals no threshold.
+		e.isDirty = true
 		r.queueWrite(e)
 	}
+	return false, nil
+}
+
+// AddVetoedRecord saves the NO of a station that has no record of the decision, and will not join it.
+func (r *Reconciler) AddVetoedRecord(now clock.Now, record decision.Record) error {
+	record.Vote, record.HeldUpBy = protocol.VoteNo, getMember(&record.Spec, r.config.Self)
+	record.Outcome, record.Group, record.Finished = protocol.OutcomeNoGo, protocol.GroupAllNoGo, true
+	e := r.newEntry(now, record)
+	if e.saved, e.published, e.isDirty = nil, nil, true; !r.retainEntry(now, e) {
+		return newBusyError("reconciled or inspected", maxEntries)
+	}
+	r.queueWrite(e)
+	return nil
+}
+
+// FetchRecord asks source, which holds a decision that includes this station, for the record that this station lacks.
+func (r *Reconciler) FetchRecord(now clock.Now, id decision.ID, source fleet.StationID) {
+	if !r.isExpired(now, id) {
+		r.addLookupSource(now, id, source)
+	}
+}
+
+// RecoverRecord is FetchRecord for a decision whose spec source has just sent.
+func (r *Reconciler) RecoverRecord(now clock.Now, spec *decision.Spec, source fleet.StationID) {
+	id := spec.ID
+	if held, err := r.findEntry(now, id); held != nil || err != nil || r.host.IsLive(id) || r.isExpired(now, id) {
+		return
+	}
+	// The initiator saves a decision before it proposes it, so the disk has lost that write.
+	if id.Initiator() == r.config.Self && r.predatesStart(id) && !r.predatesLoss(id) {
+		r.declareDiskLost(now)
+	}
+	if r.predatesStart(id) {
+		r.addFetchedSpec(now, source, &memberState{spec: spec})
+	} else {
+		// Only the member's state distinguishes a missed proposal from a lost record that a slow clock dates after the start.
+		r.addLookupSource(now, id, source)
+	}
+	r.addListSource(now, source, !r.predatesLoss(id))
 }
 
 // MarkRepeatedSwitch raises the alarm of a conflicting result for a decision with GO that is not live, because another
-// attempt of its action has switched too. The caller has just read its record.
+// attempt of its action has switched too.
 func (r *Reconciler) MarkRepeatedSwitch(now clock.Now, id decision.ID) error {
 	e, err := r.findEntry(now, id)
 	switch {
 	case e == nil:
 		return err
+	case e.latest.Outcome != protocol.OutcomeGo || e.latest.HasConflictingResult || e.latest.Result == decision.ResultFailed || e.latest.Resolution != nil:
 	case !r.retainEvidence(now, e):
 		return newBusyError("reconciled or inspected", maxEvidenceEntries)
+	default:
+		e.setConflictingResult(now)
 	}
-	e.setConflictingResult(now)
 	return nil
+}
+
+// GetDiskLoss describes what the disk may lack.
+func (r *Reconciler) GetDiskLoss(now clock.Now) (loss decision.DiskLoss) {
+	if now.Wall.Sub(r.lostBefore) <= r.config.Retention {
+		loss = decision.DiskLoss{Until: r.lostBefore, IsReplacement: r.hasEarlierDisk}
+	}
+	if r.hasDroppedRecords(now) {
+		loss = decision.DiskLoss{Until: slices.MaxFunc([]time.Time{loss.Until, r.reads.droppedUntil}, time.Time.Compare), IsReplacement: true}
+	}
+	return loss
+}
+
+// MayHaveErasedRecord reports whether the absence of a record of id fails to prove that the station never voted in it.
+func (r *Reconciler) MayHaveErasedRecord(now clock.Now, id decision.ID) bool {
+	return r.predatesLoss(id) || r.isLossTimeProvisional() || r.isExpired(now, id) || !id.CreatedAt().After(r.reads.droppedUntil)
 }
 
 // maxEvidenceEntries leaves room in a full table for what must stop a retry.

@@ -31,21 +31,9 @@ type CentreHistory interface {
 	HasAlarmCause(id decision.ID) bool
 }
 
-// IsCentreRequest reports whether a centre passes a control message to AnswerAtCentre and AnswerActionRequest.
+// IsCentreRequest reports whether a centre passes a control message to AnswerAtCentre.
 func IsCentreRequest(encoded []byte) bool {
-	return len(encoded) > 0 && slices.Contains([]messageKind{messageRequests, messageListRequest, messageKeyRequest, messageHistoryRequest}, messageKind(encoded[0]))
-}
-
-// AnswerActionRequest returns nil unless station asks about an action of its own, for which findSwitched returns an attempt.
-func AnswerActionRequest(station fleet.StationID, encoded []byte, findSwitched func(*decision.Spec) decision.ID) []byte {
-	request, err := decodeMessage(encoded)
-	if err != nil || request.kind != messageKeyRequest || !request.key.isForAction || request.key.spec == nil || getMember(request.key.spec, station) == 0 {
-		return nil
-	}
-	if id := findSwitched(request.key.spec); !id.IsZero() {
-		return encodeKeyMessage(messageKeyAnswer, keyMessage{tag: request.key.tag, id: id})
-	}
-	return nil
+	return len(encoded) > 0 && slices.Contains([]messageKind{messageRequests, messageListRequest, messageHistoryRequest}, messageKind(encoded[0]))
 }
 
 // AnswerAtCentre returns the answers to a message of station. The station repeats what gets none.

@@ -16,6 +16,16 @@ type earlierDiskEvidence struct {
 
 func (r *Reconciler) noteEarlierDisk(isShown bool) { r.hasEarlierDisk = r.hasEarlierDisk || isShown }
 
+// checkFirstRecord looks, once, for a record from before the loss. A station's first disk has none.
+func (r *Reconciler) checkFirstRecord() {
+	if r.isFirstRecordChecked {
+		return
+	}
+	page, err := loadResult(r, query{kind: queryFirst}, idScan{maxScanned: 1, maxIDs: 1}.fetchPage)
+	r.isFirstRecordChecked = !errors.Is(err, decision.ErrPending)
+	r.noteEarlierDisk(len(page.ids) > 0 && r.predatesLoss(page.ids[0]))
+}
+
 func (r *Reconciler) noteListPage(from fleet.StationID, page *listing, isLate bool) {
 	// Suspicion counts only from the first neighbors that are asked. Later any station may have restarted, and the sweep
 	// reaches a new station while it already votes.

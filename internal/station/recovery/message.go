@@ -13,7 +13,7 @@ import (
 	"github.com/pelham-grid/gonogo/internal/domain/protocol"
 )
 
-// A message is a messageKind byte, then items, one listing or one keyMessage, up to its end.
+// A message is a messageKind byte, then items or one listing, up to its end.
 type messageKind uint8
 
 const (
@@ -21,8 +21,6 @@ const (
 	messageAnswers
 	messageListRequest
 	messageListPage
-	messageKeyRequest
-	messageKeyAnswer
 	messageHistoryRequest
 	messageHistoryPage
 )
@@ -31,48 +29,9 @@ type message struct {
 	kind  messageKind
 	items []item
 	list  listing
-	key   keyMessage
 	// from is implied by the session.
 	from fleet.StationID
 }
-
-// keyMessage is the request or the answer of an inquiry.
-type keyMessage struct {
-	tag decision.Tag
-	// id is the subject of a request, and in an answer the decision found, or zero. spec is nil or has that ID.
-	id   decision.ID
-	spec *decision.Spec
-	// isForAction is that of the inquiry, in a request. In an answer it confirms Host.DenyRetries, or for a cancellation carries cancelledAt.
-	isForAction bool
-	// isComplete, in an answer, means that the member has searched a disk with no known loss.
-	isComplete bool
-	// isLost, in an answer, means that the member has lost its disk since the subject was created.
-	isLost bool
-	// lastAttempts, in an answer about an action, is selectLastAttemptsWithout the receiver.
-	lastAttempts []decision.Attempt
-	// needsDetails, in a request, asks for first. In an answer it asks for the request again, with its spec.
-	needsDetails bool
-	// first, unless nil, is the earliest attempt of the action that the member knows of. In a request it has only Members,
-	// and asks for Host.DenyRetries with those as the responders. An earlier version ignores that.
-	first *decision.Attempt
-	// isUrgent, in a request, exempts the answer from the budget for control messages.
-	isUrgent bool
-	// cancelledAt, unless zero, is the time of the cancellation for which a request asks. In an answer it is the member's own time,
-	// if isCancellationEarly holds for that. An earlier version ignores it there.
-	cancelledAt time.Time
-}
-
-// The byte after the tag of a keyMessage holds these flags.
-const (
-	flagKeyForAction byte = 1 << iota
-	flagKeyComplete
-	flagKeyID
-	flagKeySpec
-	flagKeyLost
-	flagKeyNeedsDetails
-	flagKeyFirst
-	flagKeyUrgent
-)
 
 // itemKind says what the sender holds of a decision.
 type itemKind uint8
@@ -256,32 +215,6 @@ func encodeListPage(list listing) []byte {
 	return out
 }
 
-func encodeKeyMessage(kind messageKind, key keyMessage) []byte {
-	out := append([]byte{byte(kind)}, key.tag[:]...)
-	out = append(out, encodeFlag(key.isForAction, flagKeyForAction)|encodeFlag(key.isComplete, flagKeyComplete)|
-		encodeFlag(!key.id.IsZero(), flagKeyID)|encodeFlag(key.spec != nil, flagKeySpec)|encodeFlag(key.isLost, flagKeyLost)|
-		encodeFlag(key.needsDetails, flagKeyNeedsDetails)|encodeFlag(key.first != nil, flagKeyFirst)|encodeFlag(key.isUrgent, flagKeyUrgent))
-	if key.isForAction {
-		out = appendTime(out, key.cancelledAt)
-	}
-	if !key.id.IsZero() {
-		out = append(out, key.id[:]...)
-	}
-	if key.spec != nil {
-		out = key.spec.AppendBody(out)
-	}
-	attempts := key.lastAttempts
-	if key.first != nil {
-		attempts = append([]decision.Attempt{*key.first}, attempts...)
-	}
-	for _, attempt := range attempts {
-		var encoder codec.Coder
-		attempt.Code(&encoder)
-		out = codec.AppendBytes(out, encoder.Output)
-	}
-	return out
-}
-
 func decodeMessage(encoded []byte) (message, error) {
 	if len(encoded) > MaxMessageBytes {
 		return message{}, errMessageTooLong
@@ -302,8 +235,6 @@ func decodeMessage(encoded []byte) (message, error) {
 		for reader.Len() > 0 {
 			decoded.list.ids = append(decoded.list.ids, readID(&reader))
 		}
-	case messageKeyRequest, messageKeyAnswer:
-		decoded.key = readKeyMessage(&reader)
 	default:
 		reader.Fail(codec.ErrOutOfRange)
 	}
@@ -311,35 +242,6 @@ func decodeMessage(encoded []byte) (message, error) {
 		reader.Fail(codec.ErrOutOfRange)
 	}
 	return decoded, reader.Err()
-}
-
-func readKeyMessage(reader *codec.Reader) keyMessage {
-	key := keyMessage{tag: decision.Tag(reader.ReadFixed(len(decision.Tag{})))}
-	flags := reader.ReadUint8()
-	key.isForAction, key.isComplete, key.isLost = flags&flagKeyForAction != 0, flags&flagKeyComplete != 0, flags&flagKeyLost != 0
-	key.needsDetails, key.isUrgent = flags&flagKeyNeedsDetails != 0, flags&flagKeyUrgent != 0
-	if key.isForAction {
-		key.cancelledAt = readTime(reader)
-	}
-	if flags&flagKeyID != 0 {
-		key.id = readID(reader)
-	}
-	if flags&flagKeySpec != 0 {
-		key.spec = new(decision.ReadSpec(reader, key.id))
-	}
-	for reader.Len() > 0 {
-		var attempt decision.Attempt
-		decoder := codec.NewDecoder(reader.ReadBytes(MaxMessageBytes))
-		if attempt.Code(decoder); decoder.Finish() != nil {
-			reader.Fail(codec.ErrOutOfRange)
-		}
-		if flags&flagKeyFirst != 0 && key.first == nil {
-			key.first = &attempt
-		} else {
-			key.lastAttempts = append(key.lastAttempts, attempt)
-		}
-	}
-	return key
 }
 
 func readID(reader *codec.Reader) decision.ID { return decision.ID(reader.ReadFixed(idBytes)) }

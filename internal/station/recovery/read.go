@@ -23,7 +23,7 @@ type queryKind uint8
 const (
 	queryRecord queryKind = iota
 	queryKey
-	queryTag
+	queryAction
 	queryListPage
 	queryUnfinished
 	queryRecent
@@ -35,8 +35,9 @@ const (
 type query struct {
 	kind queryKind
 	id   decision.ID
-	tag  decision.Tag
-	// text is the idempotency key, or the other parameters of a scan.
+	// serial makes a read distinct from every earlier one, so no write has to invalidate it.
+	serial uint64
+	// text is the other parameters of a scan.
 	text string
 }
 
@@ -219,10 +220,6 @@ func (q *readQueue) invalidateResults(batch *decision.Batch) {
 	for i := range batch.Records {
 		record := &batch.Records[i]
 		delete(q.jobs, query{kind: queryRecord, id: record.Spec.ID})
-		for _, tag := range record.ListIndexTags() {
-			delete(q.jobs, query{kind: queryTag, tag: tag})
-		}
-		delete(q.jobs, query{kind: queryKey, text: record.IdempotencyKey})
 	}
 	for _, update := range batch.Levels {
 		delete(q.jobs, query{kind: queryRecord, id: update.ID})

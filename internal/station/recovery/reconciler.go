@@ -26,8 +26,6 @@ type Host interface {
 	// Send copies message and sends it authenticated and encrypted. It may be lost, duplicated or reordered.
 	// It is dropped if the station's budget for control messages is used up.
 	Send(peer fleet.StationID, message []byte)
-	// SendUrgent is Send for a message that a caller waits for. It is held to no budget.
-	SendUrgent(peer fleet.StationID, message []byte)
 	// GetRequestDelay returns the time until that budget allows the next SendRequests.
 	GetRequestDelay() time.Duration
 	// SendRequests is Send without the drop. The budget is also charged answerBytes, which paces long answers.
@@ -38,32 +36,16 @@ type Host interface {
 	EstimateCreationTime(now clock.Now, spec *decision.Spec) time.Duration
 	// IsLive reports whether the engine holds the decision in memory.
 	IsLive(id decision.ID) bool
-	// DenyRetries withdraws the station from each retry of the action of spec that a station outside responders has opened, and that has yet to arrive.
-	DenyRetries(now clock.Now, spec *decision.Spec, responders []fleet.StationID)
-	// LogActionAnswer makes the station refuse each retry of the action of spec that a caller has requested, and that it has yet to open.
-	LogActionAnswer(now clock.Now, spec *decision.Spec)
-	// HasRetryDraft reports whether the station is waiting for answers to open a retry of the action of spec.
-	HasRetryDraft(spec *decision.Spec) bool
-	// ListLiveTagged returns the latest state of the live decisions that have tag, saved or not.
-	ListLiveTagged(tag decision.Tag) []*decision.Record
 	// GetLiveRecord returns the record of a live decision past its deadline, unless it has an unsaved change.
 	GetLiveRecord(id decision.ID) (record decision.Record, isSaved bool)
 	// LearnLiveResults passes on the saved results that a member knows of a live decision.
 	LearnLiveResults(id decision.ID, switched, failed protocol.MemberSet)
 	// LearnLiveFirstCutoff passes on the first cutoff of a live decision, from a member that has closed.
 	LearnLiveFirstCutoff(id decision.ID, firstCutoff time.Duration)
-	// LearnLiveCancellation passes on the cancellation of a live decision, and reports whether that is on disk.
-	LearnLiveCancellation(id decision.ID, cancellation decision.Cancellation) (isSaved bool)
-	// CanJoin reports whether spec is current, and the station provably has not voted in it.
-	CanJoin(spec *decision.Spec) bool
-	// ListPossibleOwnTags returns the tags under which a node may have opened the key of partial, which lists only some members.
-	ListPossibleOwnTags(partial *decision.Spec) []decision.Tag
 	// RequestHandOver asks for a Track of a live decision as soon as its execution is settled.
 	RequestHandOver(id decision.ID)
 	// RequestAge asks member how old the decision is by its timers. The answer goes to TakeAge.
 	RequestAge(member fleet.StationID, id decision.ID)
-	// BoundRoundTrip returns the longest round trip through the relays to one of stations, by the fleet file's delays.
-	BoundRoundTrip(stations []fleet.StationID) time.Duration
 	// HasStation reports whether the fleet includes station.
 	HasStation(station fleet.StationID) bool
 	// ListStations returns the other stations that can be members, nearest first.
@@ -103,9 +85,6 @@ type Reconciler struct {
 
 	// lostBefore is the creation time up to which this disk may lack writes. Zero means no loss.
 	lostBefore        time.Time
-	cancellationClock decision.CancellationClock
-	// format1AnswerExpiry has the time until which an answer counts in checkFormat1Initiators.
-	format1AnswerExpiry map[fleet.StationID]time.Duration
 	// isLostSinceStart means that the disk may lack writes of the previous process.
 	isLostSinceStart bool
 	// hasEarlierDisk means that something suggests that the loss was not just the station's first boot.
@@ -128,7 +107,6 @@ type Reconciler struct {
 	confirmedLookupCount int
 	// stations holds Host.ListStations, from the first search of the fleet.
 	stations  []fleet.StationID
-	inquiries map[decision.Tag]*inquiry
 
 	writes writeQueue
 	reads  readQueue
@@ -142,7 +120,7 @@ type Reconciler struct {
 func New(now clock.Now, config Config, host Host) *Reconciler {
 	r := &Reconciler{
 		config: config, host: host, startedAt: now.Mono, lostBefore: config.Recovered.LostBefore, peerLosses: map[fleet.StationID]time.Time{},
-		entries: map[decision.ID]*entry{}, evicted: map[decision.ID]*evictedAlarm{}, lookups: map[decision.ID]*lookup{}, inquiries: map[decision.Tag]*inquiry{},
+		entries: map[decision.ID]*entry{}, evicted: map[decision.ID]*evictedAlarm{}, lookups: map[decision.ID]*lookup{},
 		reads: readQueue{jobs: map[query]*readJob{}}, peers: map[fleet.StationID]*peer{},
 	}
 	r.config.Recovered.Unfinished = nil
@@ -166,10 +144,6 @@ func New(now clock.Now, config Config, host Host) *Reconciler {
 func (r *Reconciler) Advance(now clock.Now) {
 	r.refreshRecent(now)
 	r.checkFirstRecord()
-	if r.writes.hasCompletedSync {
-		r.writes.hasCompletedSync = false
-		r.resumeCancellations(now)
-	}
 	r.noteHistorySuspicion(now)
 	r.timers.FireDue(now)
 	r.evictAlarmOnlyEntries(now)
@@ -202,10 +176,6 @@ func (r *Reconciler) handleMessage(now clock.Now, m *message) {
 		err = r.answerListRequest(m.from, m.list)
 	case m.kind == messageListPage:
 		r.receiveListPage(now, m.from, m.list)
-	case m.kind == messageKeyRequest:
-		err = r.answerKeyRequest(now, m.from, m.key)
-	case m.kind == messageKeyAnswer:
-		r.receiveKeyAnswer(now, m.from, m.key)
 	case m.kind == messageHistoryRequest:
 		err = r.answerHistoryRequest(m.from, m.list)
 	case m.kind == messageHistoryPage:
@@ -233,9 +203,6 @@ func (r *Reconciler) prefetchRecords(m *message) (pending error) {
 	}
 	for _, id := range m.list.ids {
 		prefetchRecord(id)
-	}
-	if m.key.spec != nil {
-		prefetchRecord(m.key.spec.ID)
 	}
 	return pending
 }

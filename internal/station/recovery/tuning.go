@@ -77,18 +77,13 @@ const (
 	// The listing delays readiness by at most emptyBlockTimeout, or blockTimeout once it has found a decision.
 	emptyBlockTimeout = time.Second
 	blockTimeout      = 3 * time.Second
-	// inquiryPeriod is how long after a disk loss an opening call needs the answer of a member about its key.
-	// Callers repeat a request within hours. After that, a member's NO stops the repeat.
-	inquiryPeriod = 24 * time.Hour
-	// inquiryTimeout allows one retry. A dark member must not stall the opening call.
-	inquiryTimeout = 2 * minRetryDelay
 )
 
 // Reads of the archive.
 const (
 	// readTimeout is the age of an outstanding read at which the disk counts as stalled.
 	readTimeout = 2 * time.Second
-	// resultLifetime is how long the result of a read or an inquiry waits for the repeated call.
+	// resultLifetime is how long the result of a read waits for the repeated call.
 	resultLifetime = time.Second
 	// maxScannedRecords keeps one scan from delaying the reads behind it.
 	maxScannedRecords    = 256
@@ -109,7 +104,6 @@ const (
 	// maxLookupSources lets a search pass two dark towers, and ends it if this station is the dark one.
 	maxLookupSources = 128
 	maxListCursors   = 4 * maxNeighbors
-	maxInquiries     = 256
 	maxReadJobs      = 4096
 	maxHeldMessages  = 256
 	// maxRecentIDs covers MaxDeadline at 18 decisions a second, five times a storm's mean for one station.

@@ -26,8 +26,6 @@ type writeQueue struct {
 	lostBefore  writeState
 	// batch is the last one passed to AppendWrites.
 	batch *decision.Batch
-	// hasCompletedSync is true from CompleteSync to the next Advance, by when the engine has taken in its own writes.
-	hasCompletedSync bool
 }
 
 func (r *Reconciler) queueWrite(e *entry) {
@@ -88,7 +86,7 @@ func (r *Reconciler) CompleteSync(now clock.Now, err error) {
 		}
 		r.confirmSaved(now, e, write.record)
 	}
-	writes.outstanding, writes.hasCompletedSync = nil, true
+	writes.outstanding = nil
 }
 
 func (r *Reconciler) confirmSaved(now clock.Now, e *entry, record decision.Record) {
