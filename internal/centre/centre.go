@@ -11,9 +11,11 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"github.com/pelham-grid/gonogo/internal/base/clock"
 	"github.com/pelham-grid/gonogo/internal/centre/database"
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
 	"github.com/pelham-grid/gonogo/internal/domain/fleet"
+	"github.com/pelham-grid/gonogo/internal/overlay/rpc"
 	"github.com/pelham-grid/gonogo/internal/station/engine"
 	"github.com/pelham-grid/gonogo/internal/station/feed"
 	"github.com/pelham-grid/gonogo/internal/station/recovery"
@@ -23,6 +25,8 @@ import (
 const (
 	// maxQueuedReports of each priority take under a second to store. Stations repeat the ones dropped.
 	maxQueuedReports = 1024
+	// maxQueuedRequests other than reports take under a second to answer.
+	maxQueuedRequests = 1024
 	// maxReportsPerSync bounds the time for which an alarm waits behind other reports.
 	maxReportsPerSync = 128
 	// startupNotificationsPerSecond spreads the handshakes of 2,000 stations over 4 s.
@@ -39,6 +43,8 @@ type Node interface {
 	GetStatus(ctx context.Context) (engine.Status, error)
 	Drain(ctx context.Context) error
 	SendMessages(messages []feed.Envelope)
+	// UseRPC runs use with exclusive access to the node's endpoint, unless the node has stopped. It may return before use has run.
+	UseRPC(use func(now clock.Now, endpoint *rpc.Endpoint))
 	PublishEvents(events []decision.Event)
 }
 
@@ -61,6 +67,7 @@ type Centre struct {
 	db                 *database.Database
 	alarmReports       chan ReceivedReport
 	otherReports       chan ReceivedReport
+	requests           chan rpc.Event
 	retryQueries       chan feed.Envelope
 	contacts           contactLog
 	witnessed          witnessLog
@@ -85,6 +92,7 @@ func New(config Config) *Centre {
 	c := &Centre{
 		Node: config.Node, config: config, db: config.Database, startedAt: config.ReadClock(),
 		alarmReports: make(chan ReceivedReport, maxQueuedReports), otherReports: make(chan ReceivedReport, maxQueuedReports),
+		requests:     make(chan rpc.Event, maxQueuedRequests),
 		retryQueries: make(chan feed.Envelope, maxQueuedRetryQueries),
 		replies:      map[uint64]chan receivedReply{}, refreshes: map[decision.ID]*refresh{},
 	}
@@ -121,6 +129,7 @@ func (c *Centre) Run(ctx context.Context) {
 	maintenance.Go(func() { c.repeatTask(ctx, refreshTimeout, "expire refreshes", c.expireRefreshes) })
 	maintenance.Go(func() { c.repeatTask(ctx, pruneInterval, "delete the history that is past retention", c.pruneHistory) })
 	maintenance.Go(func() { c.greetStations(ctx) })
+	maintenance.Go(func() { c.serveRequests(ctx.Done()) })
 	maintenance.Go(func() { c.watchOverdue(ctx) })
 	maintenance.Go(func() { c.answerRetryQueries(ctx) })
 	maintenance.Go(func() { c.deliverResolutions(ctx) })

@@ -17,11 +17,13 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pelham-grid/gonogo/client"
+	"github.com/pelham-grid/gonogo/internal/base/clock"
 	"github.com/pelham-grid/gonogo/internal/centre"
 	"github.com/pelham-grid/gonogo/internal/centre/database"
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
 	"github.com/pelham-grid/gonogo/internal/domain/fleet"
 	"github.com/pelham-grid/gonogo/internal/domain/protocol"
+	"github.com/pelham-grid/gonogo/internal/overlay/rpc"
 	"github.com/pelham-grid/gonogo/internal/server/access"
 	"github.com/pelham-grid/gonogo/internal/server/api"
 	"github.com/pelham-grid/gonogo/internal/station/engine"
@@ -238,3 +240,6 @@ func (s *scriptedFleet) saveRecord(record *decision.Record, silent ...fleet.Stat
 	}
 	s.saveReports(reports...)
 }
+
+// UseRPC does nothing, since the scripted stations have no endpoint.
+func (s *scriptedFleet) UseRPC(func(clock.Now, *rpc.Endpoint)) {}

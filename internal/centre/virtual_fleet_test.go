@@ -22,6 +22,7 @@ import (
 	"github.com/pelham-grid/gonogo/internal/centre/database"
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
 	"github.com/pelham-grid/gonogo/internal/domain/fleet"
+	"github.com/pelham-grid/gonogo/internal/overlay/rpc"
 	"github.com/pelham-grid/gonogo/internal/station/engine"
 	"github.com/pelham-grid/gonogo/internal/station/feed"
 )
@@ -109,7 +110,7 @@ func (f *virtualFleet) startCentre(node *virtualNode) {
 	started := centre.New(centre.Config{
 		Self: node.row.ID, Node: centreNode{node}, Database: db, Settings: engine.DefaultSettings(), ReadClock: time.Now, Logger: slog.New(slog.DiscardHandler),
 	})
-	f.centres, node.receiveFeed = append(f.centres, started), started.Receive
+	f.centres, node.receiveFeed, node.handleRPC = append(f.centres, started), started.Receive, started.HandleEvent
 	var running sync.WaitGroup
 	running.Go(func() { started.Run(f.t.Context()) })
 	f.t.Cleanup(func() {
@@ -224,6 +225,12 @@ func (n centreNode) SendMessages(messages []feed.Envelope) {
 			n.scheduleInput(0, func(now clock.Now) { n.engine.SendCentreMessages(now, []feed.Envelope{message}) })
 		})
 	}
+}
+
+func (n centreNode) UseRPC(use func(now clock.Now, endpoint *rpc.Endpoint)) {
+	n.fleet.postInput(int(n.row.ID)<<8, func() {
+		n.scheduleInput(0, func(now clock.Now) { use(now, n.engine.RPC()) })
+	})
 }
 
 // orderDuration is the time from the opening of buildOrder's request until its results are known.

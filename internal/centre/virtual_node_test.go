@@ -14,6 +14,7 @@ import (
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
 	"github.com/pelham-grid/gonogo/internal/domain/fleet"
 	"github.com/pelham-grid/gonogo/internal/domain/protocol"
+	"github.com/pelham-grid/gonogo/internal/overlay/rpc"
 	"github.com/pelham-grid/gonogo/internal/station/engine"
 	"github.com/pelham-grid/gonogo/internal/station/feed"
 )
@@ -26,6 +27,7 @@ type virtualNode struct {
 	// engine is nil while the process is stopped.
 	engine      *engine.Engine
 	receiveFeed func(feed.Envelope)
+	handleRPC   func(rpc.Event)
 	wakeTimer   clock.Timer
 	// cutUntil is the end of a link outage. One of length cutAfterOpening starts when the station next opens a decision.
 	cutUntil, cutAfterOpening time.Duration
@@ -89,6 +91,9 @@ func (n *virtualNode) handleOutput(output engine.Output) {
 	}
 	for _, message := range output.CentreMessages {
 		n.receiveFeed(message)
+	}
+	for _, event := range output.CentreEvents {
+		n.handleRPC(event)
 	}
 	for index := range output.Events {
 		n.handleEvent(&output.Events[index])

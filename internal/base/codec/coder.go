@@ -44,6 +44,24 @@ func (c *Coder) Finish() error {
 	return c.reader.Err()
 }
 
+// FinishPrefix is Finish for a format that later versions extend by appending fields. It ignores unread input.
+func (c *Coder) FinishPrefix() error { return c.reader.Err() }
+
+// Delimited codes a length and then the fields of codeFields, which uses its own Coder. A decoder skips the
+// fields that a later version has appended.
+func (c *Coder) Delimited(codeFields func(c *Coder)) {
+	if c.isDecoding {
+		inner := NewDecoder(c.reader.ReadBytes(c.reader.Len()))
+		if codeFields(inner); inner.reader.Err() != nil {
+			c.reader.Fail(inner.reader.Err())
+		}
+		return
+	}
+	var inner Coder
+	codeFields(&inner)
+	c.Output = AppendBytes(c.Output, inner.Output)
+}
+
 // Flags codes up to 8 booleans in one byte.
 func (c *Coder) Flags(flags ...*bool) {
 	var bits uint8

@@ -9,6 +9,7 @@ import (
 	"github.com/pelham-grid/gonogo/internal/link/scheduler"
 	"github.com/pelham-grid/gonogo/internal/link/transport"
 	"github.com/pelham-grid/gonogo/internal/link/wire"
+	"github.com/pelham-grid/gonogo/internal/overlay/rpc"
 	"github.com/pelham-grid/gonogo/internal/planning/placement"
 )
 
@@ -209,6 +210,9 @@ func (n *Network) receiveEnvelope(now clock.Now, l *transport.Link, message []by
 		return false
 	case envelope.Destination == n.config.Self.ID:
 		n.recordControlArrival(now, envelope.Source, sender)
+		if rpc.IsPacket(envelope.Body) {
+			return n.rpc.Receive(now, envelope.Source, envelope.Body) == nil
+		}
 		n.inbox.Controls = append(n.inbox.Controls, Control{Source: envelope.Source, Message: envelope.Body})
 	case n.cell == nil:
 	case n.allowForwarding(now, &envelope, len(message)) || envelope.IsUrgent:

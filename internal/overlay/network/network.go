@@ -17,6 +17,7 @@ import (
 	"github.com/pelham-grid/gonogo/internal/link/transport"
 	"github.com/pelham-grid/gonogo/internal/link/wire"
 	"github.com/pelham-grid/gonogo/internal/overlay/dissemination"
+	"github.com/pelham-grid/gonogo/internal/overlay/rpc"
 	"github.com/pelham-grid/gonogo/internal/planning/admission"
 	"github.com/pelham-grid/gonogo/internal/planning/linkstate"
 	"github.com/pelham-grid/gonogo/internal/planning/placement"
@@ -31,6 +32,8 @@ type Config struct {
 	Clocks        *clockoffset.Estimator
 	Random        *rand.Rand
 	MaxClockError time.Duration
+	// RPCRandom is separate from Random, so that control messages change no other random draw.
+	RPCRandom *rand.Rand
 	// ToMono converts a time of a spec to the monotonic clock. It must change nothing.
 	ToMono func(now clock.Now, wall time.Time) time.Duration
 	// MayLackOpenDecisions is that of the reconciler.
@@ -63,6 +66,7 @@ type Network struct {
 	planner   *planner.Planner
 	gate      *admission.Gate
 	linkState *linkstate.Monitor
+	rpc       *rpc.Endpoint
 	// dispatchTimer fires when the next decision in the gate's queue may invite its members.
 	dispatchTimer                              clock.Timer
 	ownControl, forwardedControl, spareControl scheduler.ControlBudget
@@ -80,7 +84,7 @@ type Network struct {
 // New starts to contact the station's relays.
 func New(now clock.Now, config Config) *Network {
 	n := &Network{config: config, now: now, startedAt: now.Mono, scheduler: scheduler.New(scheduler.Capacity{Link: config.Self.Link.Rate})}
-	n.controlPaths = map[fleet.StationID]*controlPath{}
+	n.controlPaths, n.rpc = map[fleet.StationID]*controlPath{}, rpc.New(config.Self.ID, config.RPCRandom)
 	n.transport = transport.New(transport.Config{
 		Self: config.Self, Fleet: config.Fleet, Sessions: config.Sessions, Scheduler: n.scheduler,
 		Clocks: config.Clocks, Random: config.Random, Host: (*host)(n),
@@ -138,6 +142,7 @@ func (n *Network) Receive(now clock.Now, from netip.AddrPort, payload []byte) {
 func (n *Network) RunTimers(now clock.Now) {
 	n.now = now
 	n.timers.FireDue(now)
+	n.rpc.Advance(now)
 }
 
 // Poll returns what has arrived, which is valid until the next call, or nil.
@@ -165,6 +170,7 @@ func (n *Network) Poll(now clock.Now) *Inbox {
 			n.invalidCount++
 		}
 		if event.Kind == transport.EventConnected || event.Kind == transport.EventReachability && event.Link.IsReachable() {
+			n.rpc.ResetBackoff(now, event.Link.Peer().ID)
 			n.inbox.Controls = append(n.inbox.Controls, Control{Source: event.Link.Peer().ID})
 		}
 	}
@@ -181,11 +187,12 @@ func (n *Network) Poll(now clock.Now) *Inbox {
 // the time at which to run the timers and call it again.
 func (n *Network) Transmit(now clock.Now) (datagrams []transport.Datagram, wakeAt time.Duration) {
 	n.now = now
+	budgetAt := n.sendPackets(now)
 	datagrams, wakeAt = n.transport.Transmit(now)
-	if n.transport.HasEvent() {
+	if n.transport.HasEvent() || n.rpc.HasEvent() {
 		return datagrams, now.Mono
 	}
-	return datagrams, min(wakeAt, n.timers.GetNext())
+	return datagrams, min(wakeAt, budgetAt, n.timers.GetNext(), n.rpc.GetWakeTime())
 }
 
 // AddMember takes part in a decision; see dissemination.Node.AddMember.

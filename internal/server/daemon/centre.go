@@ -11,6 +11,7 @@ import (
 	"github.com/pelham-grid/gonogo/internal/base/clock"
 	"github.com/pelham-grid/gonogo/internal/centre"
 	"github.com/pelham-grid/gonogo/internal/centre/database"
+	"github.com/pelham-grid/gonogo/internal/overlay/rpc"
 	"github.com/pelham-grid/gonogo/internal/server/api"
 	"github.com/pelham-grid/gonogo/internal/station/feed"
 )
@@ -100,6 +101,14 @@ func (d *driver) getBackend() api.Backend {
 func (d *driver) SendMessages(messages []feed.Envelope) {
 	_ = d.callEngine(func(now clock.Now) error { // It fails only after stop.
 		d.engine.SendCentreMessages(now, messages)
+		return nil
+	})
+}
+
+// UseRPC is centre.Node.UseRPC.
+func (d *driver) UseRPC(use func(now clock.Now, endpoint *rpc.Endpoint)) {
+	_ = d.callEngine(func(now clock.Now) error { // It fails only after stop.
+		use(now, d.engine.RPC())
 		return nil
 	})
 }

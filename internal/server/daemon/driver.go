@@ -100,6 +100,9 @@ func (d *driver) callEngineAheadOfQueue(input func(now clock.Now) error) error {
 	for _, message := range output.CentreMessages {
 		d.centre.Receive(message)
 	}
+	for _, event := range output.CentreEvents {
+		d.centre.HandleEvent(event)
+	}
 	d.deliverAnswers(output.Answers)
 	if output.Batch != nil {
 		d.batches <- output.Batch

@@ -8,6 +8,7 @@ import (
 	"github.com/pelham-grid/gonogo/internal/base/clock"
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
 	"github.com/pelham-grid/gonogo/internal/domain/fleet"
+	"github.com/pelham-grid/gonogo/internal/overlay/rpc"
 	"github.com/pelham-grid/gonogo/internal/station/feed"
 )
 
@@ -20,6 +21,8 @@ type centreState struct {
 	hostFault error
 	// received is the next Output.CentreMessages.
 	received []feed.Envelope
+	// events is the next Output.CentreEvents.
+	events []rpc.Event
 }
 
 // SetHostFault tells the centres why the station is not ready, for a cause outside the engine. nil ends it.
@@ -140,6 +143,7 @@ func (e *Engine) advanceCentreFeed(now clock.Now) {
 func (e *Engine) completeCentreOutput(now clock.Now, output *Output) {
 	c := &e.centre
 	output.CentreMessages, c.received = c.received, nil
+	output.CentreEvents, c.events = c.events, nil
 	if c.station == nil {
 		return
 	}

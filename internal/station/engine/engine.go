@@ -9,6 +9,7 @@ package engine
 
 import (
 	"cmp"
+	"crypto/sha256"
 	"encoding/binary"
 	"fmt"
 	"io"
@@ -145,6 +146,7 @@ func New(now clock.Now, config Config) (*Engine, error) {
 	}
 	e.network = network.New(now, network.Config{
 		Self: self, Fleet: config.Fleet, Sessions: sessions, Clocks: &e.clocks, Random: jitter, MaxClockError: config.MaxClockError, ToMono: e.toMono,
+		RPCRandom:            rand.New(rand.NewChaCha8(sha256.Sum256(seed[:]))),
 		MayLackOpenDecisions: func() bool { return e.reconciler.MayLackOpenDecisions() },
 	})
 	e.reconciler = recovery.New(now, recovery.Config{

@@ -110,6 +110,7 @@ func (e *Engine) pollNetwork(now clock.Now) {
 			e.handleControl(now, control)
 		}
 	}
+	e.pollRPC(now)
 }
 
 func (e *Engine) handleNotice(now clock.Now, notice *dissemination.Notice) {

@@ -6,6 +6,7 @@ import (
 
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
 	"github.com/pelham-grid/gonogo/internal/domain/fleet"
+	"github.com/pelham-grid/gonogo/internal/overlay/rpc"
 	"github.com/pelham-grid/gonogo/internal/station/feed"
 )
 
@@ -71,6 +72,8 @@ type Output struct {
 	UnsavedAlarms *[]UnsavedAlarm
 	// CentreMessages holds what stations have sent, if this node is a control centre. The caller may keep them.
 	CentreMessages []feed.Envelope
+	// CentreEvents holds the events of Engine.RPC whose kinds the engine does not handle, if this node is a control centre. The caller may keep them.
+	CentreEvents []rpc.Event
 	// Batch, if not nil, must be written and synced, and the result passed to CompleteSync. It is
 	// valid until then. At most one batch is outstanding.
 	Batch *decision.Batch

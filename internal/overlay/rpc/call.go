@@ -1,0 +1,193 @@
+package rpc
+
+import (
+	"cmp"
+	"container/list"
+	"slices"
+	"time"
+
+	"github.com/pelham-grid/gonogo/internal/base/clock"
+	"github.com/pelham-grid/gonogo/internal/domain/fleet"
+)
+
+// call is a Call in progress. Its Peers have no duplicate, and exchanges has one element for each whose turn has come.
+type call struct {
+	Call
+	id                         CallID
+	exchanges                  []*exchange
+	statuses                   map[fleet.StationID]Status
+	timeoutTimer, staggerTimer clock.Timer
+}
+
+// exchange is a call's request to one peer. It is in a lane, or its timer runs, or it has ended.
+type exchange struct {
+	call *call
+	peer fleet.StationID
+	// ids has the request IDs that a reply may name, oldest first. It is empty before the first transmission.
+	ids         []requestID
+	firstSentAt time.Duration
+	timer       clock.Timer
+	lane        *lane
+	element     *list.Element
+}
+
+type transmission struct {
+	exchange *exchange
+	sentAt   time.Duration
+}
+
+// Start begins a call. Unless it is cancelled, it ends with one EventDone. A call without peers has no quorum.
+func (e *Endpoint) Start(now clock.Now, parameters Call) (CallID, error) {
+	switch {
+	case len(parameters.Body) > MaxBodyBytes:
+		return 0, ErrBodyTooLong
+	case e.exchangeCounts[parameters.Priority]+len(parameters.Peers) > maxExchanges:
+		return 0, ErrQueueFull
+	}
+	e.lastCallID++
+	c := &call{Call: parameters, id: e.lastCallID, statuses: map[fleet.StationID]Status{}}
+	c.Peers, c.Quorum.Members, e.calls[c.id] = nil, slices.Clone(c.Quorum.Members), c
+	c.timeoutTimer.Fire = func(clock.Now) { e.finishCall(c) }
+	c.staggerTimer.Fire = func(now clock.Now) { e.startNextExchange(now, c) }
+	e.timers.Set(&c.timeoutTimer, now.Mono+min(c.Timeout, clock.Never-now.Mono))
+	e.AddPeers(now, c.id, parameters.Peers...)
+	return c.id, nil
+}
+
+// AddPeers appends to the peers of a call. It does nothing if the call has ended, even if its EventDone is still pending.
+func (e *Endpoint) AddPeers(now clock.Now, id CallID, peers ...fleet.StationID) {
+	c := e.calls[id]
+	if c == nil {
+		return
+	}
+	for _, peer := range peers {
+		if !slices.Contains(c.Peers, peer) {
+			c.Peers = append(c.Peers, peer)
+			e.exchangeCounts[c.Priority]++
+		}
+	}
+	e.advanceCall(now, c)
+}
+
+// Cancel ends a call, and removes its pending events. A request that was sent may still arrive. id may be zero, or of a call that has ended.
+func (e *Endpoint) Cancel(id CallID) {
+	if c := e.calls[id]; c != nil {
+		e.removeCall(c)
+	}
+	if id != 0 {
+		pending := slices.DeleteFunc(e.events[e.eventIndex:], func(event Event) bool { return event.Call == id })
+		e.events = e.events[:e.eventIndex+len(pending)]
+	}
+}
+
+func (c *call) hasQuorum() bool {
+	members := c.Quorum.Members
+	if members == nil {
+		members = c.Peers
+	}
+	return len(members) > 0 && c.Quorum.Rule.isMet(members, c.statuses)
+}
+
+// advanceCall ends c if it is complete, and otherwise asks the peers whose turn has come.
+func (e *Endpoint) advanceCall(now clock.Now, c *call) {
+	if len(c.statuses) == len(c.Peers) || !c.OutlivesQuorum && c.hasQuorum() {
+		e.finishCall(c)
+		return
+	}
+	for len(c.exchanges) < len(c.Peers) && (c.Stagger == 0 || len(c.statuses) == len(c.exchanges) || e.timers.GetTime(&c.staggerTimer) == clock.Never) {
+		e.startNextExchange(now, c)
+	}
+}
+
+func (e *Endpoint) startNextExchange(now clock.Now, c *call) {
+	if len(c.exchanges) == len(c.Peers) {
+		return
+	}
+	x := &exchange{call: c, peer: c.Peers[len(c.exchanges)]}
+	x.timer.Fire = func(now clock.Now) { e.queueExchange(now, x) }
+	if c.exchanges = append(c.exchanges, x); c.Stagger > 0 {
+		e.timers.Set(&c.staggerTimer, now.Mono+c.Stagger)
+	}
+	e.queueExchange(now, x)
+}
+
+// buildRequest returns the next transmission of x, and changes nothing.
+func (e *Endpoint) buildRequest(x *exchange) *message {
+	c := x.call
+	m := &message{messageType: typeRequest, kind: c.Kind, id: (e.lastRequestID + 1) & idMask, body: c.Body}
+	if c.IsAtMostOnce {
+		m.messageType = typeRequestOnce
+	}
+	if len(x.ids) > 0 && (c.IsAtMostOnce || !c.IsTimed) {
+		m.id = x.ids[0]
+	}
+	return m
+}
+
+// recordTransmission takes the ID of buildRequest's result, and schedules the retransmission.
+func (e *Endpoint) recordTransmission(now clock.Now, x *exchange, id requestID) {
+	if len(x.ids) == 0 {
+		x.firstSentAt = now.Mono
+	}
+	if len(x.ids) == 0 || id != x.ids[0] {
+		if len(x.ids) == maxTimedTransmissions {
+			delete(e.transmissions, x.ids[0])
+			x.ids = slices.Delete(x.ids, 0, 1)
+		}
+		x.ids, e.transmissions[id], e.lastRequestID = append(x.ids, id), transmission{x, now.Mono}, id
+	}
+	var delay time.Duration
+	switch c, elapsed := x.call, now.Mono-x.firstSentAt; c.Priority {
+	case PriorityUrgent:
+		delay = e.drawRetryDelay(elapsed, cmp.Or(c.RetryInterval, urgentRetryInterval), 8)
+	case PriorityNormal:
+		delay = e.drawRetryDelay(elapsed, cmp.Or(c.RetryInterval, retryInterval), 4)
+	default:
+		delay = cmp.Or(c.RetryInterval, retryInterval) // The lane backs off.
+	}
+	e.timers.Set(&x.timer, now.Mono+delay+time.Duration(max(len(x.call.Body)-batchBytes, 0))*retryDelayPerByte)
+}
+
+func (e *Endpoint) receiveReply(now clock.Now, peer fleet.StationID, m *message) {
+	sent, found := e.transmissions[m.id]
+	if !found || sent.exchange.peer != peer {
+		return
+	}
+	c := sent.exchange.call
+	e.endExchange(sent.exchange)
+	e.openWindow(now, c.getLaneKey(peer))
+	c.statuses[peer] = m.messageType.getStatus()
+	e.events = append(e.events, Event{
+		Type: EventReply, Kind: c.Kind, Peer: peer, Body: m.body, Call: c.id, Owner: c.Owner, Status: c.statuses[peer], SentAt: sent.sentAt, HasQuorum: c.hasQuorum(),
+	})
+	e.advanceCall(now, c)
+}
+
+func (e *Endpoint) endExchange(x *exchange) {
+	for _, id := range x.ids {
+		delete(e.transmissions, id)
+	}
+	e.timers.Set(&x.timer, clock.Never)
+	e.dequeueExchange(x)
+}
+
+func (e *Endpoint) finishCall(c *call) {
+	event := Event{Type: EventDone, Kind: c.Kind, Call: c.id, Owner: c.Owner, HasQuorum: c.hasQuorum()}
+	for _, x := range c.exchanges {
+		if _, hasReplied := c.statuses[x.peer]; !hasReplied {
+			event.Silent = append(event.Silent, x.peer)
+		}
+	}
+	e.removeCall(c)
+	e.events = append(e.events, event)
+}
+
+func (e *Endpoint) removeCall(c *call) {
+	for _, x := range c.exchanges {
+		e.endExchange(x)
+	}
+	e.timers.Set(&c.timeoutTimer, clock.Never)
+	e.timers.Set(&c.staggerTimer, clock.Never)
+	e.exchangeCounts[c.Priority] -= len(c.Peers)
+	delete(e.calls, c.id)
+}

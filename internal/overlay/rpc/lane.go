@@ -1,0 +1,199 @@
+package rpc
+
+import (
+	"container/list"
+	"time"
+
+	"github.com/pelham-grid/gonogo/internal/base/clock"
+	"github.com/pelham-grid/gonogo/internal/domain/fleet"
+)
+
+// laneKey is what the messages of one packet have in common.
+type laneKey struct {
+	peer     fleet.StationID
+	priority Priority
+	isDirect bool
+	// isWindowed is set for bulk requests. Replies have another lane, so they never wait for the window.
+	isWindowed bool
+}
+
+func (c *call) getLaneKey(peer fleet.StationID) laneKey {
+	return laneKey{peer: peer, priority: c.Priority, isDirect: c.IsDirect, isWindowed: c.Priority == PriorityBulk}
+}
+
+// lane is the queue of one laneKey. It exists while it has a message or its window is closed.
+type lane struct {
+	laneKey
+	// messages has the replies and notifications, oldest first, and exchanges the *exchange values that are due.
+	messages  []queuedMessage
+	exchanges list.List
+	// turn is the lane's element of Endpoint.readyLanes, or nil.
+	turn *list.Element
+	// windowTimer runs while the window is closed.
+	windowTimer clock.Timer
+	// unansweredCount packets have left a windowed lane since silentSince.
+	unansweredCount int
+	silentSince     time.Duration
+}
+
+type queuedMessage struct {
+	*message
+	expiresAt time.Duration
+	isRetry   bool
+}
+
+// getQueuedBytes includes the bookkeeping, so that empty bodies are bounded too.
+func (m *message) getQueuedBytes() int { return len(m.body) + 64 }
+
+func (e *Endpoint) ensureLane(now clock.Now, key laneKey) *lane {
+	l := e.lanes[key]
+	if l == nil {
+		l = &lane{laneKey: key}
+		e.lanes[key] = l
+		if key.isWindowed {
+			l.windowTimer.Fire = func(clock.Now) { e.updateLane(l) }
+			e.timers.Set(&l.windowTimer, now.Mono+e.drawJitter(batchingDelay))
+		}
+	}
+	return l
+}
+
+// updateLane must follow each change of a lane's queues or window.
+func (e *Endpoint) updateLane(l *lane) {
+	isOpen, isEmpty := e.timers.GetTime(&l.windowTimer) == clock.Never, len(l.messages)+l.exchanges.Len() == 0
+	switch isReady := isOpen && !isEmpty; {
+	case isReady && l.turn == nil:
+		l.turn = e.readyLanes[l.priority].PushBack(l)
+	case !isReady && l.turn != nil:
+		e.readyLanes[l.priority].Remove(l.turn)
+		l.turn = nil
+	}
+	if isOpen && isEmpty {
+		delete(e.lanes, l.laneKey)
+	}
+}
+
+func (e *Endpoint) sendMessage(now clock.Now, key laneKey, m *message, isRetry bool) {
+	switch {
+	case len(m.body) > MaxBodyBytes:
+	case key.peer == e.self:
+		e.receiveMessage(now, &Packet{Peer: e.self, Priority: key.priority, IsDirect: key.isDirect}, m)
+	case e.queuedBytes[key.priority]+m.getQueuedBytes() <= maxQueuedBytes:
+		l := e.ensureLane(now, key)
+		for index := range l.messages {
+			// The copies of a request may arrive faster than the budget lets their replies leave.
+			if queued := l.messages[index]; m.messageType.isReply() && queued.messageType.isReply() && queued.id == m.id {
+				return
+			}
+		}
+		l.messages = append(l.messages, queuedMessage{m, now.Mono + messageLifetime, isRetry})
+		e.queuedBytes[key.priority] += m.getQueuedBytes()
+		e.updateLane(l)
+	}
+}
+
+func (e *Endpoint) queueExchange(now clock.Now, x *exchange) {
+	key := x.call.getLaneKey(x.peer)
+	if x.peer == e.self {
+		request := e.buildRequest(x)
+		e.recordTransmission(now, x, request.id)
+		e.sendMessage(now, key, request, false)
+		return
+	}
+	x.lane = e.ensureLane(now, key)
+	x.element = x.lane.exchanges.PushBack(x)
+	e.updateLane(x.lane)
+}
+
+func (e *Endpoint) dequeueExchange(x *exchange) {
+	if l := x.lane; l != nil {
+		l.exchanges.Remove(x.element)
+		x.lane, x.element = nil, nil
+		e.updateLane(l)
+	}
+}
+
+// HasPacket reports whether a message of priority waits for TakePacket.
+func (e *Endpoint) HasPacket(priority Priority) bool { return e.readyLanes[priority].Len() > 0 }
+
+// TakePacket returns the next packet of priority, which the caller must send at once. The peers take turns.
+func (e *Endpoint) TakePacket(now clock.Now, priority Priority) (packet Packet, found bool) {
+	for ready := &e.readyLanes[priority]; !found && ready.Len() > 0; {
+		l := ready.Front().Value.(*lane)
+		ready.MoveToBack(l.turn)
+		packet, found = e.buildPacket(now, l)
+		e.updateLane(l)
+	}
+	return packet, found
+}
+
+// buildPacket returns false if l had only expired messages.
+func (e *Endpoint) buildPacket(now clock.Now, l *lane) (packet Packet, found bool) {
+	packet = Packet{Peer: l.peer, Priority: l.priority, IsDirect: l.isDirect}
+	var writer packetWriter
+	for ; len(l.messages) > 0; l.messages = l.messages[1:] {
+		next := &l.messages[0]
+		if now.Mono < next.expiresAt {
+			if !writer.addMessage(next.message) {
+				break
+			}
+			packet.IsRetry = packet.IsRetry || next.isRetry
+		}
+		e.queuedBytes[l.priority] -= next.getQueuedBytes()
+	}
+	for l.exchanges.Len() > 0 && (writer.messageCount == 0 || l.unansweredCount < probeAfterCount) {
+		x := l.exchanges.Front().Value.(*exchange)
+		request := e.buildRequest(x)
+		if !writer.addMessage(request) {
+			break
+		}
+		packet.IsRetry = packet.IsRetry || len(x.ids) > 0
+		l.exchanges.Remove(x.element)
+		x.lane, x.element = nil, nil
+		e.recordTransmission(now, x, request.id)
+	}
+	if writer.messageCount == 0 {
+		return Packet{}, false
+	}
+	if l.isWindowed {
+		e.closeWindow(now, l)
+	}
+	writer.finishPacket(&packet)
+	return packet, true
+}
+
+func (e *Endpoint) closeWindow(now clock.Now, l *lane) {
+	if l.unansweredCount == 0 {
+		l.silentSince = now.Mono
+	}
+	l.unansweredCount++
+	e.timers.Set(&l.windowTimer, now.Mono+e.drawRetryDelay(now.Mono-l.silentSince, retryInterval, 2))
+}
+
+// openWindow follows a reply with the next packet.
+func (e *Endpoint) openWindow(now clock.Now, key laneKey) {
+	if l := e.lanes[key]; l != nil && l.isWindowed {
+		l.unansweredCount = 0
+		if l.turn == nil {
+			e.timers.Expedite(&l.windowTimer, now.Mono+e.drawJitter(batchingDelay))
+		}
+	}
+}
+
+// IsResponsive is false for a peer that has left several packets of bulk requests in a row unanswered.
+func (e *Endpoint) IsResponsive(peer fleet.StationID) bool {
+	l := e.lanes[laneKey{peer: peer, priority: PriorityBulk, isWindowed: true}]
+	return l == nil || l.unansweredCount <= probeAfterCount
+}
+
+// ResetBackoff takes any sign that peer is reachable, and repeats a bulk request soon if it was silent.
+func (e *Endpoint) ResetBackoff(now clock.Now, peer fleet.StationID) {
+	if e.IsResponsive(peer) {
+		return
+	}
+	// The next packet is still a probe, because the path may work in one direction only.
+	l := e.lanes[laneKey{peer: peer, priority: PriorityBulk, isWindowed: true}]
+	if l.unansweredCount, l.silentSince = probeAfterCount, now.Mono; l.turn == nil {
+		e.timers.Expedite(&l.windowTimer, now.Mono+retryInterval/2+e.drawJitter(retryInterval))
+	}
+}

@@ -1,0 +1,170 @@
+package rpc
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/pelham-grid/gonogo/internal/domain/fleet"
+)
+
+// Errors of Endpoint.Start.
+var (
+	ErrQueueFull   = errors.New("too many requests of this priority are outstanding")
+	ErrBodyTooLong = errors.New("body exceeds MaxBodyBytes")
+)
+
+// Priority selects a message's queue, budget and backoff. A reply has the priority of its request.
+type Priority uint8
+
+const (
+	// PriorityNormal is for work that a caller waits for.
+	PriorityNormal Priority = iota
+	// PriorityUrgent is for alarms, cancellations and an operator's writes.
+	PriorityUrgent
+	// PriorityBulk is for background work. One packet of such requests is outstanding for each peer, and a
+	// silent peer gets one request at a time.
+	PriorityBulk
+	priorityCount
+)
+
+// Priorities lists the priorities from the highest to the lowest.
+var Priorities = [...]Priority{PriorityUrgent, PriorityNormal, PriorityBulk}
+
+// CallID identifies a call at its Endpoint. It is never zero.
+type CallID uint64
+
+// Call is one request to any number of peers.
+type Call struct {
+	Kind Kind
+	// Peers may include the local station. Duplicates count once.
+	Peers []fleet.StationID
+	// Body is retained until the call ends, and must not change.
+	Body     []byte
+	Priority Priority
+	// Timeout may be clock.Never.
+	Timeout time.Duration
+	Quorum  Quorum
+	// OutlivesQuorum continues the call after its quorum, until every peer has replied or Timeout passes.
+	OutlivesQuorum bool
+	// Stagger, unless zero, starts with the first of Peers. The next one is added after each Stagger, or as soon as
+	// all earlier ones have replied.
+	Stagger time.Duration
+	// RetryInterval, unless zero, replaces the priority's least time between transmissions to one peer.
+	RetryInterval time.Duration
+	// IsAtMostOnce makes a receiving process deliver the request once within ReplyRetention, and repeat its reply.
+	IsAtMostOnce bool
+	// IsTimed gives each transmission its own request ID, which makes Event.SentAt exact. IsAtMostOnce overrides it.
+	IsTimed bool
+	// IsDirect makes the request and its reply bypass the relays.
+	IsDirect bool
+	// Owner is returned in each event of the call.
+	Owner any
+}
+
+// Rule is the condition of a Quorum.
+type Rule uint8
+
+const (
+	// RuleAll needs a reply with StatusOK or StatusDeclined from every member.
+	RuleAll Rule = iota
+	// RuleAny needs one reply with StatusOK.
+	RuleAny
+	// RuleMajority needs RuleAll, or StatusOK from over half of the members, or from half that include the lowest ID.
+	// Any two such majorities intersect.
+	RuleMajority
+)
+
+// Quorum says which replies complete a call.
+type Quorum struct {
+	Rule Rule
+	// Members are the peers whose replies count, with no duplicate. nil means all of the call's peers.
+	Members []fleet.StationID
+}
+
+// isMet takes the status of each peer that has replied, and requires that members is not empty.
+func (r Rule) isMet(members []fleet.StationID, statuses map[fleet.StationID]Status) bool {
+	okCount, declinedCount := 0, 0
+	for _, member := range members {
+		switch statuses[member] {
+		case StatusOK:
+			okCount++
+		case StatusDeclined:
+			declinedCount++
+		}
+	}
+	haveAllReplied := okCount+declinedCount == len(members)
+	switch r {
+	case RuleAny:
+		return okCount > 0
+	case RuleMajority:
+		return haveAllReplied || 2*okCount > len(members) || 2*okCount == len(members) && statuses[slices.Min(members)] == StatusOK
+	default:
+		return haveAllReplied
+	}
+}
+
+// Status classifies a reply.
+type Status uint8
+
+const (
+	// StatusOK is the result of Endpoint.Reply.
+	StatusOK Status = iota + 1
+	// StatusDeclined is the result of Endpoint.Decline.
+	StatusDeclined
+	// StatusUnsupported is the result of Endpoint.Reject. The reply has no body.
+	StatusUnsupported
+)
+
+// Request identifies a received request. A handler may keep it and reply later. The copies of one request compare equal.
+type Request struct {
+	Peer         fleet.StationID
+	Kind         Kind
+	Priority     Priority
+	IsAtMostOnce bool
+	isDirect     bool
+	id           requestID
+}
+
+// EventType says which fields of an Event are set.
+type EventType uint8
+
+const (
+	// EventRequest sets Peer, Body and Request. Without Request.IsAtMostOnce each copy is delivered, so the handler
+	// must be idempotent, and may leave a copy unanswered.
+	EventRequest EventType = iota + 1
+	// EventNotification sets Peer and Body.
+	EventNotification
+	// EventReply sets Peer, Body, Call, Owner, Status, SentAt and HasQuorum. A call gets at most one from each peer.
+	EventReply
+	// EventDone sets Call, Owner, HasQuorum and Silent. It is the last event of a call.
+	EventDone
+)
+
+// Event is the output of an Endpoint for the layers above. The receiver may keep its slices.
+type Event struct {
+	Type    EventType
+	Kind    Kind
+	Peer    fleet.StationID
+	Body    []byte
+	Request Request
+	Call    CallID
+	Owner   any
+	Status  Status
+	// SentAt is the monotonic time of the first transmission to Peer, or with Call.IsTimed of the answered one.
+	SentAt time.Duration
+	// HasQuorum means that the replies so far meet Call.Quorum.
+	HasQuorum bool
+	// Silent lists the peers whose turn had come and that have not replied.
+	Silent []fleet.StationID
+}
+
+// Packet is the output of an Endpoint for the network: messages of one priority for one peer.
+type Packet struct {
+	Peer     fleet.StationID
+	Payload  []byte
+	Priority Priority
+	IsDirect bool
+	// IsRetry means that the packet holds a retransmission or the reply to one, so the usual path may be down.
+	IsRetry bool
+}

@@ -1,0 +1,21 @@
+package engine
+
+import (
+	"github.com/pelham-grid/gonogo/internal/base/clock"
+	"github.com/pelham-grid/gonogo/internal/overlay/rpc"
+)
+
+// RPC returns the node's endpoint, for the calls and replies of a centre. Advance must follow each use.
+func (e *Engine) RPC() *rpc.Endpoint { return e.network.RPC() }
+
+// pollRPC passes each event of the endpoint to the component that owns its kind.
+func (e *Engine) pollRPC(now clock.Now) {
+	for event, found := e.RPC().TakeEvent(); found; event, found = e.RPC().TakeEvent() {
+		switch {
+		case e.self.IsCentre:
+			e.centre.events = append(e.centre.events, event)
+		case event.Type == rpc.EventRequest:
+			e.RPC().Reject(now, event.Request)
+		}
+	}
+}
