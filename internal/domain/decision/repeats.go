@@ -44,7 +44,9 @@ func (s *Spec) MeetsTerms(request *Request) bool {
 	if !request.ExecuteAt.IsZero() {
 		deadline = TruncateTime(request.ExecuteAt).Sub(s.ID.CreatedAt())
 	}
-	return (deadline == 0 || deadline == s.Deadline) && (s.CutoffSpan == 0 || request.Timing == TimingEarliest) &&
+	// The deadline of a retry can count from the end of its round.
+	isExtended := !s.RetryOf.IsZero() && request.Deadline != 0 && deadline < s.Deadline && s.Deadline-deadline < s.VoteBy
+	return (deadline == 0 || deadline == s.Deadline || isExtended) && (s.CutoffSpan == 0 || request.Timing == TimingEarliest) &&
 		(request.Rounds == 0 || request.Rounds == s.Rounds) && (request.MaxRisk == 0 || s.SplitBound() <= request.MaxRisk*(1+1e-9)) &&
 		(request.CancelTime == nil || *request.CancelTime < s.CommitAt+time.Millisecond)
 }

@@ -42,10 +42,7 @@ func (o *Offer) getCommonBytes() int {
 		size += backupBytes
 	}
 	if !o.Spec.RetryOf.IsZero() {
-		size += retryBytes
-	}
-	if o.Spec.InheritedTag != (decision.Tag{}) {
-		size += len(o.Spec.InheritedTag)
+		size += len(o.Spec.EncodeLinks())
 	}
 	return size
 }

@@ -19,6 +19,8 @@ type centreState struct {
 	version string
 	// hostFault is the argument of the last SetHostFault.
 	hostFault error
+	// loadActionState is nil at a station.
+	loadActionState func(decision.ActionID) (action.State, error)
 	// received is the next Output.CentreMessages.
 	received []feed.Envelope
 	// events is the next Output.CentreEvents.
@@ -41,6 +43,9 @@ func (h centreHost) GetHealth(now clock.Now) feed.Health {
 	}
 }
 
+// Open returns the handle that feed.Station.CompleteOpen gets.
+func (h centreHost) Open(now clock.Now, request decision.Request) (handle any) { return h.Engine.Open(now, request) }
+
 func (h centreHost) LoadRecords(from decision.ID, limit int) ([]decision.Record, error) {
 	return h.reconciler.LoadRecords(from, limit)
 }
@@ -48,9 +53,7 @@ func (h centreHost) LoadRecords(from decision.ID, limit int) ([]decision.Record,
 // Resolve leaves a live decision alone, which it stays only until its results are due.
 func (h centreHost) Resolve(now clock.Now, id decision.ID, resolution *decision.Resolution) error {
 	if resolution.HasSwitched() {
-		if err := h.applySwitchedResolution(now, id); err != nil {
-			return err
-		}
+		h.observeSwitch(now, id)
 	}
 	if m := h.refreshLive(now, id); m != nil && m.record.Execution == decision.ExecutionExecuted {
 		// Only the reconciler saves a resolution. The handover may wait for an outstanding write, and the centre repeats its call.
@@ -93,11 +96,6 @@ func (e *Engine) updateCentres(now clock.Now) {
 			Random: rand.New(rand.NewPCG(uint64(e.self.ID), uint64(now.Wall.UnixNano()))),
 		}, centreHost{e}, e.fleet)
 	}
-}
-
-func (h centreHost) GetCorrectedTime(now clock.Now) (corrected time.Time, isConfirmed bool) {
-	state, _ := h.classifyClock(now)
-	return h.correctClock(now).Wall, state == clockConfirmed
 }
 
 // reportRecords takes records that are on disk.
@@ -152,6 +150,9 @@ func (e *Engine) completeCentreOutput(now clock.Now, output *Output) {
 	}
 	for _, answer := range output.Answers {
 		c.station.ObserveAnswer(answer.ID, answer.Err)
+	}
+	for _, call := range output.Calls {
+		c.station.CompleteOpen(call, call.ID, call.IsRepeat, call.Err)
 	}
 	if output.RetryCalls {
 		c.station.RetryCalls()

@@ -38,9 +38,7 @@ func (e *Engine) ReportResult(now clock.Now, id decision.ID, result decision.Res
 		e.awaitSave(id)
 	}
 	if (err == nil || isConflict) && result == decision.ResultSwitched {
-		if view, getErr := e.Get(now, id); getErr == nil {
-			e.stopOtherAttempts(now, &view.Spec)
-		}
+		e.observeSwitch(now, id)
 	}
 	return err
 }

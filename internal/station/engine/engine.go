@@ -49,7 +49,8 @@ type Engine struct {
 	sessions   *session.Manager
 	network    *network.Network
 	reconciler *recovery.Reconciler
-	retries    *retry.Checker
+	actions *actionsync.Table
+	calls callQueue
 	timers     clock.Timers
 	clocks     clockoffset.Estimator
 	// clockProbeAt is the earliest time of the next request for clock samples.
@@ -67,16 +68,8 @@ type Engine struct {
 	verdictWriteTimeoutAt time.Duration
 
 	live      map[decision.ID]*liveDecision
-	liveByTag tagIndex
-	refusals  refusalLog
-	// actionAnswers has the last time at which this station has answered, for each action, that it holds no attempt that may switch.
-	actionAnswers refusalLog
-	// openedID is the decision that the last Open created, or zero.
-	openedID decision.ID
 	// notices is oldest first.
-	notices []*noticeDelivery
-	// endingCalls is oldest first.
-	endingCalls []*endingCall
+	notices []rpc.CallID
 	// executed holds the retired decisions whose execution window is open, for further listeners.
 	executed map[decision.ID]*liveDecision
 	// watched holds the decisions whose time of execution is still being checked.
@@ -137,7 +130,7 @@ func New(now clock.Now, config Config) (*Engine, error) {
 	e := &Engine{
 		settings: config.Settings, self: self, fleet: config.Fleet,
 		random: config.Random, thresholdRandom: config.ThresholdRandom, sessions: sessions, now: now,
-		live: make(map[decision.ID]*liveDecision), liveByTag: tagIndex{}, executed: make(map[decision.ID]*liveDecision),
+		live: make(map[decision.ID]*liveDecision), executed: make(map[decision.ID]*liveDecision),
 		retired: make(map[decision.ID]*liveDecision), heldInvitations: make(map[decision.ID]*wire.Invitation),
 		startedAt: now.Mono, joinAfter: now.Wall.Add(2 * config.MaxClockError), joinAfterMono: now.Mono + 2*config.MaxClockError,
 		isStartProvisional: len(config.Fleet.Stations()) >= minQuorumFleetSize,
@@ -154,7 +147,8 @@ func New(now clock.Now, config Config) (*Engine, error) {
 		MaxClockError: config.MaxClockError, Retention: config.Retention, ConfirmTimeout: config.ConfirmTimeout, Random: jitter,
 		Neighbors: e.network.ListNeighbors(neighborCount), IsStartProvisional: e.isStartProvisional, ClockID: e.clockID,
 	}, (*host)(e))
-	e.retries = retry.NewChecker(now, self.ID, retryHost{e})
+	e.actions = actionsync.NewTable(self.ID, config.Fleet, e.RPC())
+	e.calls = callQueue{byKey: map[scopedKey][]*Call{}, drafts: map[decision.ID]bool{}, timer: clock.Timer{Fire: func(clock.Now) { e.calls.isDue = true }}}
 	if config.Recovered.WasDrained {
 		e.writer.drainMark = decision.DrainCleared
 	}
@@ -205,13 +199,16 @@ func (e *Engine) Advance(now clock.Now) Output {
 	e.reconciler.Advance(e.correctClock(now))
 	e.announceWaiting(now)
 	e.pollNetwork(now)
-	e.retries.Advance(now)
-	output := Output{Batch: e.takeBatch(now)}
-	e.observeEvidence(now, output.Batch)
+	hasRead := e.reconciler.TakeRetrySignal()
+	if hasRead {
+		e.resumeAfterRead(now)
+	}
+	e.advanceActions(now)
+	output := Output{Batch: e.takeBatch(now), RetryCalls: hasRead}
 	output.Datagrams, output.WakeAt = e.network.Transmit(now)
-	output.Read, output.RetryCalls = e.reconciler.TakeRead(now), e.reconciler.TakeRetrySignal()
-	output.RetryCalls = e.retries.TakeRetrySignal() || output.RetryCalls
-	output.WakeAt = min(output.WakeAt, e.reconciler.GetWakeTime(), e.retries.GetWakeTime(), e.timers.GetNext())
+	output.Read = e.reconciler.TakeRead(now)
+	output.WakeAt = min(output.WakeAt, e.reconciler.GetWakeTime(), e.actions.GetWakeTime(), e.timers.GetNext())
+	output.Calls, e.calls.done, e.calls.seenAnswerCount = e.calls.done, nil, 0
 	output.Events, e.events = e.events, e.events[:0]
 	output.Answers, e.answers = e.answers, e.answers[:0]
 	e.updateUnsavedAlarms(&output)
@@ -231,6 +228,7 @@ func (e *Engine) SetFleet(now clock.Now, f *fleet.Fleet, key fleet.PrivateKey) e
 	e.now, e.self, e.fleet = now, self, f
 	e.network.SetFleet(now, self, f, e.sessions.SetFleet(f, key))
 	e.reconciler.SetNeighbors(e.correctClock(now), e.network.ListNeighbors(neighborCount))
+	e.actions.SetFleet(f)
 	e.updateCentres(now)
 	return nil
 }

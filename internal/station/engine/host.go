@@ -46,11 +46,7 @@ func (e *Engine) handleControl(now clock.Now, control network.Control) {
 		e.reconciler.ResetBackoff(now, control.Source)
 	case control.Message[0] == ageMessageKind:
 		e.receiveAgeMessage(now, control.Source, control.Message)
-	case retry.IsMessage(control.Message) && !e.self.IsCentre:
-		e.retries.Receive(now, control.Source, control.Message)
-	case control.Message[0] == noticeMessageKind:
-		e.receiveNotice(now, control.Source, control.Message)
-	case feed.IsMessage(control.Message), retry.IsMessage(control.Message), e.self.IsCentre && recovery.IsCentreRequest(control.Message):
+	case feed.IsMessage(control.Message), e.self.IsCentre && recovery.IsCentreRequest(control.Message):
 		e.receiveCentreMessage(control.Source, control.Message)
 	default:
 		e.reconciler.Receive(e.correctClock(now), control.Source, control.Message)
@@ -62,10 +58,6 @@ type host Engine
 
 func (h *host) Send(peer fleet.StationID, message []byte) {
 	h.network.SendControl(h.now, peer, message, false)
-}
-
-func (h *host) SendUrgent(peer fleet.StationID, message []byte) {
-	h.network.SendControl(h.now, peer, message, true)
 }
 
 func (h *host) GetRequestDelay() time.Duration { return h.network.GetPacingDelay(h.now) }
@@ -87,16 +79,6 @@ func (h *host) IsLive(id decision.ID) bool { return h.live[id] != nil }
 
 func (h *host) HasStation(station fleet.StationID) bool { return h.fleet.FindByID(station) != nil }
 
-func (h *host) BoundRoundTrip(stations []fleet.StationID) (bound time.Duration) {
-	const hopCount = 6 // Each direction passes two relays.
-	for _, id := range stations {
-		if station := h.fleet.FindByID(id); station != nil {
-			bound = max(bound, hopCount*(h.self.Link.Delay+station.Link.Delay))
-		}
-	}
-	return bound
-}
-
 func (h *host) ListStations() []fleet.StationID {
 	return h.network.ListNeighbors(len(h.fleet.Stations()))
 }
@@ -108,18 +90,6 @@ func (h *host) GetLiveRecord(id decision.ID) (decision.Record, bool) {
 func (h *host) LearnLiveResults(id decision.ID, switched, failed protocol.MemberSet) {
 	(*Engine)(h).deferAdvance(id, func(m *liveDecision) { m.mergeResults(switched, failed) })
 }
-
-func (h *host) LearnLiveCancellation(id decision.ID, cancellation decision.Cancellation) (isSaved bool) {
-	(*Engine)(h).deferAdvance(id, func(m *liveDecision) {
-		if m.record.AddCancellation(m.engine.getClockReading(h.now), cancellation) {
-			m.markRecordDirty()
-		}
-		isSaved = m.savedCancelledAt.Equal(m.record.CancelledAt)
-	})
-	return isSaved
-}
-
-func (h *host) CanJoin(spec *decision.Spec) bool { return (*Engine)(h).canJoin(h.now, spec) }
 
 func (h *host) RequestHandOver(id decision.ID) {
 	(*Engine)(h).deferAdvance(id, func(m *liveDecision) { m.isHandOverRequested = true })

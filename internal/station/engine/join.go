@@ -52,13 +52,7 @@ func (e *Engine) acceptInvitation(now clock.Now, invitation *wire.Invitation) {
 		return
 	}
 	m := e.addLiveDecision(now, decision.Record{Spec: *spec, Threshold: protocol.Level(threshold)}, false)
-	if e.refusals.mayHaveRefused(spec, m.createdAt) && m.member.CanCancel() {
-		m.voteNo(decision.ReasonRefused, "the station has refused a later request with this idempotency key")
-		m.advance(now)
-	} else if isCheckedRetry(spec) && e.mayHaveDenied(now, spec, spec.ListTags()) && m.member.CanCancel() {
-		m.voteNo(decision.ReasonRefused, "the station may have denied or cancelled this action since the retry was requested")
-		m.advance(now)
-	} else if reason := e.findVetoReason(now, spec); reason != decision.ReasonNone && m.member.CanCancel() {
+	if reason := e.findVetoReason(now, spec); reason != decision.ReasonNone && m.member.CanCancel() {
 		m.voteNoForStation(reason)
 		m.advance(now)
 	}

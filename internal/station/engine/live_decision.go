@@ -33,7 +33,7 @@ type liveDecision struct {
 	closedAt time.Duration
 	timer    clock.Timer
 	route    routeState
-	retry    retryState
+	action actionLink
 
 	// progress is the fullest state that the route has reported, and voted the members known to have voted YES.
 	progress protocol.State
@@ -48,11 +48,10 @@ type liveDecision struct {
 	withholdReason decision.Reason
 	// unsavedResult is the controller's report until it is on disk.
 	unsavedResult timedResult
-	// savedCancelledAt is the record.CancelledAt that is on disk.
-	savedCancelledAt time.Time
 	// hasUnsavedConflict means that record.HasConflictingResult is not yet on disk.
 	hasUnsavedConflict bool
-	deferredYes        *deferredYes
+	// refusal is set if the route has refused the decision that this station has opened.
+	refusal error
 
 	facts factState
 
@@ -85,9 +84,9 @@ type liveDecision struct {
 func (e *Engine) addLiveDecision(now clock.Now, record decision.Record, isRestored bool) *liveDecision {
 	m := &liveDecision{engine: e, record: record, isRestored: isRestored}
 	m.selfIndex, _ = record.Spec.FindMember(e.self.ID)
-	m.timer.Fire, m.savedCancelledAt = m.advance, record.CancelledAt
+	m.timer.Fire = m.advance
 	e.live[record.Spec.ID] = m
-	e.liveByTag.addLiveDecision(m)
+	m.acquireAction()
 	if isRestored {
 		m.member = protocol.RestoreMember(record.Threshold, record.GetSchedule(), record.Durable)
 		m.isSpecSaved, m.hasProposed = true, true
@@ -159,7 +158,8 @@ func (m *liveDecision) isAwaitingRecovery() bool {
 func (m *liveDecision) advance(now clock.Now) {
 	e := m.engine
 	m.closeIfDue(now)
-	if m.advanceRetryCheck(now); !m.isRetryWithheld() {
+	// A member that waits for votes claims nothing, and claimIfAllowed must be able to end that wait.
+	if m.checkAction(now) || m.isWaitingToStart() {
 		m.claimIfAllowed(now)
 	}
 	// A crash is inside the split bound, and running on with a broken state is not.
@@ -168,10 +168,10 @@ func (m *liveDecision) advance(now clock.Now) {
 	}
 	if m.member.IsClosed() && m.record.Outcome == protocol.OutcomeNone {
 		m.recordOutcome()
-		m.settleRepeats(now)
 		m.endReservationWait()
 		m.closedAt = now.Mono
 	}
+	m.showCancellation()
 	m.publishClaim(now)
 	if !m.hasProposed && m.isSpecSaved {
 		m.hasProposed = true
@@ -203,7 +203,7 @@ func (m *liveDecision) setTimerOrRetire(now clock.Now) {
 	wakeAt := clock.Never
 	switch {
 	case !m.member.IsClosed() && now.Mono < m.getCloseAt():
-		wakeAt = min(m.getCloseAt(), m.getNextClaimAttempt(now))
+		wakeAt = min(m.getCloseAt(), m.getNextClaimAttempt(now), m.action.wakeAt)
 	case now.Mono < m.getExecuteAt():
 		wakeAt = m.getExecuteAt()
 	case m.record.Execution == decision.ExecutionScheduled:
@@ -276,9 +276,8 @@ func (m *liveDecision) getMissingVotes() protocol.MemberSet {
 func (m *liveDecision) retire(now clock.Now) {
 	e, id := m.engine, m.record.Spec.ID
 	m.closeRoute(now)
-	m.closeRetryCheck()
 	delete(e.live, id)
-	e.liveByTag.removeLiveDecision(m)
+	e.actions.Release(m.action.Action)
 	if record := m.buildRecord(); !record.Finished {
 		e.reconciler.Track(e.correctClock(now), record)
 	}

@@ -13,115 +13,86 @@ import (
 	"github.com/pelham-grid/gonogo/internal/planning/planner"
 )
 
-// Open validates, plans and admits a decision. Unless IsSaved(id), an Answer follows. A repeated
-// idempotency key returns the first ID.
-func (e *Engine) Open(now clock.Now, request decision.Request) (decision.ID, error) {
-	e.now, e.openedID = now, decision.ID{}
-	id, err := e.openDecision(now, &request)
-	if err != nil {
-		e.countRefusal(err)
-		return decision.ID{}, err
+// admit validates and plans a request, and tests the station's load. The plan's times count from createdAt, which precedes
+// now by the round of a retry.
+func (e *Engine) admit(now clock.Now, request *decision.Request, createdAt clock.Now) (plan planner.Plan, err error) {
+	if request.HasMismatchedNames {
+		return plan, newInvalidError("members", "the caller's fleet file gives these stations other names")
 	}
-	e.awaitSave(id)
+	parameters, err := e.validateTerms(request)
+	if err = cmp.Or(err, validateProposal(request)); err != nil {
+		return plan, err
+	}
+	if reason := e.findNotReadyReason(now); reason != "" {
+		return plan, decision.NewRetryError(decision.CodeUnavailable, "the station is not ready: %s", reason)
+	}
+	if err := parameters.resolveExecuteAt(createdAt, request.ExecuteAt); err != nil {
+		return plan, err
+	}
+	if len(e.live)+len(e.calls.drafts) >= maxLiveDecisions/2 {
+		return plan, decision.NewRetryError(decision.CodeBusy, "the station has %d live decisions, its limit", len(e.live))
+	}
+	if err := e.network.CheckLoad(now, request.Priority == decision.PriorityUrgent); err != nil {
+		return plan, err
+	}
+	roundTime := decision.TruncateTime(now.Wall).Sub(decision.TruncateTime(createdAt.Wall))
+	parameters.VoteTime += roundTime
+	plan, err = e.network.Plan(parameters.buildPlanRequest(request))
+	if err != nil && roundTime > 0 && request.Deadline != 0 {
+		// A deadline that fits a first attempt must fit its retry, so it counts from the end of the round.
+		parameters.Deadline = min(parameters.Deadline+roundTime, decision.MaxDeadline)
+		plan, err = e.network.Plan(parameters.buildPlanRequest(request))
+	}
+	return plan, err
+}
+
+// drawID returns the ID of a new decision with key, which may be empty.
+func (e *Engine) drawID(now clock.Now, key string) (decision.ID, error) {
+	var random [decision.IDRandomBytes]byte
+	if _, err := io.ReadFull(e.random, random[:]); err != nil {
+		return decision.ID{}, fmt.Errorf("draw decision ID: %w", err)
+	}
+	id := decision.NewID(now.Wall, e.self.ID, decision.DeriveIDSuffix(key, random))
+	if id.HasKey() && (e.live[id] != nil || e.reconciler.MayHaveRecord(id)) {
+		return decision.ID{}, newUsedIDError(id)
+	}
 	return id, nil
 }
 
-// WasJustOpened reports whether the last call of Open created the decision. If not, that call was a repeat.
-func (e *Engine) WasJustOpened(id decision.ID) bool { return id == e.openedID }
-
-// openDecision looks the key up before it tests the request, which may have become invalid since it opened a decision.
-func (e *Engine) openDecision(now clock.Now, request *decision.Request) (decision.ID, error) {
-	members, _ := e.resolveMembers(request.Members) // prepareDraft returns the error.
-	requested := e.buildDraftRecord(now, request, members)
-	search := e.reconciler.FindRepeat
-	if request.KeyUse == decision.KeyUseFirst {
-		search = e.reconciler.FindRepeatOfNewKey
-	}
-	if id, err := e.findRepeat(now, request, &requested, search); !id.IsZero() || err != nil {
-		return id, err
-	}
-	if id, err := e.findRepeat(now, request, &requested, e.buildUnknownGroupSearch(request)); !id.IsZero() || err != nil {
-		return id, err
-	}
-	id, err := e.openNewDecision(now, request, requested)
-	if id, err := e.FindRefusedRepeat(now, request, err); !id.IsZero() || err != nil {
-		return id, err
-	}
-	if isAdmissionRefusal(err) {
-		if err = e.preferConflict(now, requested.Spec, err); isAdmissionRefusal(err) {
-			e.logRefusal(now, requested.Spec)
-		}
-	}
-	return id, err
+func newUsedIDError(id decision.ID) error {
+	return decision.NewRetryError(decision.CodeUnavailable, "an earlier request with this idempotency key may have used the ID %s", id)
 }
 
-// FindRefusedRepeat asks the members for an earlier decision of a request that this station refuses, since load, time or a
-// new configuration can refuse what was once admitted. It returns zero and nil if refusal stands. Open has called it for
-// the refusals that it returns, but not for that of an Answer.
-func (e *Engine) FindRefusedRepeat(now clock.Now, request *decision.Request, refusal error) (decision.ID, error) {
-	if !isAdmissionRefusal(refusal) || request.KeyUse == decision.KeyUseFirst {
-		return decision.ID{}, nil
+// startDecision makes a planned decision live. It claims nothing, and IsSaved stays false, until confirmReservation,
+// refuseReservation, or its end by a NO or a timeout.
+func (c *openCall) startDecision(now clock.Now, id decision.ID, plan *planner.Plan) (next step, err error) {
+	e, request, offer := c.engine, &c.request, &plan.Offer
+	record := decision.Record{Spec: plan.Spec, OpenedBy: request.OpenedBy}
+	spec := &record.Spec
+	spec.ID, spec.Action, spec.Test, spec.KeyScope = id, request.Action, request.Test, request.KeyScope
+	if request.IdempotencyKey != "" {
+		record.RequestDigest = addKeyToDigest(digestRequest(request, spec.Members), request.IdempotencyKey)
 	}
-	members, unknownCount := e.listKnownMembers(request.Members)
-	requested := e.buildDraftRecord(now, request, members)
-	id, err := e.findRepeat(now, request, &requested, func(now clock.Now, validatedRequest *decision.Record) (*decision.Record, error) {
-		switch refused, _, err := e.reconciler.FindRetriedKey(validatedRequest.Spec.ListOwnTags()); {
-		case refused != nil || errors.Is(err, decision.ErrPending):
-			return refused, err
-		// A centre knows the use of its key, and asks the members itself.
-		case isLateRequest(request, refusal) || request.KeyScope != decision.KeyScopeCentres && request.NeedsKeyQuorum(refusal):
-			return e.reconciler.FindMissedRepeat(now, validatedRequest, unknownCount)
-		case decision.GetErrorCode(refusal) == decision.CodeInvalid && unknownCount == 0:
-			return e.reconciler.FindLostRepeat(now, validatedRequest)
-		default:
-			return nil, nil
-		}
-	})
-	if decision.GetErrorCode(err) == decision.CodeTimeout {
-		err = decision.NewError(decision.CodeTimeout, "", "this request has opened nothing (%v), but %v", refusal, err)
+	if request.KeyScope == decision.KeyScopeInitiator {
+		record.IdempotencyKey = request.IdempotencyKey
 	}
-	return id, err
-}
-
-// isLateRequest reports whether err may refuse request only because its ExecuteAt is too near or has passed.
-func isLateRequest(request *decision.Request, err error) bool {
-	refusal, isRefusal := errors.AsType[*decision.Error](err)
-	return isRefusal && !request.ExecuteAt.IsZero() && (refusal.Code == decision.CodeInfeasible || refusal.Field == "execute_at" && request.Deadline == 0)
-}
-
-// isAdmissionRefusal reports whether err tells the caller that the action switches nothing.
-func isAdmissionRefusal(err error) bool {
-	code := decision.GetErrorCode(err)
-	return code == decision.CodeInvalid || code == decision.CodeInfeasible || code == decision.CodeBusy
-}
-
-func (e *Engine) openNewDecision(now clock.Now, request *decision.Request, requested decision.Record) (decision.ID, error) {
-	d, err := e.prepareDraft(now, request, requested)
-	if err != nil {
-		return decision.ID{}, err
+	if offer.Seals, err = e.drawThreshold(&record); err != nil {
+		return nil, err
 	}
-	if err := e.network.CheckLoad(now, request.Priority == decision.PriorityUrgent); err != nil {
-		return decision.ID{}, err
-	}
-	plan, err := e.network.Plan(d.planParameters.buildPlanRequest(request))
-	if err != nil {
-		return decision.ID{}, err
-	}
-	// This comes last, because the proof for a refusal above is such an answer.
-	if err := e.checkActionAnswers(now, &d, request.ReceivedAt); err != nil {
-		return decision.ID{}, err
-	}
-	d.applyPlan(plan.Spec)
-	offer := &plan.Offer
-	if offer.Seals, err = e.drawSecrets(&d.record); err != nil {
-		return decision.ID{}, err
-	}
-	offer.Spec, offer.Sealed = d.record.Spec, protocol.AllMembers(len(offer.Seals))
+	offer.Spec, offer.Sealed = *spec, protocol.AllMembers(len(offer.Seals))
 	e.network.Debit(offer)
-	m := e.startOwnDecision(now, &d, request)
-	m.route.unsentOffer, m.start, m.plannedUnreachable = offer, &plan.Start, plan.Unreachable
-	e.openedID = offer.Spec.ID
-	return offer.Spec.ID, nil
+	if c.action == nil {
+		c.action = e.actions.AcquireNew(spec.GetActionID())
+	}
+	m := e.addLiveDecision(now, record, false)
+	m.route.unsentOffer, m.route.openedAt, m.route.waitedTime = offer, now.Mono, now.Mono-c.startedAt
+	m.start, m.plannedUnreachable = &plan.Start, plan.Unreachable
+	if m.isAwaitingReservation = !m.member.IsClosed(); m.isAwaitingReservation && request.Vote == protocol.VoteNo {
+		m.castVeto(now, request.Note)
+	} else if m.isAwaitingReservation && request.Vote == protocol.VoteYes {
+		m.takeYes(now)
+	}
+	return c.awaitAdmission(&m.record.Spec), nil
 }
 
 func (t *planParameters) buildPlanRequest(request *decision.Request) planner.Request {
@@ -147,13 +118,10 @@ func (t *planParameters) getCancelTime(request *decision.Request) time.Duration 
 	}
 }
 
-// drawSecrets gives record its ID and threshold, and returns the threshold sealed for each member.
-func (e *Engine) drawSecrets(record *decision.Record) ([]wire.Seal, error) {
+// drawThreshold gives record its threshold, and returns the threshold sealed for each member.
+func (e *Engine) drawThreshold(record *decision.Record) ([]wire.Seal, error) {
 	spec := &record.Spec
 	var err error
-	if spec.ID, err = e.completeID(spec.ID); err != nil {
-		return nil, err
-	}
 	if record.Threshold, err = protocol.DrawThreshold(e.thresholdRandom, spec.Rounds); err != nil {
 		return nil, err
 	}

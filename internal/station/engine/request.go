@@ -138,6 +138,8 @@ func validateProposal(request *decision.Request) error {
 		return newInvalidError("action", "expected 1 to %d bytes of UTF-8, got 0 bytes", decision.MaxActionBytes)
 	case !strings.ContainsFunc(request.Action, isVisible):
 		return newInvalidError("action", "%.20q has only white space or invisible characters", request.Action)
+	case len(request.AfterCancellations) > 0 && request.RetryOf.IsZero():
+		return newInvalidError("after_cancellations", "only a request with retry_of can name cancellations")
 	case len(request.IdempotencyKey) > decision.MaxIdempotencyKeyBytes:
 		return newInvalidError("idempotency_key", "%d bytes exceed the limit of %d", len(request.IdempotencyKey), decision.MaxIdempotencyKeyBytes)
 	}
@@ -175,10 +177,10 @@ func validateText(field, text string, maxBytes int) error {
 
 // digestRequest identifies a request, so that an idempotency key cannot return another request's
 // decision. The result is stored, so its definition is part of the disk format.
-func digestRequest(request *decision.Request, members []*fleet.Station) uint64 {
+func digestRequest(request *decision.Request, members []fleet.StationID) uint64 {
 	encoded := fmt.Appendf(nil, "%q %q %d %v %d %d %t", request.Action, request.Vote, request.Rounds, request.MaxRisk, request.Deadline, request.RideThrough, request.Test)
 	for _, member := range members {
-		encoded = binary.AppendUvarint(encoded, uint64(member.ID))
+		encoded = binary.AppendUvarint(encoded, uint64(member))
 	}
 	// A request without the optional fields keeps the digest that stored records have.
 	if request.VoteTime != 0 && request.VoteTime != decision.DefaultVoteTime || !request.ExecuteAt.IsZero() || !request.RetryOf.IsZero() {
@@ -198,4 +200,18 @@ func digestRequest(request *decision.Request, members []*fleet.Station) uint64 {
 	}
 	digest := sha256.Sum256(encoded)
 	return binary.BigEndian.Uint64(digest[:])
+}
+
+// hasRequestDigest reports whether request, with vote and the members of spec, has the Record.RequestDigest expected.
+func hasRequestDigest(spec *decision.Spec, request decision.Request, vote protocol.Vote, expected uint64) bool {
+	request.Vote = vote
+	// A record from before disk format 4 has the digest without the key.
+	digest := digestRequest(&request, spec.Members)
+	return expected == digest || expected == addKeyToDigest(digest, request.IdempotencyKey)
+}
+
+// addKeyToDigest distinguishes two keys that give the same ID suffix. The result is stored, so its definition is part of the disk format.
+func addKeyToDigest(requestDigest uint64, key string) uint64 {
+	keyDigest := sha256.Sum256([]byte(key))
+	return requestDigest ^ binary.BigEndian.Uint64(keyDigest[decision.IDRandomBytes:])
 }

@@ -18,8 +18,8 @@ type routeState struct {
 	// unsentOffer waits for the initiator's first sync. Members rely on the initiator's disk to know
 	// every decision that exists, and so does its idempotency key.
 	unsentOffer *wire.Offer
-	// syncTime is how long that sync took.
-	syncTime time.Duration
+	// syncTime is how long that sync took from openedAt. waitedTime is how long the caller had waited by then.
+	openedAt, syncTime, waitedTime time.Duration
 	wait     network.RouteWait
 }
 
@@ -30,8 +30,8 @@ func (m *liveDecision) openRoute(now clock.Now) {
 func (m *liveDecision) handleSpecSaved(now clock.Now) {
 	if offer := m.route.unsentOffer; offer != nil {
 		m.route.unsentOffer = nil
-		m.route.syncTime = now.Mono - m.createdAt
-		m.route.wait = m.engine.network.Originate(now, offer, m.start, m.engine.reconciler.GetKeyInquiryTime(offer.Spec.ID, m.createdAt), m.route.syncTime)
+		m.route.syncTime = now.Mono - m.route.openedAt
+		m.route.wait = m.engine.network.Originate(now, offer, m.start, m.route.waitedTime, m.route.syncTime)
 	}
 }
 
@@ -40,7 +40,8 @@ func (m *liveDecision) newRouteRefusal(now clock.Now) *decision.Error {
 	if m.route.wait.IsSyncLate {
 		return decision.NewRetryError(decision.CodeUnavailable, "the station's disk took %v to save the decision, and the route did not accept it after that", m.route.syncTime.Round(time.Millisecond))
 	}
-	if now.Mono >= m.route.wait.ExtendedUntil {
+	// ExtendedUntil counts from the creation, which for a retry precedes its round.
+	if now.Mono-(m.route.openedAt-m.createdAt) >= m.route.wait.ExtendedUntil {
 		return decision.NewRetryError(decision.CodeUnavailable, "the route has not answered after %v, and its links are slower than the fleet file states", (now.Mono - m.createdAt).Round(time.Millisecond))
 	}
 	return decision.NewRetryError(decision.CodeBusy, "a relay of the group has no capacity for another decision now")

@@ -12,6 +12,12 @@ func (e *Engine) RPC() *rpc.Endpoint { return e.network.RPC() }
 func (e *Engine) pollRPC(now clock.Now) {
 	for event, found := e.RPC().TakeEvent(); found; event, found = e.RPC().TakeEvent() {
 		switch {
+		case event.Kind == rpc.KindActionState:
+			e.actions.HandleEvent(now, &event)
+		case event.Kind == rpc.KindSpec:
+			e.handleSpecEvent(now, event)
+		case event.Kind == rpc.KindVetoNotice:
+			e.handleVetoNotice(now, event)
 		case e.self.IsCentre:
 			e.centre.events = append(e.centre.events, event)
 		case event.Type == rpc.EventRequest:

@@ -53,11 +53,11 @@ type Config struct {
 	Version string
 }
 
-// Answer ends the wait of every caller whose Open, CastVote, Cancel or ReportResult for the decision
+// Answer ends the wait of every caller whose CastVote or ReportResult for the decision
 // returned while IsSaved was false.
 type Answer struct {
 	ID decision.ID
-	// Err is nil once the change is on disk, or the *decision.Error that refuses an Open.
+	// Err is nil once the change is on disk, or the *decision.Error with which the route has refused the decision.
 	Err error
 }
 
@@ -68,6 +68,8 @@ type Output struct {
 	Datagrams []Datagram
 	Events    []decision.Event
 	Answers   []Answer
+	// Calls have ended. The caller may keep them.
+	Calls []*Call
 	// UnsavedAlarms, if not nil, must replace the stored ones before Events or any view reach a client.
 	UnsavedAlarms *[]UnsavedAlarm
 	// CentreMessages holds what stations have sent, if this node is a control centre. The caller may keep them.

@@ -1,7 +1,6 @@
 package engine
 
 import (
-	"errors"
 	"slices"
 	"strings"
 	"time"
@@ -10,188 +9,91 @@ import (
 	"github.com/pelham-grid/gonogo/internal/base/codec"
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
 	"github.com/pelham-grid/gonogo/internal/domain/fleet"
+	"github.com/pelham-grid/gonogo/internal/overlay/rpc"
 )
 
-// A route forgets a decision seconds after its NO, and never carries the cancellation of one that has ended. So
-// a member that cancels, or vetoes with a note, also tells each other member directly until that one acknowledges.
+// A route forgets a decision seconds after its NO. So a member that vetoes with a note also tells each other member
+// directly, until that one has saved it.
 
 const (
-	// noticeMessageKind is the first byte of a vetoNotice, among those of the other control messages.
-	noticeMessageKind = 0x3e
-	// The interval between the rounds of a notice is a quarter of its age, within these limits.
-	minNoticeInterval, maxNoticeInterval = time.Second, 30 * time.Second
-	// noticeReadDelay is far above a healthy read, and below the lifetime of its result.
-	noticeReadDelay = 250 * time.Millisecond
-	// noticeLifetime outlasts every decision.
-	noticeLifetime = decision.MaxDeadline
-	// maxNoticeDeliveries bounds memory, and the traffic to a member that is down. The oldest gives way.
-	maxNoticeDeliveries = 64
+	// noticeDelay leaves the links to the route's own copy of the NO.
+	noticeDelay = time.Second
+	// maxNotices bounds memory, and the traffic to a member that is down. The oldest gives way.
+	maxNotices = 64
 )
 
-// vetoNotice is a member's veto or cancellation, or the acknowledgement that the receiver needs no further copy.
+// vetoNotice is the body of a request of rpc.KindVetoNotice. Its sender has that NO on disk. Later versions may append fields.
 type vetoNotice struct {
-	id                decision.ID
-	isAcknowledgement bool
-	// isNo means that the sender has the NO of veto on disk. Otherwise veto has only the note of a later cancellation.
-	isNo bool
-	veto decision.Veto
-	// cancelledAt is zero, or the result of getNoticeTime. An acknowledgement repeats it.
-	cancelledAt time.Time
+	id   decision.ID
+	note string
 }
 
-func (n *vetoNotice) codeFields(c *codec.Coder) {
+func (n *vetoNotice) code(c *codec.Coder) {
 	c.Fixed(n.id[:])
-	c.Time(&n.cancelledAt)
-	if c.Flags(&n.isAcknowledgement, &n.isNo); !n.isAcknowledgement {
-		codec.Unsigned(c, &n.veto.Kind, uint64(decision.VetoKindCount-1))
-		c.Text(&n.veto.Note, decision.MaxNoteBytes)
-	}
+	c.Text(&n.note, decision.MaxNoteBytes)
 }
 
-func (e *Engine) sendNotice(now clock.Now, member fleet.StationID, notice *vetoNotice) {
-	encoder := codec.Coder{Output: []byte{noticeMessageKind}}
-	notice.codeFields(&encoder)
-	e.network.SendControl(now, member, encoder.Output, false)
-}
-
-type noticeDelivery struct {
-	notice vetoNotice
-	// unacknowledged starts with the member to send to first.
-	unacknowledged []fleet.StationID
-	startedAt      time.Duration
-	timer          clock.Timer
-}
-
-// startVetoNotice follows the member's NO.
-func (m *liveDecision) startVetoNotice(now clock.Now) {
-	if record := &m.record; record.Note != "" || record.IsCancelled() {
-		cancelledAt := m.engine.getNoticeTime(now, decision.Cancellation{At: record.CancelledAt})
-		m.engine.startNotice(now, &record.Spec, vetoNotice{isNo: true, veto: record.GetVeto(), cancelledAt: cancelledAt})
-	}
-}
-
-// startNotice replaces an earlier notice of the same decision, and keeps the NO in that.
-func (e *Engine) startNotice(now clock.Now, spec *decision.Spec, notice vetoNotice) {
-	if earlier := e.findNoticeDelivery(spec.ID); earlier != nil {
-		if e.endNoticeDelivery(earlier); earlier.notice.isNo {
-			notice.isNo, notice.veto = true, earlier.notice.veto
+// startVetoNotice sends the note of the station's veto in record, once that is on disk.
+func (e *Engine) startVetoNotice(now clock.Now, record *decision.Record) {
+	var encoder codec.Coder
+	(&vetoNotice{record.Spec.ID, record.Note}).code(&encoder)
+	id, timer := record.Spec.ID, &clock.Timer{}
+	peers := slices.DeleteFunc(slices.Clone(record.Spec.Members), func(member fleet.StationID) bool { return member == e.self.ID })
+	timer.Fire = func(now clock.Now) {
+		if !e.IsSaved(id) {
+			e.timers.Set(timer, now.Mono+noticeDelay)
+			return
 		}
-	} else if len(e.notices) == maxNoticeDeliveries {
-		e.endNoticeDelivery(e.notices[0])
-	}
-	notice.id = spec.ID
-	d := &noticeDelivery{notice: notice, startedAt: now.Mono}
-	d.unacknowledged = slices.DeleteFunc(slices.Clone(spec.Members), func(member fleet.StationID) bool { return member == e.self.ID })
-	d.timer.Fire = func(now clock.Now) { e.repeatNotice(now, d) }
-	e.notices = append(e.notices, d)
-	e.timers.Set(&d.timer, now.Mono+minNoticeInterval)
-}
-
-func (e *Engine) findNoticeDelivery(id decision.ID) *noticeDelivery {
-	if index := slices.IndexFunc(e.notices, func(d *noticeDelivery) bool { return d.notice.id == id }); index >= 0 {
-		return e.notices[index]
-	}
-	return nil
-}
-
-func (e *Engine) endNoticeDelivery(d *noticeDelivery) {
-	e.timers.Set(&d.timer, clock.Never)
-	e.notices = slices.DeleteFunc(e.notices, func(other *noticeDelivery) bool { return other == d })
-}
-
-func (e *Engine) repeatNotice(now clock.Now, d *noticeDelivery) {
-	age := now.Mono - d.startedAt
-	if age >= noticeLifetime {
-		e.endNoticeDelivery(d)
-		return
-	}
-	if e.IsSaved(d.notice.id) {
-		for _, member := range d.unacknowledged {
-			e.sendNotice(now, member, &d.notice)
+		if len(e.notices) == maxNotices {
+			e.RPC().Cancel(e.notices[0])
+			e.notices = e.notices[1:]
 		}
-		// The budget for control messages may drop the end of a round.
-		d.unacknowledged = slices.Concat(d.unacknowledged[1:], d.unacknowledged[:1])
+		if call, err := e.RPC().Start(now, rpc.Call{Kind: rpc.KindVetoNotice, Peers: peers, Body: encoder.Output, Priority: rpc.PriorityBulk, Timeout: decision.MaxDeadline}); err == nil {
+			e.notices = append(e.notices, call)
+		}
 	}
-	e.timers.Set(&d.timer, now.Mono+min(max(age/4, minNoticeInterval), maxNoticeInterval))
+	e.timers.Set(timer, now.Mono+noticeDelay)
 }
 
-func (e *Engine) receiveNotice(now clock.Now, from fleet.StationID, message []byte) {
+func (e *Engine) handleVetoNotice(now clock.Now, event rpc.Event) {
 	var notice vetoNotice
-	decoder := codec.NewDecoder(message[1:])
-	if notice.codeFields(decoder); decoder.Finish() != nil {
-		return
-	}
-	notice.veto.Note = strings.ToValidUTF8(notice.veto.Note, "")
-	if !notice.isAcknowledgement {
-		e.answerNotice(now, from, notice, true)
-	} else if d := e.findNoticeDelivery(notice.id); d != nil && d.notice.cancelledAt.Equal(notice.cancelledAt) {
-		d.unacknowledged = slices.DeleteFunc(d.unacknowledged, func(member fleet.StationID) bool { return member == from })
-		if len(d.unacknowledged) == 0 {
-			e.endNoticeDelivery(d)
-		}
-	}
-}
-
-// answerNotice waits for a read if mayWait, because its result would expire before the next copy of notice.
-func (e *Engine) answerNotice(now clock.Now, from fleet.StationID, notice vetoNotice, mayWait bool) {
-	isDone, err := e.applyNotice(now, from, &notice)
-	if isDone {
-		notice.isAcknowledgement = true
-		e.sendNotice(now, from, &notice)
-	} else if mayWait && errors.Is(err, decision.ErrPending) {
-		e.timers.Set(&clock.Timer{Fire: func(now clock.Now) { e.answerNotice(now, from, notice, false) }}, now.Mono+noticeReadDelay)
+	decoder := codec.NewDecoder(event.Body)
+	if notice.code(decoder); event.Type == rpc.EventDone {
+		e.notices = slices.DeleteFunc(e.notices, func(call rpc.CallID) bool { return call == event.Call })
+	} else if event.Type == rpc.EventRequest && decoder.FinishPrefix() == nil {
+		notice.note = strings.ToValidUTF8(notice.note, "")
+		e.runOrDefer(now, func(now clock.Now) error {
+			isDone, err := e.applyVetoNotice(now, event.Peer, &notice)
+			if isDone {
+				e.RPC().Reply(now, event.Request, nil)
+			}
+			return err
+		})
 	}
 }
 
-// applyNotice reports whether the station needs no further copy of notice.
-func (e *Engine) applyNotice(now clock.Now, from fleet.StationID, notice *vetoNotice) (isDone bool, err error) {
-	amendRecord := func(record *decision.Record) bool { return notice.amendRecord(e.getClockReading(now), from, record) }
+// applyVetoNotice reports whether the station needs no further copy of notice.
+func (e *Engine) applyVetoNotice(now clock.Now, from fleet.StationID, notice *vetoNotice) (isDone bool, err error) {
 	m := e.refreshLive(now, notice.id)
-	if m == nil {
-		if record, _ := e.reconciler.FindRecord(e.correctClock(now), notice.id); record != nil { // AmendNoGo returns the error.
-			e.cancelCoveredAttempts(now, from, &record.Spec, notice)
+	record, err := e.findRecord(now, notice.id)
+	if record == nil {
+		if err == nil {
+			e.reconciler.FetchRecord(e.correctClock(now), notice.id, from)
 		}
-		return e.reconciler.AmendNoGo(e.correctClock(now), from, notice.id, amendRecord)
+		return false, err
 	}
-	index, isMember := m.record.Spec.FindMember(from)
+	index, isMember := record.Spec.FindMember(from)
 	if !isMember {
 		return true, nil
 	}
-	if notice.isNo {
-		m.learnVeto(now, index, notice.veto)
+	if m != nil {
+		m.learnVeto(now, index, decision.Veto{Note: notice.note})
 	}
-	e.cancelCoveredAttempts(now, from, &m.record.Spec, notice)
-	if !m.isAllNoGo() || e.live[notice.id] == nil {
-		return false, nil
-	}
-	if amendRecord(&m.record) {
-		m.markRecordDirty()
-	}
-	return !m.isQueued && !m.isWriting, nil
-}
-
-// cancelCoveredAttempts ends the open attempts that a cancellation of spec covers, and that its member from cannot end itself.
-func (e *Engine) cancelCoveredAttempts(now clock.Now, from fleet.StationID, spec *decision.Spec, notice *vetoNotice) {
-	if _, isMember := spec.FindMember(from); !isMember || notice.cancelledAt.IsZero() {
-		return
-	}
-	for _, m := range e.listLiveAttempts(spec) {
-		_, hasCanceller := m.record.Spec.FindMember(from)
-		if !hasCanceller && m.member.CanCancel() && e.coversLiveAttempt(spec, decision.Cancellation{Origin: from, At: notice.cancelledAt}, &m.record.Spec) {
-			m.voteNoAsCancelled(now, &decision.Record{Spec: *spec, Reason: decision.ReasonCancelled, Note: notice.veto.Note})
+	return e.amendNoGo(now, notice.id, func(record *decision.Record) (isChanged bool) {
+		// Another veto's empty note stays empty, since this text would seem to be its reason.
+		if isChanged = record.Note == "" && notice.note != "" && record.Reason != decision.ReasonVetoed; isChanged {
+			record.Note = notice.note
 		}
-	}
-}
-
-// amendRecord adds the notice to a record that has closed as NO-GO for the whole group. The reason stays.
-func (n *vetoNotice) amendRecord(now decision.ClockReading, from fleet.StationID, record *decision.Record) (isChanged bool) {
-	// A veto's empty note stays empty, since another text would seem to be its reason.
-	if record.Note == "" && n.veto.Note != "" && record.Reason != decision.ReasonVetoed {
-		record.Note, isChanged = n.veto.Note, true
-	}
-	// Every member that a centre has asked sends a notice, with an earlier time than the centre's.
-	if n.cancelledAt.After(record.CancelledAt) && record.AddCancellation(now, decision.Cancellation{Origin: from, At: n.cancelledAt}) {
-		isChanged = true
-	}
-	return isChanged
+		return isChanged
+	})
 }

@@ -45,10 +45,10 @@ func (e *Engine) CastVote(now clock.Now, id decision.ID, vote protocol.Vote, not
 		return decision.NewError(decision.CodeTooLate, "vote", "vote_by was %s", formatTime(id.CreatedAt().Add(m.record.Spec.VoteBy)))
 	case vote == protocol.VoteYes && !e.canVoteYes(now):
 		return decision.NewRetryError(decision.CodeUnavailable, "the station cannot vote YES: %s", e.findNotReadyReason(now))
+	case vote == protocol.VoteYes && m.action.CheckLoaded() != nil:
+		return m.action.CheckLoaded()
 	case vote == protocol.VoteYes:
-		if err := m.voteYesUnlessDuplicate(now); err != nil {
-			return err
-		}
+		m.takeYes(now)
 		if m.record.Reason == decision.ReasonDuplicate {
 			return decision.NewError(decision.CodeConflict, "vote", "the station votes %q: decision %s is an attempt of the same action, and may switch or have switched", protocol.VoteNo, m.record.Note)
 		}
@@ -56,7 +56,7 @@ func (e *Engine) CastVote(now clock.Now, id decision.ID, vote protocol.Vote, not
 			return decision.NewError(decision.CodeConflict, "vote", "the station votes %q: the action has been cancelled", protocol.VoteNo)
 		}
 	default:
-		m.castVote(now, vote, note)
+		m.castVeto(now, note)
 	}
 	e.awaitSave(id)
 	return nil
@@ -82,14 +82,17 @@ func (e *Engine) loadVote(now clock.Now, id decision.ID) (*liveDecision, protoco
 	return nil, view.Vote, err
 }
 
-// castVote takes the first vote of an open member's controller.
-func (m *liveDecision) castVote(now clock.Now, vote protocol.Vote, note string) {
-	m.record.VotedAt = now.Wall.Truncate(time.Millisecond).UTC()
-	if vote == protocol.VoteNo {
-		m.voteNo(decision.ReasonVetoed, note)
-		m.startVetoNotice(now)
-	} else {
-		m.member.CastVote(vote)
+// voteYes requires that the attempt is runnable, and an advance after it.
+func (m *liveDecision) voteYes(now clock.Now) {
+	m.record.VotedAt = decision.TruncateTime(now.Wall)
+	m.member.CastVote(protocol.VoteYes)
+}
+
+// castVeto takes the NO of an open member's controller.
+func (m *liveDecision) castVeto(now clock.Now, note string) {
+	m.record.VotedAt = decision.TruncateTime(now.Wall)
+	if m.voteNo(decision.ReasonVetoed, note); note != "" {
+		m.engine.startVetoNotice(now, &m.record)
 	}
 	m.advance(now)
 }

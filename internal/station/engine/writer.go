@@ -21,6 +21,8 @@ type writer struct {
 	queue   []*liveDecision
 	batch   decision.Batch
 	writing []write
+	// keys are not yet on disk.
+	keys []decision.KeyBinding
 	// drainMark is the change that is not yet on disk.
 	drainMark decision.DrainMark
 	// isOutstanding means that the caller holds batch, since startedAt.
@@ -39,7 +41,6 @@ type write struct {
 	isRecord     bool
 	facts        groupFacts
 	result       timedResult
-	cancelledAt  time.Time
 	hasConflict  bool
 }
 
@@ -59,7 +60,7 @@ func (e *Engine) takeBatch(now clock.Now) *decision.Batch {
 	if w.isOutstanding || now.Mono < w.retryAt {
 		return nil
 	}
-	w.batch = decision.Batch{Records: w.batch.Records[:0], Levels: w.batch.Levels[:0], DrainMark: w.drainMark}
+	w.batch = decision.Batch{Records: w.batch.Records[:0], Levels: w.batch.Levels[:0], Keys: slices.Clone(w.keys), DrainMark: w.drainMark}
 	if w.drainMark == decision.DrainSet {
 		w.batch.CrashFreeSince = e.reconciler.GetCrashFreeSince()
 	}
@@ -72,13 +73,15 @@ func (e *Engine) takeBatch(now clock.Now) *decision.Batch {
 		} else {
 			w.batch.Levels = append(w.batch.Levels, decision.LevelUpdate{ID: m.record.Spec.ID, Level: state.Level})
 		}
-		w.writing = append(w.writing, write{liveDecision: m, state: state, isRecord: isRecord, facts: getGroupFacts(&m.record), result: m.unsavedResult, cancelledAt: m.record.CancelledAt, hasConflict: m.hasUnsavedConflict})
+		w.writing = append(w.writing, write{liveDecision: m, state: state, isRecord: isRecord, facts: getGroupFacts(&m.record), result: m.unsavedResult, hasConflict: m.hasUnsavedConflict})
 		m.isQueued, m.isRecordDirty, m.isWriting = false, false, true
 	}
 	clear(w.queue)
 	w.queue = w.queue[:0]
 	e.reconciler.AppendWrites(&w.batch)
-	if len(w.batch.Records)+len(w.batch.Levels) == 0 && w.batch.LostBefore.IsZero() && w.drainMark == decision.DrainUnchanged {
+	e.observeBatch(now, &w.batch)
+	e.actions.AppendWrites(&w.batch)
+	if len(w.batch.Records)+len(w.batch.Levels)+len(w.batch.Actions)+len(w.batch.Keys) == 0 && w.batch.LostBefore.IsZero() && w.drainMark == decision.DrainUnchanged {
 		return nil
 	}
 	w.isOutstanding, w.startedAt = true, now.Mono
@@ -97,10 +100,13 @@ func (e *Engine) CompleteSync(now clock.Now, err error) {
 		w.drainMark = decision.DrainUnchanged
 	}
 	if err == nil {
+		w.keys = w.keys[len(w.batch.Keys):]
 		e.reportRecords(now, w.batch.Records)
 		e.recordSync(now, now.Mono-w.startedAt)
 	}
 	e.reconciler.CompleteSync(e.correctClock(now), err)
+	e.actions.CompleteSync(&w.batch, err)
+	e.calls.isDue = true
 	for _, write := range w.writing {
 		m := write.liveDecision
 		m.isWriting = false
@@ -119,7 +125,6 @@ func (e *Engine) CompleteSync(now clock.Now, err error) {
 func (m *liveDecision) confirmWrite(now clock.Now, write write) {
 	m.member.ConfirmSaved(write.state)
 	m.facts.saved = write.facts
-	m.savedCancelledAt = write.cancelledAt
 	if write.result.result != decision.ResultNone {
 		m.applyResult(&m.record, write.result)
 		m.unsavedResult = timedResult{}
@@ -148,12 +153,12 @@ func (e *Engine) answerSaved() {
 	})
 }
 
-// IsSaved reports whether the decision is admitted, and its spec, vote, cancellation, result and conflicting result are on disk.
+// IsSaved reports whether the decision is admitted, and its spec, vote, result and conflicting result are on disk.
 func (e *Engine) IsSaved(id decision.ID) bool {
 	m := e.live[id]
 	if m == nil {
-		return e.reconciler.IsSaved(id) && e.reconciler.IsCancellationSaved(id)
+		return e.reconciler.IsSaved(id)
 	}
 	return m.isSpecSaved && !m.isAwaitingReservation && m.member.GetLatest().Vote == m.member.GetSaved().Vote &&
-		m.savedCancelledAt.Equal(m.record.CancelledAt) && m.unsavedResult.result == decision.ResultNone && !m.hasUnsavedConflict
+		m.unsavedResult.result == decision.ResultNone && !m.hasUnsavedConflict
 }

@@ -1,0 +1,95 @@
+package actionsync
+
+import (
+	"slices"
+	"time"
+
+	"github.com/pelham-grid/gonogo/internal/base/clock"
+	"github.com/pelham-grid/gonogo/internal/base/codec"
+	"github.com/pelham-grid/gonogo/internal/domain/decision"
+	"github.com/pelham-grid/gonogo/internal/domain/protocol"
+	"github.com/pelham-grid/gonogo/internal/overlay/rpc"
+	"github.com/pelham-grid/gonogo/internal/station/action"
+)
+
+// maxHeldRequests of one action allow two rounds of each member at once. A sender repeats one that gives way.
+const maxHeldRequests = 2 * protocol.MaxMembers
+
+// requestBody is the body of a request of rpc.KindActionState. The body of its reply is an action.Reply. Later versions
+// may append fields to both.
+type requestBody struct {
+	id decision.ActionID
+	// needsForwarding means that the sender reaches no quorum, so the receiver runs a round of its own.
+	needsForwarding bool
+	state           action.State
+}
+
+func (b *requestBody) code(c *codec.Coder) {
+	c.Fixed(b.id[:])
+	c.Flags(&b.needsForwarding)
+	b.state.Code(c)
+}
+
+// heldRequest waits for its action to be settled.
+type heldRequest struct {
+	rpc.Request
+	// closed is the State.Closed of a sender that may only observe.
+	closed int
+}
+
+// HandleEvent takes an event of rpc.KindActionState. A malformed body changes nothing.
+func (t *Table) HandleEvent(now clock.Now, event *rpc.Event) {
+	if round, isOwn := event.Owner.(*Round); isOwn {
+		t.handleRoundEvent(round, event)
+		return
+	}
+	var body requestBody
+	decoder, sender := codec.NewDecoder(event.Body), t.fleet.FindByID(event.Peer)
+	if body.code(decoder); event.Type != rpc.EventRequest || decoder.FinishPrefix() != nil || sender == nil || t.actions[body.id] == nil && len(t.actions) >= maxActions {
+		return
+	}
+	a := t.Acquire(body.id)
+	defer t.Release(a)
+	held := heldRequest{Request: event.Request}
+	if sender.CanBeMember() || sender.CanOperate {
+		t.Merge(a, body.state)
+		if body.needsForwarding && !t.fleet.FindByID(t.self).IsCentre {
+			t.Spread(now, a, Question{Change: body.state, Priority: rpc.PriorityBulk}, SpreadTime)
+		}
+	} else {
+		held.closed = body.state.Closed
+	}
+	if !slices.Contains(a.requests, held) {
+		a.requests = append(a.requests[max(len(a.requests)+1-maxHeldRequests, 0):], held)
+		t.RequestReview(a) // An attempt may have become overdue.
+	}
+}
+
+func (t *Table) answerRequests(now clock.Now, a *Action, loss decision.DiskLoss) {
+	if a.loadID == 0 && a.loadError != nil {
+		a.requests = nil
+	}
+	for _, request := range a.requests {
+		// An observer can close only the number of an attempt that has ended.
+		if slices.ContainsFunc(a.state.Attempts, func(attempt action.Attempt) bool { return attempt.Number == request.closed && attempt.Status.IsVoid() }) {
+			t.Merge(a, action.State{Closed: request.closed})
+		}
+	}
+	if len(a.requests) == 0 || !a.isSettled() {
+		return
+	}
+	var encoder codec.Coder
+	new(a.buildReply(loss)).Code(&encoder)
+	for _, request := range a.requests {
+		t.endpoint.Reply(now, request.Request, encoder.Output)
+	}
+	a.requests = nil
+}
+
+// buildReply counts a first boot as a loss if the action is older than it.
+func (a *Action) buildReply(loss decision.DiskLoss) action.Reply {
+	if attempts := a.state.Attempts; !loss.IsReplacement && (len(attempts) == 0 || attempts[0].ID.CreatedAt().After(loss.Until)) {
+		loss.Until = time.Time{}
+	}
+	return action.Reply{State: a.state, LostBefore: loss.Until}
+}

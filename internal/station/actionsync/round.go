@@ -1,0 +1,231 @@
+package actionsync
+
+import (
+	"slices"
+	"time"
+
+	"github.com/pelham-grid/gonogo/internal/base/clock"
+	"github.com/pelham-grid/gonogo/internal/base/codec"
+	"github.com/pelham-grid/gonogo/internal/domain/decision"
+	"github.com/pelham-grid/gonogo/internal/domain/fleet"
+	"github.com/pelham-grid/gonogo/internal/overlay/rpc"
+	"github.com/pelham-grid/gonogo/internal/station/action"
+)
+
+const (
+	// OwnDiskTimeout is how long a round waits for the node's own disk before it goes on without it. It is far above a healthy sync.
+	OwnDiskTimeout = 250 * time.Millisecond
+	// pollInterval is the time between the requests for the status of an attempt that may still change. It exceeds a
+	// round trip between two radio links.
+	pollInterval = 500 * time.Millisecond
+	// SpreadTime is how long a change is resent to a silent node. It outlasts every decision.
+	SpreadTime = decision.MaxDeadline
+	// maxBackgroundRounds bounds memory, and the traffic to a member that is down. The oldest gives way.
+	maxBackgroundRounds = 256
+)
+
+// Question is the input of a round.
+type Question struct {
+	// Change is merged into the node's state, and sent with it.
+	Change action.State
+	// Named must be asked although the state may not name them. Optional are asked like the centres, and never count.
+	Named, Optional []fleet.StationID
+	Priority        rpc.Priority
+}
+
+// Round is an action.Round in progress. Its user judges it after each Table.Advance with progress, and ends it with
+// Table.EndRound or Table.ContinueRound.
+type Round struct {
+	*action.Round
+	action    *Action
+	priority  rpc.Priority
+	startedAt time.Duration
+	// endAt is clock.Never while a caller waits.
+	endAt, pollAt time.Duration
+	// required, unless nil, is what the receivers forward until a quorum has saved it.
+	required *action.State
+	peers    map[fleet.StationID]*peerState
+	// lostBefore has that field of each reply.
+	lostBefore map[fleet.StationID]time.Time
+	calls    []rpc.CallID
+	timer    clock.Timer
+}
+
+type peerState struct {
+	// call is the outstanding request, or zero. sent is the state in the last one, and nil if that got no reply.
+	call rpc.CallID
+	sent *action.State
+}
+
+// GetElapsed returns the argument for the Judge methods.
+func (r *Round) GetElapsed(now clock.Now) time.Duration { return now.Mono - r.startedAt }
+
+// StartRound sends the saved state of a, with the question's change, to the nodes that the rules name.
+func (t *Table) StartRound(now clock.Now, a *Action, question Question) *Round {
+	initial, optional := a.saved, slices.Clone(question.Optional)
+	initial.Merge(question.Change)
+	for _, centre := range t.fleet.ListCentres() {
+		if centre.CanOperate || centre.ID == t.self {
+			optional = append(optional, centre.ID)
+		}
+	}
+	round := &Round{
+		Round: action.NewRound(initial, question.Named, optional), action: t.hold(a.id), priority: question.Priority,
+		startedAt: now.Mono, endAt: clock.Never, pollAt: now.Mono + pollInterval, peers: map[fleet.StationID]*peerState{}, lostBefore: map[fleet.StationID]time.Time{},
+	}
+	round.timer.Fire = func(clock.Now) { t.touched = append(t.touched, a) }
+	a.rounds = append(a.rounds, round)
+	t.Merge(a, question.Change)
+	t.RequestReview(a) // An attempt may have become overdue.
+	return round
+}
+
+// EndRound stops the requests of round, which may be nil.
+func (t *Table) EndRound(round *Round) {
+	if round == nil || !slices.Contains(round.action.rounds, round) {
+		return
+	}
+	for _, id := range round.calls {
+		t.endpoint.Cancel(id)
+	}
+	isRound := func(other *Round) bool { return other == round }
+	round.action.rounds, t.background = slices.DeleteFunc(round.action.rounds, isRound), slices.DeleteFunc(t.background, isRound)
+	t.timers.Set(&round.timer, clock.Never)
+	t.Release(round.action)
+}
+
+// ContinueRound runs round without its caller, until every node has its state or duration has passed. While no quorum has
+// saved required, which may be nil, each receiver does the same.
+func (t *Table) ContinueRound(now clock.Now, round *Round, duration time.Duration, required *action.State) {
+	if len(t.background) == maxBackgroundRounds {
+		t.EndRound(t.background[0])
+	}
+	round.endAt, round.required = now.Mono+duration, required
+	t.background, t.touched = append(t.background, round), append(t.touched, round.action)
+}
+
+// Spread runs a round that no caller waits for. It replaces the action's other such rounds, and lasts as long as they would have.
+func (t *Table) Spread(now clock.Now, a *Action, question Question, duration time.Duration) {
+	spread := t.StartRound(now, a, question)
+	for _, round := range slices.Clone(a.rounds) {
+		if round.endAt != clock.Never && round.required == nil {
+			duration = max(duration, round.endAt-now.Mono)
+			t.EndRound(round)
+		}
+	}
+	t.ContinueRound(now, spread, duration, nil)
+}
+
+// ResumeRound saves and sends a change that a Judge method has made to the round's state.
+func (t *Table) ResumeRound(round *Round) {
+	t.Merge(round.action, round.State)
+	t.touched = append(t.touched, round.action)
+}
+
+// MayHaveLost reports whether station has replied from a disk that may have lost the decision id. The zero ID is older than any loss.
+func (r *Round) MayHaveLost(station fleet.StationID, id decision.ID) bool {
+	return !r.lostBefore[station].IsZero() && !id.CreatedAt().After(r.lostBefore[station])
+}
+
+// HasOutstandingRequests reports whether some request has no reply yet.
+func (r *Round) HasOutstandingRequests() bool { return len(r.calls) > 0 }
+
+func (r *Round) addReply(from fleet.StationID, reply action.Reply) {
+	r.AddReply(from, reply)
+	r.lostBefore[from] = reply.LostBefore
+}
+
+func (t *Table) handleRoundEvent(round *Round, event *rpc.Event) {
+	t.touched = append(t.touched, round.action)
+	if event.Type == rpc.EventDone {
+		round.calls = slices.DeleteFunc(round.calls, func(id rpc.CallID) bool { return id == event.Call })
+		for _, silent := range event.Silent {
+			*round.peers[silent] = peerState{}
+		}
+		return
+	}
+	round.peers[event.Peer].call = 0
+	var reply action.Reply
+	decoder := codec.NewDecoder(event.Body)
+	if reply.Code(decoder); event.Status == rpc.StatusOK && decoder.FinishPrefix() == nil {
+		round.addReply(event.Peer, reply)
+		t.Merge(round.action, reply.State)
+	}
+}
+
+// advanceRound takes the node's own reply, and asks each node that has yet to get the current state.
+func (t *Table) advanceRound(now clock.Now, round *Round, loss decision.DiskLoss) {
+	a, elapsed := round.action, round.GetElapsed(now)
+	if a.isSettled() {
+		round.addReply(t.self, a.buildReply(loss))
+	} else if len(round.peers) == 0 && elapsed < OwnDiskTimeout {
+		// The first requests then carry this member's no.
+		t.timers.Set(&round.timer, round.startedAt+OwnDiskTimeout)
+		return
+	}
+	isPoll := round.endAt == clock.Never && now.Mono >= round.pollAt
+	if isPoll {
+		round.pollAt = now.Mono + pollInterval
+	}
+	t.sendRequests(now, round, t.selectPeers(now, round, isPoll))
+	switch {
+	case round.endAt == clock.Never:
+		t.timers.Set(&round.timer, round.pollAt)
+	case now.Mono >= round.endAt || len(round.calls) == 0 && a.isSettled():
+		t.EndRound(round)
+	default:
+		t.timers.Set(&round.timer, round.endAt)
+	}
+}
+
+func (t *Table) selectPeers(now clock.Now, round *Round, isPoll bool) (peers []fleet.StationID) {
+	for _, id := range round.ListTargets(isPoll) {
+		peer := round.peers[id]
+		switch {
+		case t.fleet.IsRetired(id):
+			// It takes part in no further attempt, so it counts like a member with an empty disk.
+			round.addReply(id, action.Reply{State: round.State, LostBefore: now.Wall.Add(decision.MaxDeadline)})
+		case id == t.self || t.fleet.FindByID(id) == nil:
+		case peer == nil || peer.call == 0 && (isPoll || peer.sent == nil || !peer.sent.Covers(round.State)):
+			peers = append(peers, id)
+		}
+	}
+	return peers
+}
+
+// sendRequests uses the round's priority until action.RoundTimeout, and then that of background work.
+func (t *Table) sendRequests(now clock.Now, round *Round, peers []fleet.StationID) {
+	call := rpc.Call{Kind: rpc.KindActionState, Peers: peers, Priority: round.priority, Timeout: action.RoundTimeout - round.GetElapsed(now), Owner: round}
+	body := requestBody{id: round.action.id, state: round.State}
+	if call.Timeout <= 0 {
+		call.Priority, call.Timeout = rpc.PriorityBulk, round.endAt-now.Mono
+		if body.needsForwarding = round.required != nil && !round.IsComplete(*round.required); body.needsForwarding {
+			call.Peers = append(call.Peers, round.listIdlePeers(peers)...)
+			round.required = nil
+		}
+	}
+	if len(call.Peers) == 0 || call.Priority == rpc.PriorityBulk && round.endAt == clock.Never {
+		return
+	}
+	var encoder codec.Coder
+	body.code(&encoder)
+	call.Body = encoder.Output
+	// After an error the peers count as silent, and the next poll tries again.
+	if id, err := t.endpoint.Start(now, call); err == nil {
+		round.calls = append(round.calls, id)
+		for _, peer := range call.Peers {
+			round.peers[peer] = &peerState{call: id, sent: &body.state}
+		}
+	}
+}
+
+// listIdlePeers returns the nodes outside excluded that have replied and have no outstanding request, in increasing order.
+func (r *Round) listIdlePeers(excluded []fleet.StationID) (idle []fleet.StationID) {
+	for id, peer := range r.peers {
+		if peer.call == 0 && !slices.Contains(excluded, id) {
+			idle = append(idle, id)
+		}
+	}
+	slices.Sort(idle)
+	return idle
+}

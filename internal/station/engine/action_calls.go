@@ -1,0 +1,169 @@
+package engine
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+
+	"github.com/pelham-grid/gonogo/internal/base/clock"
+	"github.com/pelham-grid/gonogo/internal/domain/decision"
+	"github.com/pelham-grid/gonogo/internal/overlay/rpc"
+	"github.com/pelham-grid/gonogo/internal/station/action"
+	"github.com/pelham-grid/gonogo/internal/station/actionsync"
+)
+
+// Subject names any attempt of an action.
+type Subject struct {
+	ID decision.ID
+	// Spec is set at a centre. A station finds it.
+	Spec *decision.Spec
+}
+
+// subjectCall is a Cancel or a ReadAction.
+type subjectCall struct {
+	*Call
+	engine *Engine
+	spec   *decision.Spec
+	// startRound follows the load of the action. withoutSpec ends the call with the view of a decision whose spec no station has.
+	startRound  step
+	withoutSpec func(view *decision.View) error
+}
+
+func (c *subjectCall) findSubject(now clock.Now) (next step, err error) {
+	e := c.engine
+	if c.spec == nil {
+		if c.spec, err = e.findSpec(now, c.Call, c.ID, e.network.ListNeighbors(searchedNeighborCount)); err != nil {
+			return nil, err
+		}
+	}
+	switch {
+	case c.spec != nil && (e.self.IsCentre || e.isMemberOf(c.spec)):
+		c.action = e.actions.Acquire(c.spec.GetActionID())
+		return c.awaitLoad, nil
+	case c.spec != nil:
+		return nil, decision.NewError(decision.CodeNotFound, "id", "this station is not a member of decision %s", c.ID)
+	}
+	view, err := e.Get(now, c.ID)
+	if decision.GetErrorCode(err) == decision.CodeNotFound && !c.search.hasInitiatorReply {
+		err = decision.NewRetryError(decision.CodeUnavailable, "the proposal of decision %s has not arrived, and its initiator does not answer", c.ID)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return nil, c.withoutSpec(&view)
+}
+
+// awaitLoad does not let a slow or faulty disk stop the round. The node then does not count in it.
+func (c *subjectCall) awaitLoad(now clock.Now) (step, error) {
+	if errors.Is(c.action.CheckLoaded(), decision.ErrPending) && now.Mono < c.stepStartedAt+actionsync.OwnDiskTimeout {
+		return nil, decision.ErrPending
+	}
+	return c.startRound, nil
+}
+
+// ReadAction finds out whether any attempt of the subject's action has switched or still may. It sets Call.Action.
+func (e *Engine) ReadAction(now clock.Now, subject Subject) *Call {
+	c := &subjectCall{Call: &Call{ID: subject.ID}, engine: e, spec: subject.Spec}
+	c.withoutSpec = func(*decision.View) error {
+		c.Action = decision.ActionStatus{MaySwitch: true, Attempt: c.ID}
+		return nil
+	}
+	c.startRound = func(now clock.Now) (step, error) {
+		if c.spec.Test {
+			c.Action.Cancellations = c.action.State().Cancellations
+			return nil, nil
+		}
+		e.recoverRecord(now, c.Call, c.spec)
+		c.round = e.actions.StartRound(now, c.action, actionsync.Question{Change: action.FromSpec(c.spec), Priority: rpc.PriorityNormal})
+		return c.judgeRead, nil
+	}
+	return e.startCall(now, c.Call, c.findSubject)
+}
+
+func (c *subjectCall) judgeRead(now clock.Now) (step, error) {
+	closed := c.round.State.Closed
+	attempt, err := c.round.JudgeRead(c.ID, c.round.GetElapsed(now))
+	if c.round.State.Closed != closed {
+		c.engine.actions.ResumeRound(c.round)
+	}
+	c.Action = decision.ActionStatus{MaySwitch: !attempt.IsZero(), Attempt: attempt, Cancellations: c.round.State.Cancellations}
+	return nil, err
+}
+
+type cancelCall struct {
+	subjectCall
+	cancellation decision.ActionCancellation
+}
+
+// Cancel cancels the subject's action in the name of the token caller. It sets Call.Cancellation and Call.View. After
+// decision.CodeTooLate or decision.CodeTimeout the cancellation can still stop a later attempt.
+func (e *Engine) Cancel(now clock.Now, subject Subject, note, caller string) *Call {
+	c := &cancelCall{
+		subjectCall:  subjectCall{Call: &Call{ID: subject.ID}, engine: e, spec: subject.Spec},
+		cancellation: decision.ActionCancellation{Caller: caller, Note: note, At: decision.TruncateTime(now.Wall)},
+	}
+	c.startRound, c.cleanUp = c.addCancellation, c.continueRound
+	c.withoutSpec = func(view *decision.View) error {
+		if view.Status == decision.StatusRecovering {
+			return decision.NewRetryError(decision.CodeUnavailable, "the station is recovering decision %s", c.ID)
+		}
+		return newClosedError("")
+	}
+	return e.startCall(now, c.Call, c.validate)
+}
+
+func (c *cancelCall) validate(clock.Now) (step, error) {
+	if _, err := io.ReadFull(c.engine.random, c.cancellation.ID[:]); err != nil {
+		return nil, fmt.Errorf("draw cancellation ID: %w", err)
+	}
+	c.cancellation.ID[0] |= 1 // The zero ID is that of earlier disk formats.
+	return c.findSubject, cmp.Or(validateText("note", c.cancellation.Note, decision.MaxNoteBytes), validateText("cancelled_by", c.cancellation.Caller, decision.MaxCallerBytes))
+}
+
+func (c *cancelCall) addCancellation(now clock.Now) (step, error) {
+	e, attempts := c.engine, c.action.State().Attempts
+	if index := slices.IndexFunc(attempts, func(attempt action.Attempt) bool { return attempt.Status == action.StatusSwitched }); index >= 0 {
+		err := decision.NewError(decision.CodeTooLate, "", "attempt %s of this action has switched", attempts[index].ID)
+		err.Attempt = attempts[index].ID
+		return nil, err
+	}
+	change := action.FromSpec(c.spec)
+	change.Cancellations = []decision.ActionCancellation{c.cancellation}
+	c.round = e.actions.StartRound(now, c.action, actionsync.Question{Change: change, Priority: rpc.PriorityUrgent})
+	// A member that the proposal has yet to reach saves a record, so that it can show the decision.
+	record := decision.Record{Spec: *c.spec, Reason: decision.ReasonCancelled, VotedAt: c.cancellation.At}
+	record.MarkCancelled(&c.cancellation)
+	if e.live[c.ID] != nil || !e.canJoin(now, c.spec) || e.reconciler.AddVetoedRecord(e.correctClock(now), record) != nil {
+		e.recoverRecord(now, c.Call, c.spec)
+	}
+	return c.judge, nil
+}
+
+func (c *cancelCall) judge(now clock.Now) (next step, err error) {
+	c.Cancellation, err = c.round.JudgeCancellation(c.round.GetElapsed(now))
+	c.Cancellation.ID = c.cancellation.ID
+	c.Cancellation.ConfirmedBy = slices.DeleteFunc(c.Cancellation.ConfirmedBy, c.engine.fleet.IsRetired)
+	return c.markSubject, err
+}
+
+// markSubject shows the cancellation in the station's own record. The cancellation holds without that write.
+func (c *cancelCall) markSubject(now clock.Now) (next step, err error) {
+	e := c.engine
+	if !e.self.IsCentre && now.Mono < c.stepStartedAt+2*actionsync.OwnDiskTimeout {
+		if isDone, _ := e.amendNoGo(now, c.ID, func(record *decision.Record) bool { return record.MarkCancelled(&c.cancellation) }); !isDone {
+			return nil, decision.ErrPending
+		}
+	}
+	c.View, err = e.describeSpec(now, c.spec)
+	return nil, err
+}
+
+// continueRound keeps resending the cancellation to the silent nodes, whatever the caller was told.
+func (c *cancelCall) continueRound(now clock.Now) {
+	if c.round != nil {
+		c.engine.actions.ContinueRound(now, c.round, actionsync.SpreadTime, &action.State{Cancellations: []decision.ActionCancellation{c.cancellation}})
+		c.round = nil
+	}
+}

@@ -1,0 +1,179 @@
+package engine
+
+import (
+	"errors"
+	"slices"
+
+	"github.com/pelham-grid/gonogo/internal/base/clock"
+	"github.com/pelham-grid/gonogo/internal/domain/decision"
+	"github.com/pelham-grid/gonogo/internal/domain/protocol"
+	"github.com/pelham-grid/gonogo/internal/overlay/rpc"
+	"github.com/pelham-grid/gonogo/internal/station/action"
+	"github.com/pelham-grid/gonogo/internal/station/actionsync"
+)
+
+// This file applies each change of an action's state to the station's own decisions, and the reverse.
+
+// ActionHistory is what a centre's reports say of actions.
+type ActionHistory interface {
+	// LoadActionState is called in Read.Run.
+	LoadActionState(id decision.ActionID) (action.State, error)
+}
+
+// SetActionHistory adds history to every action state that the node reads.
+func (e *Engine) SetActionHistory(history ActionHistory) { e.centre.loadActionState = history.LoadActionState }
+
+// advanceActions runs the reviews, the rounds and the calls until none has more to do.
+func (e *Engine) advanceActions(now clock.Now) {
+	for hasRunCalls := true; hasRunCalls; {
+		e.reviewActions(now)
+		hasProgress := e.actions.Advance(now, e.reconciler.GetDiskLoss(e.correctClock(now)))
+		e.calls.isDue = e.calls.isDue || hasProgress || len(e.answers) > e.calls.seenAnswerCount
+		e.calls.seenAnswerCount = len(e.answers)
+		hasRunCalls = e.advanceCalls(now)
+	}
+}
+
+func (e *Engine) reviewActions(now clock.Now) {
+	for actions := e.actions.TakeUnreviewed(); len(actions) > 0; actions = e.actions.TakeUnreviewed() {
+		for _, a := range actions {
+			if errors.Is(e.reviewAction(now, a), decision.ErrPending) {
+				e.actions.DeferReview(a)
+			}
+		}
+	}
+}
+
+// reviewAction loads the action if need be, and draws the consequences of its state. A NO in a live decision waits for no read.
+func (e *Engine) reviewAction(now clock.Now, a *actionsync.Action) (pending error) {
+	if loadID := a.GetLoadID(); loadID != 0 {
+		if stored, err := e.reconciler.LoadAction(a.ID(), loadID, e.centre.loadActionState); errors.Is(err, decision.ErrPending) {
+			pending = err
+		} else {
+			for _, record := range stored.Records {
+				// The table gets a live decision's record after each sync.
+				if e.live[record.Spec.ID] == nil {
+					stored.State.Merge(action.FromRecord(record, e.self.ID))
+				}
+			}
+			e.actions.CompleteLoad(a, stored.State, err)
+		}
+	}
+	for _, attempt := range a.State().Attempts {
+		if m := e.live[attempt.ID]; m != nil {
+			m.advance(now)
+		} else if a.CheckLoaded() == nil && attempt.HasMember(e.self.ID) && errors.Is(e.reviewStoredAttempt(now, a, &attempt), decision.ErrPending) {
+			pending = decision.ErrPending
+		}
+	}
+	return pending
+}
+
+// reviewStoredAttempt takes an attempt that includes this station and is not live.
+func (e *Engine) reviewStoredAttempt(now clock.Now, a *actionsync.Action, attempt *action.Attempt) (err error) {
+	switch state := a.State(); attempt.Status {
+	case action.StatusOpen:
+		return e.vetoUninvited(now, a, attempt)
+	case action.StatusNoGo:
+		if cancellation := findEndingCancellation(state, attempt); cancellation != nil {
+			_, err = e.amendNoGo(now, attempt.ID, func(record *decision.Record) bool { return record.MarkCancelled(cancellation) })
+		}
+	case action.StatusGo, action.StatusSwitched:
+		if state.FindObstacle(*attempt).Cause == action.CauseSwitched {
+			err = e.reconciler.MarkRepeatedSwitch(e.correctClock(now), attempt.ID)
+		}
+	}
+	return err
+}
+
+// findEndingCancellation returns the earliest cancellation that attempt does not list, or nil. It is nil for any attempt
+// but those with the highest number.
+func findEndingCancellation(state *action.State, attempt *action.Attempt) (earliest *decision.ActionCancellation) {
+	if len(state.Cancellations) == 0 || slices.ContainsFunc(state.Attempts, func(other action.Attempt) bool { return other.Number > attempt.Number }) {
+		return nil
+	}
+	for index := range state.Cancellations {
+		if cancellation := &state.Cancellations[index]; !slices.Contains(attempt.Listed, cancellation.ID) && (earliest == nil || cancellation.At.Before(earliest.At)) {
+			earliest = cancellation
+		}
+	}
+	return earliest
+}
+
+// vetoUninvited votes NO in an open attempt of which the station has no record, if that cannot run or is overdue. Nothing
+// else could end an attempt whose initiator has crashed during its round.
+func (e *Engine) vetoUninvited(now clock.Now, a *actionsync.Action, attempt *action.Attempt) error {
+	id, corrected := attempt.ID, e.correctClock(now)
+	age, isDraft := corrected.Wall.Sub(id.CreatedAt()), attempt.Rounds == 0
+	reason := decision.ReasonNoLocalVote
+	switch obstacle := a.State().FindObstacle(*attempt); {
+	case e.calls.drafts[id]:
+		return nil
+	case obstacle.RequiresNo() && obstacle.Cause != action.CauseClosed:
+		reason, _ = obstacle.GetReason()
+	case obstacle.Cause != action.CauseClosed && id.Initiator() != e.self.ID && age <= attempt.VoteBy+2*e.settings.MaxClockError:
+		return nil
+	}
+	record, isSaved, err := e.reconciler.FindRecord(corrected, id)
+	// A rollback or a slow clock can hide a disk loss. Once the attempt has ended, the status of a GO outranks this NO.
+	mayHideLoss := !isDraft && age < decision.MaxDeadline && (e.mayPredateStart(now, id) ||
+		e.reconciler.HasEarlierDisk() && e.reconciler.MayLackOpenDecisions() && now.Mono < e.startedAt+attempt.VoteBy)
+	switch {
+	case isSaved:
+		e.actions.AddRecord(a, record)
+	case record == nil && err == nil && !mayHideLoss && !e.reconciler.MayHaveErasedRecord(corrected, id):
+		if isDraft {
+			// Perhaps no station has its spec, so it must leave its number to another request.
+			e.actions.Veto(a, id, decision.ReasonRefused)
+		}
+		e.actions.Veto(a, id, reason)
+	}
+	return err
+}
+
+// amendNoGo applies amend to the record of id once the whole group has NO-GO. amend reports whether it changed the record.
+// isDone means that the result is on disk, or that some member has GO.
+func (e *Engine) amendNoGo(now clock.Now, id decision.ID, amend func(*decision.Record) bool) (isDone bool, err error) {
+	m := e.live[id]
+	switch {
+	case m == nil:
+		return e.reconciler.AmendNoGo(e.correctClock(now), id, amend)
+	case !m.isAllNoGo():
+		return false, nil
+	case amend(&m.record):
+		m.markRecordDirty()
+	}
+	return !m.isQueued && !m.isWriting, nil
+}
+
+// observeBatch takes the records of each batch before its sync, so it misses no path by which a record comes to contradict
+// what other nodes may take for proven. The ordinary result of a GO contradicts nothing.
+func (e *Engine) observeBatch(now clock.Now, batch *decision.Batch) {
+	for index := range batch.Records {
+		record := &batch.Records[index]
+		if record.HasSwitchEvidence() && (record.HasConflictingResult || record.Resolution != nil || record.Outcome != protocol.OutcomeGo && record.Group != protocol.GroupSplit) {
+			e.spreadSwitch(now, record.Spec.GetActionID(), action.FromSpec(&record.Spec), record.Spec.ID)
+		}
+	}
+}
+
+// observeSwitch takes in that the decision id has switched equipment. Unlike observeBatch it waits for no disk.
+func (e *Engine) observeSwitch(now clock.Now, id decision.ID) {
+	for _, m := range e.listLive() {
+		if _, isFound := m.action.State().FindAttempt(id); isFound && m.record.Spec.ID != id && !m.record.Spec.Test {
+			e.spreadSwitch(now, m.action.ID(), *m.action.State(), id)
+		}
+	}
+}
+
+// spreadSwitch marks the attempt id of known as switched, and tells the other nodes of the action unless the state has that already.
+func (e *Engine) spreadSwitch(now clock.Now, actionID decision.ActionID, known action.State, id decision.ID) {
+	a := e.actions.Acquire(actionID)
+	defer e.actions.Release(a)
+	if held, _ := a.State().FindAttempt(id); held.Status != action.StatusSwitched {
+		attempt, _ := known.FindAttempt(id)
+		attempt.Status = action.StatusSwitched
+		change := action.State{FirstGroups: known.FirstGroups, Attempts: []action.Attempt{attempt}}
+		e.actions.Spread(now, a, actionsync.Question{Change: change, Priority: rpc.PriorityUrgent}, actionsync.SpreadTime)
+	}
+}

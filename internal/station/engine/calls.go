@@ -1,0 +1,155 @@
+package engine
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/pelham-grid/gonogo/internal/base/clock"
+	"github.com/pelham-grid/gonogo/internal/domain/decision"
+	"github.com/pelham-grid/gonogo/internal/station/actionsync"
+)
+
+const (
+	// callPollInterval is the precision of a call's timeouts.
+	callPollInterval = 50 * time.Millisecond
+	// maxDeferredTasks bounds memory. A peer repeats a request that is dropped.
+	maxDeferredTasks = 256
+)
+
+// Call is an operation on an action, which the engine drives to its end. It appears in Output.Calls exactly once, unless it
+// is abandoned. The exported fields are final from then on.
+type Call struct {
+	// ID is the decision that the call names, has opened or repeats. It is set as soon as it is known.
+	ID decision.ID
+	// View is that decision after Open or Cancel. At a centre it has only the spec.
+	View decision.View
+	// IsRepeat means that an earlier request with the same idempotency key opened the decision.
+	IsRepeat     bool
+	Cancellation decision.CancelResult
+	Action       decision.ActionStatus
+	Err          error
+	IsDone       bool
+
+	next step
+	// action, round and search are nil, or what the call releases at its end.
+	action *actionsync.Action
+	round  *actionsync.Round
+	search *specSearch
+	// cleanUp, unless nil, runs first at the end of the call.
+	cleanUp func(now clock.Now)
+	// stepStartedAt is when next first ran.
+	stepStartedAt time.Duration
+}
+
+// step does one part of a call, and returns the following one. decision.ErrPending runs the same step again later. Any other
+// error, or no following step, ends the call.
+type step func(now clock.Now) (next step, err error)
+
+// callQueue holds the calls in progress.
+type callQueue struct {
+	// waiting is oldest first. done is the next Output.Calls.
+	waiting, done []*Call
+	// isDue means that something has happened that a call may wait for.
+	isDue bool
+	timer clock.Timer
+	// seenAnswerCount of the next Output.Answers have set isDue.
+	seenAnswerCount int
+	// deferred has the tasks that wait for a read.
+	deferred []func(now clock.Now) error
+	// byKey has the opening calls of each idempotency key, oldest first. Only the first one runs.
+	byKey map[scopedKey][]*Call
+	// drafts has the retries that are in their opening round, and have no record yet.
+	drafts     map[decision.ID]bool
+	lastLoadID uint64
+}
+
+func (e *Engine) startCall(now clock.Now, call *Call, first step) *Call {
+	e.now, call.next, call.stepStartedAt = now, first, now.Mono
+	if e.runCall(now, call); !call.IsDone {
+		e.calls.waiting = append(e.calls.waiting, call)
+	}
+	return call
+}
+
+func (e *Engine) runCall(now clock.Now, call *Call) {
+	for !call.IsDone {
+		switch next, err := call.next(now); {
+		case errors.Is(err, decision.ErrPending):
+			return
+		case err != nil || next == nil:
+			call.Err, e.calls.done = err, append(e.calls.done, call)
+			e.endCall(now, call)
+		default:
+			call.next, call.stepStartedAt = next, now.Mono
+		}
+	}
+}
+
+// AbandonCall ends a call whose caller has left. What the call has already changed stays in force.
+func (e *Engine) AbandonCall(now clock.Now, call *Call) {
+	if e.now = now; !call.IsDone {
+		e.endCall(now, call)
+	}
+}
+
+func (e *Engine) endCall(now clock.Now, call *Call) {
+	if call.IsDone = true; call.cleanUp != nil {
+		call.cleanUp(now)
+	}
+	e.setRound(call, nil)
+	e.setSearch(call, nil)
+	if call.action != nil {
+		e.actions.Release(call.action)
+	}
+}
+
+// setRound ends the call's previous round.
+func (e *Engine) setRound(call *Call, round *actionsync.Round) {
+	e.actions.EndRound(call.round)
+	call.round = round
+}
+
+// advanceCalls reports whether it has run any call.
+func (e *Engine) advanceCalls(now clock.Now) (hasRun bool) {
+	q := &e.calls
+	if hasRun, q.isDue = q.isDue && len(q.waiting) > 0, false; hasRun {
+		for _, call := range q.waiting {
+			e.runCall(now, call)
+		}
+		q.waiting = slices.DeleteFunc(q.waiting, func(call *Call) bool { return call.IsDone })
+	}
+	if len(q.waiting) == 0 {
+		e.timers.Set(&q.timer, clock.Never)
+	} else {
+		e.timers.Expedite(&q.timer, now.Mono+callPollInterval)
+	}
+	return hasRun
+}
+
+// runOrDefer runs task, and repeats it after each read for as long as it returns decision.ErrPending.
+func (e *Engine) runOrDefer(now clock.Now, task func(now clock.Now) error) {
+	if errors.Is(task(now), decision.ErrPending) && len(e.calls.deferred) < maxDeferredTasks {
+		e.calls.deferred = append(e.calls.deferred, task)
+	}
+}
+
+// resumeAfterRead follows the end or the timeout of a read.
+func (e *Engine) resumeAfterRead(now clock.Now) {
+	deferred := e.calls.deferred
+	e.calls.deferred, e.calls.isDue = nil, true
+	e.actions.ResumeReviews()
+	for _, task := range deferred {
+		e.runOrDefer(now, task)
+	}
+}
+
+// describeSpec returns the decision of spec, also if the station has yet to fetch its record.
+func (e *Engine) describeSpec(now clock.Now, spec *decision.Spec) (decision.View, error) {
+	if !e.self.IsCentre {
+		if view, err := e.Get(now, spec.ID); errors.Is(err, decision.ErrPending) || err == nil && view.Spec.Rounds > 0 {
+			return view, err
+		}
+	}
+	return decision.View{Spec: *spec, Status: decision.StatusRecovering}, nil
+}

@@ -1,0 +1,307 @@
+package engine
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/pelham-grid/gonogo/internal/base/clock"
+	"github.com/pelham-grid/gonogo/internal/domain/decision"
+	"github.com/pelham-grid/gonogo/internal/domain/fleet"
+	"github.com/pelham-grid/gonogo/internal/overlay/rpc"
+	"github.com/pelham-grid/gonogo/internal/station/action"
+	"github.com/pelham-grid/gonogo/internal/station/actionsync"
+)
+
+const (
+	// maxDraftAge is the age at which a retry is no longer opened, because the process has paused or its clock has stepped.
+	maxDraftAge = 2 * action.RoundTimeout
+	// draftSpreadTime is how long the round of a retry goes on after its caller's answer, for the silent nodes.
+	draftSpreadTime = time.Minute
+)
+
+// openCall is an Open or a ConfirmRefusal. Its steps are, in order: the key (open_key.go), the lineage, the action's
+// state, admission, for a retry its round, and the decision. Any of them can end in a repeat or a refusal.
+type openCall struct {
+	*Call
+	engine  *Engine
+	request decision.Request
+	// members is the stations that the request names and that can be members, in order of ID.
+	members []fleet.StationID
+	key     keyState
+	// previous is the spec of RetryOf, and lineage that of the new attempt.
+	previous *decision.Spec
+	lineage  decision.Lineage
+	// hasAskedMembers means that a round has brought the action's state up to date.
+	hasAskedMembers bool
+	// draftID, unless zero, is the retry whose round is running. It was created at draftedAt.
+	draftID   decision.ID
+	draftedAt clock.Now
+	startedAt time.Duration
+	refusal   error
+}
+
+// Open validates, plans and admits a decision, or finds the one that its idempotency key has opened. The call ends once
+// the decision is on disk and its route has accepted it. It sets Call.View and Call.IsRepeat.
+func (e *Engine) Open(now clock.Now, request decision.Request) *Call {
+	c := e.newOpenCall(now, request)
+	if request.IdempotencyKey == "" {
+		return e.startCall(now, c.Call, c.findLineage)
+	}
+	return e.startCall(now, c.Call, c.queueForKey)
+}
+
+// ConfirmRefusal is the end of Open for a request that a centre refuses. previous is the spec of its RetryOf, or nil. The call
+// ends with refusal, with an error that says less, or with the decision that an earlier send has opened.
+func (e *Engine) ConfirmRefusal(now clock.Now, request decision.Request, previous *decision.Spec, refusal error) *Call {
+	c := e.newOpenCall(now, request)
+	if c.previous = previous; previous != nil {
+		c.action, c.lineage.Number = e.actions.Acquire(previous.GetActionID()), previous.GetLineage().Number+1
+	}
+	return e.startCall(now, c.Call, c.refuse(refusal))
+}
+
+func (e *Engine) newOpenCall(now clock.Now, request decision.Request) *openCall {
+	c := &openCall{Call: &Call{}, engine: e, request: request, lineage: decision.Lineage{Number: 1}, startedAt: now.Mono}
+	for _, name := range append(slices.Clip(request.Members), e.self.Name) {
+		if station := e.fleet.FindByName(name); station != nil && station.CanBeMember() {
+			c.members = append(c.members, station.ID)
+		}
+	}
+	slices.Sort(c.members)
+	c.members = slices.Compact(c.members)
+	if request.RetryOf.IsZero() && request.IdempotencyKey != "" {
+		c.action = e.actions.Acquire(decision.NewKeyActionID(request.IdempotencyKey, request.Action, request.Test))
+	}
+	c.cleanUp = func(now clock.Now) {
+		c.endDraft(now)
+		c.leaveKeyQueue()
+	}
+	return c
+}
+
+// findLineage ties a retry to its action.
+func (c *openCall) findLineage(now clock.Now) (next step, err error) {
+	e, request := c.engine, &c.request
+	if request.RetryOf.IsZero() {
+		return c.checkAction, nil
+	}
+	if c.previous, err = e.findSpec(now, c.Call, request.RetryOf, c.members); err != nil {
+		return nil, err
+	}
+	notMember := newInvalidError("retry_of", "this station is not a known member of decision %s", request.RetryOf)
+	if c.previous == nil {
+		switch view, err := e.Get(now, request.RetryOf); {
+		case err == nil:
+			return nil, decision.NewError(decision.CodeConflict, "retry_of", "decision %s may have switched equipment: its status is %q", request.RetryOf, view.Status)
+		case decision.GetErrorCode(err) != decision.CodeNotFound:
+			return nil, err
+		case !c.search.hasInitiatorReply:
+			return nil, decision.NewRetryError(decision.CodeUnavailable, "this station has no record of decision %s, and its initiator does not answer", request.RetryOf)
+		}
+		return nil, notMember
+	}
+	c.action, c.lineage.Number = e.actions.Acquire(c.previous.GetActionID()), c.previous.GetLineage().Number+1
+	e.recoverRecord(now, c.Call, c.previous)
+	lineage, err := decision.NewRetryLineage(c.previous, request.Test, request.AfterCancellations)
+	if !e.isMemberOf(c.previous) {
+		err = notMember
+	}
+	if err != nil {
+		return c.refuse(err), nil
+	}
+	c.lineage = lineage
+	e.actions.AddSpec(c.action, c.previous)
+	return c.checkAction, nil
+}
+
+// checkAction opens only what is runnable in the station's own state. It tests admission before any round, so that busy is prompt.
+func (c *openCall) checkAction(now clock.Now) (step, error) {
+	var obstacle action.Obstacle
+	if c.action != nil {
+		if err := c.action.CheckReviewed(); err != nil {
+			return nil, err
+		}
+		if next := c.findRepeat(); next != nil {
+			return next, nil
+		}
+		obstacle = c.action.State().FindOpeningObstacle(&c.lineage)
+	}
+	needsRound := !c.hasAskedMembers && c.needsFirstRound(now, obstacle)
+	if obstacle.Cause != action.CauseNone && !needsRound {
+		return nil, obstacle.NewConflict()
+	}
+	plan, err := c.engine.admit(now, &c.request, now)
+	switch {
+	case decision.GetErrorCode(err) == decision.CodeBusy && obstacle.Cause == action.CauseGo:
+		return nil, obstacle.NewConflict()
+	case err != nil:
+		return c.refuse(err), nil
+	case needsRound && c.previous == nil:
+		c.startRound(now, actionsync.Question{Named: c.members})
+		return c.judgeLookup, nil
+	case needsRound:
+		c.startRound(now, actionsync.Question{Change: action.FromSpec(c.previous)})
+		return c.judgePreparation, nil
+	}
+	id, err := c.engine.drawID(now, c.request.IdempotencyKey)
+	switch {
+	case err != nil:
+		return nil, err
+	case c.previous == nil:
+		return c.startDecision(now, id, &plan)
+	}
+	draft := decision.Spec{ID: id, Members: c.members, RetryOf: c.previous.ID, Lineage: c.lineage, VoteBy: min(plan.Spec.VoteBy+maxDraftAge, decision.MaxDeadline)}
+	if _, isHeld := c.action.State().FindAttempt(id); isHeld {
+		return nil, newUsedIDError(id)
+	}
+	c.draftID, c.draftedAt, c.engine.calls.drafts[id] = id, now, true
+	c.startRound(now, actionsync.Question{Change: action.FromSpec(&draft)})
+	return c.judgeRetry, nil
+}
+
+// needsFirstRound reports whether the other nodes may know something that changes the answer.
+func (c *openCall) needsFirstRound(now clock.Now, obstacle action.Obstacle) bool {
+	switch {
+	case c.previous == nil:
+		return obstacle.Cause == action.CauseNone && c.mayLackKey(now)
+	case obstacle.Cause == action.CauseCancelled:
+		return len(obstacle.Cancellations) == 1 && c.allowsShorthand()
+	case obstacle.Cause == action.CauseNone:
+		// Each refused draft stays in the state, so after one the station waits for a quorum before it adds another.
+		return slices.ContainsFunc(c.action.State().Attempts, func(attempt action.Attempt) bool {
+			return attempt.Number == c.lineage.Number && attempt.Rounds == 0 && attempt.ID.Initiator() == c.engine.self.ID
+		})
+	default:
+		return obstacle.Cause == action.CauseAwaited || obstacle.Cause == action.CauseGo
+	}
+}
+
+func (c *openCall) allowsShorthand() bool {
+	return c.request.IdempotencyKey != decision.FormatAutomaticRetryKey(c.request.RetryOf.String())
+}
+
+func (c *openCall) startRound(now clock.Now, question actionsync.Question) {
+	question.Priority = rpc.PriorityNormal
+	c.engine.setRound(c.Call, c.engine.actions.StartRound(now, c.action, question))
+}
+
+// judgePreparation brings the state up to date before a retry, and applies the shorthand for one cancellation.
+func (c *openCall) judgePreparation(now clock.Now) (next step, err error) {
+	if next := c.findRepeat(); next != nil {
+		return next, nil
+	}
+	elapsed := c.round.GetElapsed(now)
+	listed, err := c.round.JudgePreparation(c.previous.ID, c.lineage, c.allowsShorthand(), elapsed)
+	switch {
+	case err != nil:
+		return nil, err
+	case c.round.IsComplete(action.State{}):
+		c.lineage.Listed, c.hasAskedMembers = listed, true
+		return c.checkAction, nil
+	case elapsed < action.RoundTimeout:
+		return nil, decision.ErrPending
+	}
+	return nil, decision.NewRetryError(decision.CodeUnavailable, "too few members of the action's first group answer to rule out another retry")
+}
+
+// judgeRetry opens the draft once a quorum has saved it. The plan allows for the time that this has taken.
+func (c *openCall) judgeRetry(now clock.Now) (step, error) {
+	e := c.engine
+	if err := c.round.JudgeRetry(c.draftID, c.round.GetElapsed(now)); decision.GetErrorCode(err) == decision.CodeConflict {
+		// The attempt in the way may be that of an earlier send.
+		c.endDraft(now)
+		if next := c.findRepeat(); next != nil {
+			return next, nil
+		}
+		return nil, err
+	} else if err != nil {
+		return nil, err
+	}
+	if age := now.Wall.Sub(c.draftedAt.Wall); age < 0 || age > maxDraftAge {
+		return nil, decision.NewRetryError(decision.CodeUnavailable, "the station's clock has moved by %v during the round of the retry", age.Round(time.Millisecond))
+	}
+	plan, err := e.admit(now, &c.request, c.draftedAt)
+	if err != nil {
+		return c.refuse(err), nil
+	}
+	plan.Spec.RetryOf, plan.Spec.Lineage, plan.Spec.PriorBound = c.previous.ID, c.lineage, c.action.State().GetPriorBound(c.previous)
+	next, err := c.startDecision(now, c.draftID, &plan)
+	c.endDraft(now)
+	return next, err
+}
+
+// endDraft lets the draft's round go on without the caller. A draft that has not become a decision never will.
+func (c *openCall) endDraft(now clock.Now) {
+	e, id := c.engine, c.draftID
+	if id.IsZero() {
+		return
+	}
+	if delete(e.calls.drafts, id); e.live[id] == nil {
+		e.actions.Veto(c.action, id, decision.ReasonRefused)
+	}
+	e.actions.ContinueRound(now, c.round, draftSpreadTime, nil)
+	c.draftID, c.round = decision.ID{}, nil
+}
+
+// awaitAdmission returns the step that ends the call with the decision of spec, once that is on disk and accepted by its route.
+func (c *openCall) awaitAdmission(spec *decision.Spec) step {
+	e, m := c.engine, c.engine.live[spec.ID]
+	c.ID = spec.ID
+	return func(now clock.Now) (next step, err error) {
+		switch {
+		case m != nil && m.refusal != nil:
+			c.ID, c.IsRepeat = decision.ID{}, false
+			return c.refuse(m.refusal), nil
+		case m != nil && !e.IsSaved(c.ID):
+			e.awaitSave(c.ID)
+			return nil, decision.ErrPending
+		}
+		c.View, err = e.describeSpec(now, spec)
+		return nil, err
+	}
+}
+
+// refuse returns the step that ends the call with refusal. A refusal that says that nothing has switched needs a round first,
+// if an earlier send or attempt may exist. An overloaded node never waits for one.
+func (c *openCall) refuse(refusal error) step {
+	e, request, code := c.engine, &c.request, decision.GetErrorCode(refusal)
+	return func(now clock.Now) (step, error) {
+		e.countRefusal(refusal)
+		c.endDraft(now)
+		switch {
+		case request.KeyScope == decision.KeyScopeCentres && !e.self.IsCentre, request.Test:
+			return nil, refusal // A centre confirms the refusals of its requests itself.
+		case code == decision.CodeBusy && request.IdempotencyKey != "" && request.KeyUse == decision.KeyUseRepeat:
+			return nil, decision.NewError(decision.CodeTimeout, "", "this request has opened nothing (%v), and the node is too busy to rule out an earlier one with its key", refusal)
+		case code != decision.CodeInvalid && code != decision.CodeInfeasible, c.action == nil, c.previous == nil && !request.MayBeRepeat():
+			return nil, refusal
+		}
+		var question actionsync.Question
+		if c.previous != nil {
+			question.Change = action.FromSpec(c.previous)
+		}
+		if request.MayBeRepeat() {
+			question.Named, question.Optional = c.members, c.listRenamingCandidates()
+		}
+		c.refusal = refusal
+		c.startRound(now, question)
+		return c.judgeRefusal, nil
+	}
+}
+
+func (c *openCall) judgeRefusal(now clock.Now) (step, error) {
+	if next := c.findRepeat(); next != nil {
+		return next, nil
+	}
+	switch other, err := c.round.JudgeRefusal(c.round.GetElapsed(now)); {
+	case decision.GetErrorCode(err) == decision.CodeTimeout:
+		return nil, decision.NewError(decision.CodeTimeout, "", "this request has opened nothing (%v), but %v", c.refusal, err)
+	case err != nil || other.IsZero():
+		return nil, cmp.Or(err, c.refusal)
+	default:
+		conflict := decision.NewError(decision.CodeConflict, "", "this request has opened nothing (%v), but attempt %s of its action may switch or have switched equipment", c.refusal, other)
+		conflict.Attempt = other
+		return nil, conflict
+	}
+}

@@ -1,0 +1,304 @@
+package engine
+
+import (
+	"cmp"
+	"errors"
+	"slices"
+
+	"github.com/pelham-grid/gonogo/internal/base/clock"
+	"github.com/pelham-grid/gonogo/internal/domain/decision"
+	"github.com/pelham-grid/gonogo/internal/domain/fleet"
+	"github.com/pelham-grid/gonogo/internal/domain/protocol"
+	"github.com/pelham-grid/gonogo/internal/planning/placement"
+	"github.com/pelham-grid/gonogo/internal/station/action"
+	"github.com/pelham-grid/gonogo/internal/station/actionsync"
+)
+
+// This file has the steps of an opening call that find the decision of its idempotency key. The members' votes keep a
+// repeat from switching twice in any case, but its caller would then get a duplicate.
+
+type scopedKey struct {
+	key   string
+	scope decision.KeyScope
+}
+
+// keyState is what an opening call knows of its key.
+type keyState struct {
+	scopedKey
+	loadID uint64
+	// boundID is the decision that the station has opened or returned for the key, or zero.
+	boundID decision.ID
+	// hasDuplicate means that a decision of the key has yielded to another, which this station may lack.
+	hasDuplicate bool
+	// format1 has the GO decisions of disk format 1 with the request's action text and group, whose keys this station lacks.
+	format1 []decision.ID
+}
+
+// queueForKey makes the calls of one key run one at a time, so that each sees what the earlier ones have opened.
+func (c *openCall) queueForKey(clock.Now) (step, error) {
+	q, key := &c.engine.calls, scopedKey{c.request.IdempotencyKey, c.request.KeyScope}
+	if c.key.loadID == 0 {
+		q.lastLoadID++
+		c.key, q.byKey[key] = keyState{scopedKey: key, loadID: q.lastLoadID}, append(q.byKey[key], c.Call)
+	}
+	if q.byKey[key][0] != c.Call {
+		return nil, decision.ErrPending
+	}
+	return c.findKeyOwner, nil
+}
+
+func (c *openCall) leaveKeyQueue() {
+	q, key := &c.engine.calls, c.key.scopedKey
+	if q.byKey[key] = slices.DeleteFunc(q.byKey[key], func(other *Call) bool { return other == c.Call }); len(q.byKey[key]) == 0 {
+		delete(q.byKey, key)
+	} else {
+		q.isDue = true
+	}
+}
+
+// findKeyOwner comes before every test of the request, which may have become invalid since it opened a decision.
+func (c *openCall) findKeyOwner(now clock.Now) (step, error) {
+	e, request := c.engine, &c.request
+	ownTag := decision.NewKeyTag(c.key.key, c.key.scope, e.self.ID)
+	var owners []*decision.Record
+	for _, m := range e.live {
+		if spec := &m.record.Spec; spec.ID.HasDigestOf(c.key.key) && (spec.GetOwnTag() == ownTag || spec.Action == request.Action && spec.Test == request.Test) {
+			owners = append(owners, &m.record)
+		}
+	}
+	format1Tag := (&decision.Spec{Members: c.members, Action: request.Action, Test: request.Test}).GetFormat1Tag()
+	tags, stationKey := []decision.Tag{ownTag, decision.Tag(decision.NewKeyActionID(c.key.key, request.Action, request.Test))}, ""
+	if c.key.scope == decision.KeyScopeInitiator {
+		tags, stationKey = append(tags, format1Tag), c.key.key
+	}
+	stored, err := e.reconciler.LoadKey(stationKey, tags, c.key.loadID)
+	// A faulty disk must not hide an open decision.
+	if owner := selectKeyOwner(owners); decision.GetErrorCode(err) != "" && owner != nil && owner.Group != protocol.GroupAllNoGo {
+		return c.compareRepeat(&owner.Spec), nil
+	} else if err != nil {
+		return nil, err
+	}
+	c.key.boundID = stored.BoundID
+	var bound *decision.Record
+	for _, record := range stored.Records {
+		id := record.Spec.ID
+		if m := e.live[id]; m != nil {
+			record = &m.record
+		}
+		if id == stored.BoundID {
+			bound = record
+		}
+		if id == stored.BoundID || id.HasDigestOf(c.key.key) || record.IdempotencyKey == c.key.key {
+			owners = append(owners, record)
+		} else if record.IdempotencyKey == "" && !record.Spec.GathersResults() && request.RetryOf.IsZero() {
+			c.key.format1 = append(c.key.format1, id)
+		}
+	}
+	switch owner := selectKeyOwner(owners); {
+	case bound == nil && !stored.BoundID.IsZero():
+		return c.fetchRepeat(action.Attempt{ID: stored.BoundID, Members: c.members}), nil
+	case bound != nil && bound.Reason != decision.ReasonRefused && !c.hasSpecOfRequest(&bound.Spec):
+		return nil, newKeyConflictError(bound.Spec.ID)
+	case owner != nil && owner.Reason != decision.ReasonDuplicate:
+		return c.compareRepeat(&owner.Spec), nil
+	default:
+		c.key.hasDuplicate = owner != nil
+		return c.findLineage, nil
+	}
+}
+
+// selectKeyOwner returns, of the decisions of one key, the first that may have GO, else the first that is no duplicate, else
+// the first, else nil. A refused one has left its key free.
+func selectKeyOwner(owners []*decision.Record) *decision.Record {
+	getRank := func(owner *decision.Record) int {
+		switch {
+		case owner.Reason == decision.ReasonDuplicate:
+			return 2
+		case owner.Group == protocol.GroupAllNoGo:
+			return 1
+		}
+		return 0
+	}
+	if owners = slices.DeleteFunc(slices.Clone(owners), func(owner *decision.Record) bool { return owner.Reason == decision.ReasonRefused }); len(owners) == 0 {
+		return nil
+	}
+	return slices.MinFunc(owners, func(a, b *decision.Record) int {
+		return cmp.Or(getRank(a)-getRank(b), decision.CompareIDs(a.Spec.ID, b.Spec.ID))
+	})
+}
+
+func newKeyConflictError(first decision.ID) error {
+	err := decision.NewError(decision.CodeConflict, "idempotency_key", "the key opened decision %v with a different request", first)
+	err.Attempt = first
+	return err
+}
+
+// mayLackKey reports whether a first request must ask the members before it opens, because this station's disk may not show its key.
+func (c *openCall) mayLackKey(now clock.Now) bool {
+	return c.key.hasDuplicate || c.request.MayBeRepeat() && (len(c.key.format1) > 0 || c.engine.reconciler.GetDiskLoss(c.engine.correctClock(now)).IsReplacement)
+}
+
+// judgeLookup ends the round of mayLackKey. A GO needs every member, so one intact disk shows that the key has had none.
+func (c *openCall) judgeLookup(now clock.Now) (step, error) {
+	if next := c.findRepeat(); next != nil {
+		return next, nil
+	}
+	silent, elapsed := c.round.ListSilent(), c.round.GetElapsed(now)
+	// Only its initiator has the key of a decision of disk format 1. Without that vote a repeat would end as an ordinary NO-GO,
+	// whose retry could leave the initiator out.
+	for _, id := range c.key.format1 {
+		switch isSilent := slices.Contains(silent, id.Initiator()); {
+		case isSilent && elapsed < action.RoundTimeout:
+			return nil, decision.ErrPending
+		case isSilent:
+			return nil, decision.NewError(decision.CodeTimeout, "", "decision %s had this action and group, and may have switched; only its initiator has its key, and does not answer", id)
+		case c.round.MayHaveLost(id.Initiator(), id):
+			return nil, decision.NewError(decision.CodeConflict, "idempotency_key",
+				"decision %s had this action and group, and may have switched; its initiator has lost its key; if this is another order, send it with a generated key", id)
+		}
+	}
+	hasWitness := !c.key.hasDuplicate && slices.ContainsFunc(c.members, func(member fleet.StationID) bool {
+		return member != c.engine.self.ID && !slices.Contains(silent, member) && !c.round.MayHaveLost(member, decision.ID{})
+	})
+	// The centres matter if every disk is new. A silent member's own vote stops a repeat.
+	if !hasWitness && (len(silent) > 0 || c.round.HasOutstandingRequests()) && elapsed < c.engine.getLookupTimeout(c.members) {
+		return nil, decision.ErrPending
+	}
+	c.hasAskedMembers = true
+	c.engine.setRound(c.Call, nil)
+	return c.checkAction, nil
+}
+
+// getLookupTimeout is action.OptionalReplyTimeout, or more if the fleet file gives the links to members a long delay.
+func (e *Engine) getLookupTimeout(members []fleet.StationID) time.Duration {
+	const hopCount = 6 // Each direction passes two relays.
+	timeout := action.OptionalReplyTimeout
+	for _, id := range members {
+		if station := e.fleet.FindByID(id); station != nil {
+			timeout = max(timeout, hopCount*(e.self.Link.Delay+station.Link.Delay)+action.OptionalReplyTimeout/2)
+		}
+	}
+	return min(timeout, action.RoundTimeout)
+}
+
+// listRenamingCandidates returns, if the request has a name that is not in the fleet, the stations that may have had it.
+func (c *openCall) listRenamingCandidates() []fleet.StationID {
+	e := c.engine
+	if len(c.members) == 0 || !slices.ContainsFunc(c.request.Members, func(name string) bool { return e.fleet.FindByName(name) == nil }) {
+		return nil
+	}
+	nearest := placement.ListNearestMembers(e.fleet, e.fleet.FindByID(c.members[0]), protocol.MaxMembers)
+	return slices.DeleteFunc(slices.Clone(nearest), func(station fleet.StationID) bool { return slices.Contains(c.members, station) })
+}
+
+// findRepeat returns the step that answers with the attempt of the request's key in the action's state, or nil if there is none.
+func (c *openCall) findRepeat() step {
+	state := c.action.State()
+	if attempt, isFound := state.FindRepeat(c.request.IdempotencyKey, c.lineage.Number); isFound {
+		return c.fetchRepeat(attempt)
+	}
+	// The ID of a decision of disk format 1 has no digest of its key, but its initiator files it under the key's action.
+	for _, id := range c.key.format1 {
+		if attempt, isFound := state.FindAttempt(id); isFound {
+			return c.fetchRepeat(attempt)
+		}
+	}
+	return nil
+}
+
+// fetchRepeat returns the step that finds the spec of attempt, which has the request's key.
+func (c *openCall) fetchRepeat(attempt action.Attempt) step {
+	e := c.engine
+	return func(now clock.Now) (step, error) {
+		spec, err := e.findSpec(now, c.Call, attempt.ID, attempt.Members)
+		switch {
+		case err != nil:
+			return nil, err
+		case spec != nil && (e.self.IsCentre || e.isMemberOf(spec)):
+			e.recoverRecord(now, c.Call, spec)
+			return c.compareRepeat(spec), nil
+		case spec != nil:
+			return nil, newKeyConflictError(attempt.ID)
+		}
+		// The attempt may be a draft that its initiator has given up, or never will propose.
+		if c.action != nil && attempt.Rounds == 0 && attempt.Number > 0 && c.refusal == nil {
+			if attempt.HasMember(e.self.ID) && !e.reconciler.MayHaveErasedRecord(e.correctClock(now), attempt.ID) {
+				e.actions.Veto(c.action, attempt.ID, decision.ReasonRefused)
+			}
+			if repeated, _ := c.action.State().FindRepeat(c.request.IdempotencyKey, c.lineage.Number); repeated.ID != attempt.ID {
+				return c.checkAction, nil
+			}
+		}
+		return nil, decision.NewError(decision.CodeTimeout, "", "the key belongs to decision %s, and no member that holds it answers", attempt.ID)
+	}
+}
+
+// hasSpecOfRequest compares what every member knows of a request.
+func (c *openCall) hasSpecOfRequest(spec *decision.Spec) bool {
+	e, names := c.engine, c.request.Members
+	return spec.IsOpenedBy(&c.request) && (spec.MayHaveMembers(e.fleet, names) || spec.MayHaveMembers(e.fleet, append(slices.Clip(names), e.self.Name)))
+}
+
+// compareRepeat returns the step that answers with the decision of spec, which has the request's key, if it has its terms too.
+func (c *openCall) compareRepeat(spec *decision.Spec) step {
+	return func(now clock.Now) (step, error) {
+		switch isSame, err := c.isSameRequest(now, spec); {
+		case err != nil:
+			return nil, err
+		case !isSame:
+			return nil, newKeyConflictError(spec.ID)
+		}
+		c.IsRepeat = true
+		if c.key.scope != decision.KeyScopeInitiator || c.key.key == "" || c.key.boundID == spec.ID || spec.GetOwnTag() == decision.NewKeyTag(c.key.key, c.key.scope, c.engine.self.ID) {
+			return c.awaitAdmission(spec), nil
+		}
+		return c.bindKey(spec), nil
+	}
+}
+
+func (c *openCall) isSameRequest(now clock.Now, spec *decision.Spec) (isSame bool, err error) {
+	e, request := c.engine, &c.request
+	record, err := e.findRecord(now, spec.ID)
+	switch {
+	case errors.Is(err, decision.ErrPending):
+		return false, err
+	case !c.hasSpecOfRequest(spec):
+		return false, nil
+	case record == nil:
+		record = &decision.Record{}
+	}
+	digest := record.RequestDigest
+	if digest != 0 && (spec.KeyScope == request.KeyScope || spec.KeyScope == decision.KeyScopeBoth) {
+		return hasRequestDigest(spec, *request, request.Vote, digest), nil
+	}
+	if !spec.MeetsTerms(request) || request.Vote == protocol.VoteNo && record.Group != protocol.GroupAllNoGo {
+		return false, nil
+	}
+	if spec.ID.Initiator() != e.self.ID {
+		if c.search == nil || c.search.id != spec.ID {
+			e.startSearch(now, c.Call, spec.ID, nil)
+		}
+		if digest = c.search.requestDigest; c.search.isWaiting(now, true) {
+			return false, decision.ErrPending
+		}
+	}
+	// Another node took the request, and its own vote is no part of this one. The digest can be lost with a disk.
+	return digest == 0 || slices.ContainsFunc([]protocol.Vote{protocol.VoteNone, protocol.VoteYes, protocol.VoteNo}, func(vote protocol.Vote) bool {
+		return hasRequestDigest(spec, *request, vote, digest)
+	}), nil
+}
+
+// bindKey returns the step that saves that the station has answered the key with another node's decision, so that it
+// refuses the key for any other request. A faulty disk delays the answer only briefly.
+func (c *openCall) bindKey(spec *decision.Spec) step {
+	w, binding := &c.engine.writer, decision.KeyBinding{Key: c.key.key, ID: spec.ID}
+	if !slices.Contains(w.keys, binding) && len(w.keys) < maxLiveDecisions {
+		w.keys = append(w.keys, binding)
+	}
+	return func(now clock.Now) (step, error) {
+		if slices.Contains(w.keys, binding) && now.Mono < c.stepStartedAt+4*actionsync.OwnDiskTimeout {
+			return nil, decision.ErrPending
+		}
+		return c.awaitAdmission(spec), nil
+	}
+}

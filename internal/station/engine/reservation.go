@@ -1,0 +1,55 @@
+package engine
+
+import (
+	"cmp"
+	"crypto/sha256"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+
+	"github.com/pelham-grid/gonogo/internal/base/clock"
+	"github.com/pelham-grid/gonogo/internal/domain/decision"
+	"github.com/pelham-grid/gonogo/internal/domain/fleet"
+	"github.com/pelham-grid/gonogo/internal/domain/protocol"
+)
+
+// confirmReservation takes in that the route has capacity for the decision.
+func (m *liveDecision) confirmReservation(now clock.Now) {
+	if m.isAwaitingReservation {
+		m.endReservationWait()
+		m.advance(now)
+		m.engine.answerSaved()
+	}
+}
+
+func (m *liveDecision) endReservationWait() {
+	if m.isAwaitingReservation {
+		m.isAwaitingReservation = false
+		m.engine.counters.Opened++
+	}
+}
+
+// refuseReservation ends the decision with this member's NO, and fails the opening call with refusal.
+// The Answer does not wait for the write, since a member that never claims a level allows no GO.
+func (m *liveDecision) refuseReservation(now clock.Now, refusal *decision.Error) {
+	e, id := m.engine, m.record.Spec.ID
+	if !m.isAwaitingReservation || !m.member.CanCancel() {
+		return
+	}
+	m.isAwaitingReservation, m.refusal = false, refusal
+	m.record.IdempotencyKey, m.record.RequestDigest = "", 0
+	m.voteNo(decision.ReasonRefused, "")
+	m.advance(now)
+	e.awaited = slices.DeleteFunc(e.awaited, func(other decision.ID) bool { return other == id })
+	e.answers = append(e.answers, Answer{ID: id, Err: refusal})
+}
+
+func (e *Engine) countRefusal(err error) {
+	if refusal, ok := errors.AsType[*decision.Error](err); ok && refusal.Code == decision.CodeBusy {
+		e.counters.Busy++
+	} else if ok && refusal.Code == decision.CodeInfeasible {
+		e.counters.Infeasible++
+	}
+}

@@ -1,0 +1,169 @@
+package engine
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"github.com/pelham-grid/gonogo/internal/base/clock"
+	"github.com/pelham-grid/gonogo/internal/base/codec"
+	"github.com/pelham-grid/gonogo/internal/domain/decision"
+	"github.com/pelham-grid/gonogo/internal/domain/fleet"
+	"github.com/pelham-grid/gonogo/internal/overlay/rpc"
+	"github.com/pelham-grid/gonogo/internal/station/action"
+)
+
+// searchedNeighborCount of the nearest stations are asked beside a decision's initiator, if its members are unknown.
+const searchedNeighborCount = 3
+
+// specReply is the body of a reply of rpc.KindSpec, whose request is a decision ID. Later versions may append fields to both.
+type specReply struct {
+	// spec is the result of Spec.AppendBody, or empty if the station has no record.
+	spec string
+	// requestDigest is that of the record.
+	requestDigest uint64
+}
+
+func (r *specReply) code(c *codec.Coder) {
+	c.Text(&r.spec, rpc.MaxBodyBytes)
+	codec.Unsigned(c, &r.requestDigest, math.MaxUint64)
+}
+
+// specSearch asks other stations for the spec of a decision. Unlike recovery it gets one before the deadline.
+type specSearch struct {
+	id        decision.ID
+	call      rpc.CallID
+	startedAt time.Duration
+	// spec is nil until source has sent it.
+	spec   *decision.Spec
+	source fleet.StationID
+	// requestDigest is the initiator's, or zero.
+	requestDigest                uint64
+	hasInitiatorReply, hasEnded bool
+}
+
+// startSearch asks the initiator of id and peers.
+func (e *Engine) startSearch(now clock.Now, call *Call, id decision.ID, peers []fleet.StationID) {
+	search := &specSearch{id: id, startedAt: now.Mono, hasInitiatorReply: id.Initiator() == e.self.ID || e.fleet.FindByID(id.Initiator()) == nil}
+	peers = slices.DeleteFunc(append(slices.Clone(peers), id.Initiator()), func(peer fleet.StationID) bool { return peer == e.self.ID || e.fleet.FindByID(peer) == nil })
+	var err error
+	search.call, err = e.RPC().Start(now, rpc.Call{Kind: rpc.KindSpec, Peers: peers, Body: id[:], Priority: rpc.PriorityUrgent, Timeout: action.RoundTimeout, Owner: search})
+	search.hasEnded = err != nil
+	e.setSearch(call, search)
+}
+
+// setSearch ends the call's previous search.
+func (e *Engine) setSearch(call *Call, search *specSearch) {
+	if call.search != nil {
+		e.RPC().Cancel(call.search.call)
+	}
+	call.search = search
+}
+
+// isWaiting reports whether a reply is still worth waiting for. Only the initiator's is worth the whole timeout, and that only without a spec.
+func (s *specSearch) isWaiting(now clock.Now, needsDigest bool) bool {
+	isEarly := now.Mono-s.startedAt < action.OptionalReplyTimeout
+	if s.spec != nil || needsDigest {
+		return !s.hasEnded && needsDigest && !s.hasInitiatorReply && isEarly
+	}
+	return !s.hasEnded && (!s.hasInitiatorReply || isEarly)
+}
+
+func (e *Engine) handleSpecEvent(now clock.Now, event rpc.Event) {
+	search, _ := event.Owner.(*specSearch)
+	switch event.Type {
+	case rpc.EventRequest:
+		if len(event.Body) >= len(decision.ID{}) {
+			e.runOrDefer(now, func(now clock.Now) error { return e.answerSpecRequest(now, event.Request, decision.ID(event.Body)) })
+		}
+	case rpc.EventReply:
+		search.addReply(event.Peer, event.Body)
+	case rpc.EventDone:
+		search.hasEnded = true
+	}
+	e.calls.isDue = true
+}
+
+func (s *specSearch) addReply(peer fleet.StationID, body []byte) {
+	var reply specReply
+	decoder := codec.NewDecoder(body)
+	if reply.code(decoder); decoder.FinishPrefix() != nil {
+		return
+	}
+	if peer == s.id.Initiator() {
+		s.hasInitiatorReply, s.requestDigest = true, reply.requestDigest
+	}
+	reader := codec.NewReader([]byte(reply.spec))
+	if spec := decision.ReadSpec(&reader, s.id); reader.Err() == nil && s.spec == nil {
+		s.spec, s.source = &spec, peer
+	}
+}
+
+// answerSpecRequest leaves the request unanswered while the station may be about to save the decision.
+func (e *Engine) answerSpecRequest(now clock.Now, request rpc.Request, id decision.ID) error {
+	record, err := e.findRecord(now, id)
+	if m := e.live[id]; err != nil || e.calls.drafts[id] || m != nil && !m.isSpecSaved {
+		return err
+	}
+	var reply specReply
+	if peer := e.fleet.FindByID(request.Peer); record != nil && peer != nil {
+		spec := record.Spec
+		if _, isMember := spec.FindMember(peer.ID); isMember || peer.IsCentre {
+			reply.requestDigest = record.RequestDigest
+		} else {
+			// A station that a retry adds needs only the action's ID.
+			spec.Lineage, spec.Action = spec.GetLineage(), ""
+		}
+		reply.spec = string(spec.AppendBody(nil))
+	}
+	var encoder codec.Coder
+	reply.code(&encoder)
+	e.RPC().Reply(now, request, encoder.Output)
+	return nil
+}
+
+// findRecord returns the latest state of a decision, saved or not, or nil. The caller must not modify it.
+func (e *Engine) findRecord(now clock.Now, id decision.ID) (*decision.Record, error) {
+	if m := e.live[id]; m != nil {
+		return &m.record, nil
+	}
+	record, _, err := e.reconciler.FindRecord(e.correctClock(now), id)
+	return record, err
+}
+
+// findSpec returns the spec of id from the station's own record, or else from its initiator or peers. It returns nil if none has it.
+func (e *Engine) findSpec(now clock.Now, call *Call, id decision.ID, peers []fleet.StationID) (*decision.Spec, error) {
+	if record, err := e.findRecord(now, id); record != nil {
+		return &record.Spec, nil
+	} else if err != nil && !e.self.IsCentre {
+		return nil, err
+	}
+	if call.search == nil || call.search.id != id {
+		e.startSearch(now, call, id, peers)
+	}
+	if search := call.search; search.spec != nil {
+		return search.spec, nil
+	}
+	// After a disk loss, recovery also asks the centres and the rest of the fleet.
+	isRecovering := false
+	if !e.self.IsCentre {
+		view, err := e.Get(now, id)
+		isRecovering = err == nil && view.Status == decision.StatusRecovering && now.Mono-call.search.startedAt < action.RoundTimeout
+	}
+	if isRecovering || call.search.isWaiting(now, false) {
+		return nil, decision.ErrPending
+	}
+	return nil, nil
+}
+
+// recoverRecord fetches the record of spec, if the call's search has found a decision that includes this station.
+func (e *Engine) recoverRecord(now clock.Now, call *Call, spec *decision.Spec) {
+	if search := call.search; search != nil && search.spec == spec && e.isMemberOf(spec) {
+		e.reconciler.RecoverRecord(e.correctClock(now), spec, search.source)
+	}
+}
+
+func (e *Engine) isMemberOf(spec *decision.Spec) bool {
+	_, isMember := spec.FindMember(e.self.ID)
+	return isMember
+}
