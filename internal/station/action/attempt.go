@@ -71,7 +71,7 @@ type Attempt struct {
 	Number  int
 	Listed  []decision.CancellationID
 	Members []fleet.StationID
-	// Rounds is that of the spec. The attempt's split bound is its inverse.
+	// Rounds is that of the spec, or zero until the retry is planned. The attempt's split bound is its inverse.
 	Rounds int
 	// VoteBy is that of the spec, or zero if unknown. It tells a member with no invitation when to stop expecting one.
 	VoteBy time.Duration
@@ -99,8 +99,8 @@ func (a *Attempt) HasMember(station fleet.StationID) bool {
 // merge adds what other, which has the same ID, knows.
 func (a *Attempt) merge(other *Attempt) (isChanged bool) {
 	status, endings, failedBy := max(a.Status, other.Status), a.Endings|other.Endings, a.FailedBy|other.FailedBy
-	isChanged = status != a.Status || endings != a.Endings || failedBy != a.FailedBy || other.VoteBy > a.VoteBy
-	a.Status, a.Endings, a.FailedBy, a.VoteBy = status, endings, failedBy, max(a.VoteBy, other.VoteBy)
+	isChanged = status != a.Status || endings != a.Endings || failedBy != a.FailedBy || other.VoteBy > a.VoteBy || other.Rounds > a.Rounds
+	a.Status, a.Endings, a.FailedBy, a.VoteBy, a.Rounds = status, endings, failedBy, max(a.VoteBy, other.VoteBy), max(a.Rounds, other.Rounds)
 	return isChanged
 }
 

@@ -21,16 +21,20 @@ import (
 
 // Keys of the archive. IDs sort by creation time, so the record keys are also the time index.
 const (
+	// actionPrefix + decision.ActionID maps to a sideValue with the action's state.
+	actionPrefix = 'a'
+	// bindingPrefix + key maps to a sideValue whose ID is that of a decision.KeyBinding.
+	bindingPrefix = 'b'
 	// idempotencyPrefix + key maps to an ID.
 	idempotencyPrefix = 'k'
-	// tagPrefix + decision.Tag + ID has no value. It exists for each of a record's Spec.ListTags.
+	// tagPrefix + decision.Tag + ID has no value. It exists for each of a record's ListIndexTags.
 	tagPrefix = 't'
 	// recordPrefix + ID maps to an archiveValue.
 	recordPrefix = 'r'
 	// sequenceKey maps to the log sequence number at which records were last archived.
 	sequenceKey = "s"
-	// tagsCompleteKey has no value. It exists once every record's tags are indexed.
-	tagsCompleteKey = "i"
+	// indexCompleteKey exists once the index is that of the current format. Format 4 had "i".
+	indexCompleteKey = "j"
 	// prunedKey maps to the highest ID that retention has deleted.
 	prunedKey = "p"
 )
@@ -43,19 +47,13 @@ func makeTagPrefix(tag decision.Tag) []byte { return append([]byte{tagPrefix}, t
 
 func makeTagKey(tag decision.Tag, id decision.ID) []byte { return append(makeTagPrefix(tag), id[:]...) }
 
-func indexTags(batch *pebble.Batch, id decision.ID, tags []decision.Tag) {
-	for _, tag := range tags {
-		_ = batch.Set(makeTagKey(tag, id), nil, nil)
-	}
-}
-
 // archive is one open pebble database of finished records. Pebble's own log is off: a record stays
 // in the store's log until it is flushed here. After a write failure the archive must be reopened.
 type archive struct {
 	db         *pebble.DB
 	fs         *fencedFS
 	isReadOnly bool
-	// isIndexed means that connectArchive has completed the tags.
+	// isIndexed means that connectArchive has completed the index.
 	isIndexed bool
 	// readers counts the reads in progress.
 	readers sync.WaitGroup
@@ -222,28 +220,6 @@ func (a *archive) findIdempotencyKey(key string) (decision.ID, bool, error) {
 	return id, err == nil, err
 }
 
-func (a *archive) listTagged(tag decision.Tag) ([]decision.ID, error) {
-	if !a.isIndexed {
-		if isComplete, err := a.hasCompleteTags(); err != nil {
-			return nil, err
-		} else if !isComplete {
-			return a.scanTagged(tag)
-		}
-	}
-	prefix := makeTagPrefix(tag)
-	iterator, err := a.newIterator(&pebble.IterOptions{LowerBound: prefix, UpperBound: []byte{tagPrefix + 1}})
-	if err != nil {
-		return nil, err
-	}
-	var ids []decision.ID
-	for iterator.First(); iterator.Valid() && bytes.HasPrefix(iterator.Key(), prefix) && err == nil; iterator.Next() {
-		var id decision.ID
-		id, err = decodeID(iterator.Key()[len(prefix):])
-		ids = append(ids, id)
-	}
-	return ids, errors.Join(err, iterator.Close())
-}
-
 func decodeID(encoded []byte) (decision.ID, error) {
 	if len(encoded) != len(decision.ID{}) {
 		return decision.ID{}, fmt.Errorf("%w: the archive holds an ID of %d bytes", ErrCorrupt, len(encoded))
@@ -286,20 +262,22 @@ func readCurrentValue(iterator *pebble.Iterator) (archiveValue, error) {
 	return parseArchiveValue(id, input)
 }
 
-// saveEntries returns once entries are on disk.
-func (a *archive) saveEntries(entries []*entry, sequence uint64, uptime time.Duration) error {
+// saveEntries returns once entries and sideValues are on disk.
+func (a *archive) saveEntries(entries []*entry, sideValues []*sideValue, sequence uint64, uptime time.Duration) error {
 	// Set and the Delete methods fail only on an indexed batch.
 	batch := a.db.NewBatch()
+	for _, value := range sideValues {
+		if err := a.addSideValue(batch, value, uptime); err != nil {
+			return errors.Join(err, batch.Close())
+		}
+	}
 	for _, entry := range entries {
 		_ = batch.Set(makeRecordKey(entry.id), encodeArchiveValue(entry, uptime), nil)
-		if entry.idempotencyKey != "" {
-			_ = batch.Set(makeIdempotencyKey(entry.idempotencyKey), entry.id[:], nil)
-		}
-		indexTags(batch, entry.id, entry.tags)
+		indexEntry(batch, entry)
 	}
 	_ = batch.Set([]byte(sequenceKey), binary.AppendUvarint(nil, sequence), nil)
 	if a.isIndexed {
-		_ = batch.Set([]byte(tagsCompleteKey), nil, nil)
+		_ = batch.Set([]byte(indexCompleteKey), []byte{1}, nil)
 	}
 	return a.commitBatch(batch)
 }

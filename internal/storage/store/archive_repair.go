@@ -55,7 +55,7 @@ func (s *Store) repairArchive(a *archive) error {
 			return err
 		},
 		func() error { return rebuilt.copyReadableKeys(a, fs, s.options.getPath(archiveName), sequence) },
-		func() error { return rebuilt.indexRecords() },
+		func() error { return s.rebuildIndex(rebuilt) },
 		func() error { return rebuilt.loadLostSpans() },
 		func() error { return a.replaceContent(rebuilt, fs, directory) },
 	)
@@ -117,7 +117,9 @@ func (a *archive) copyReadableKeys(damaged *archive, fs vfs.FS, directory string
 		var hasGap bool
 		salvage := tableSalvage{
 			visitKey: func(key, value []byte) error {
-				if value == nil {
+				if key[0] == idempotencyPrefix || key[0] == tagPrefix {
+					return nil // The index is rebuilt.
+				} else if value == nil {
 					_ = writer.Delete(key, nil)
 				} else {
 					_ = writer.Set(key, value, nil)
@@ -127,6 +129,7 @@ func (a *archive) copyReadableKeys(damaged *archive, fs vfs.FS, directory string
 			visitGap: func(from, before []byte) {
 				hasGap = true
 				saveLostSpan(writer.Batch, from, before, info.ModTime())
+				saveLostSideValues(writer.Batch, from, before, info.ModTime())
 				if string(from) <= sequenceKey && sequenceKey < string(before) {
 					_ = writer.Set([]byte(sequenceKey), binary.AppendUvarint(nil, sequence), nil)
 				}
@@ -156,22 +159,6 @@ func keepDamagedTable(fs vfs.FS, path, directory string) error {
 		return err
 	}
 	return durable.SyncDirectory(fs.OpenDir, directory)
-}
-
-// indexRecords adds the index entries of every record. Of two records with one idempotency key, the later one gets it.
-func (a *archive) indexRecords() error {
-	writer := &batchWriter{a.db.NewBatch(), a}
-	return writer.commitUnlessFailed(a.scanValues(Span{}, func(value *archiveValue) (bool, error) {
-		record, err := value.decodeRecord()
-		if err == nil && record.IdempotencyKey != "" {
-			var owner []byte
-			if owner, err = a.getValue(makeIdempotencyKey(record.IdempotencyKey)); string(owner) < string(value.id[:]) {
-				_ = writer.Set(makeIdempotencyKey(record.IdempotencyKey), value.id[:], nil)
-			}
-		}
-		indexTags(writer.Batch, value.id, record.ListIndexTags())
-		return true, errors.Join(err, writer.commitIfFull())
-	}))
 }
 
 // writeTable writes keys from the iterator's position on, up to about repairTableBytes.

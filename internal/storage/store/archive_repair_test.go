@@ -69,7 +69,7 @@ func requireLossOfOneBlock(t *testing.T, options Options, records []decision.Rec
 		owner, _, keyErr := store.FindIdempotencyKey(record.IdempotencyKey)
 		require.NoError(t, keyErr)
 		require.Equal(t, id, owner, "owner of the key")
-		for _, tag := range record.Spec.ListTags() {
+		for _, tag := range ListIndexTags(&record) {
 			tagged, err := store.ListTagged(tag)
 			require.NoError(t, err)
 			require.True(t, slices.Contains(tagged, id), "the tag lists the record")

@@ -46,10 +46,17 @@ func parseArchiveValue(id decision.ID, input []byte) (archiveValue, error) {
 }
 
 func (v *archiveValue) decodeRecord() (decision.Record, error) {
+	record, _, err := v.decodeAnyFormat()
+	return record, err
+}
+
+// decodeAnyFormat returns no earlierFields for format 1, which had neither retries nor cancellations.
+func (v *archiveValue) decodeAnyFormat() (decision.Record, *earlierFields, error) {
 	if v.isFormat1 {
-		return decodeFormat1Record(v.id, v.encoded)
+		record, err := decodeFormat1Record(v.id, v.encoded)
+		return record, nil, err
 	}
-	return decodeRecord(v.id, v.encoded)
+	return decodeAnyFormat(v.id, v.encoded)
 }
 
 func appendUptime(out []byte, uptime time.Duration) []byte {

@@ -19,16 +19,25 @@ type entry struct {
 	idempotencyKey string
 	tags           []decision.Tag
 	isFinished     bool
-	namesVersion   namesVersion
+	// isEarlierFormat lasts until upgradeWorkingSet.
+	isEarlierFormat bool
+	namesVersion    namesVersion
+}
+
+// describeRecord returns an entry without its encoded form.
+func describeRecord(record *decision.Record) *entry {
+	return &entry{id: record.Spec.ID, idempotencyKey: record.IdempotencyKey, tags: ListIndexTags(record), isFinished: record.Finished}
 }
 
 // newEntry validates encoded and copies it.
 func newEntry(id decision.ID, encoded []byte) (*entry, error) {
-	record, err := decodeRecord(id, encoded)
+	record, earlier, err := decodeAnyFormat(id, encoded)
 	if err != nil {
 		return nil, err
 	}
-	return &entry{id: id, encoded: bytes.Clone(encoded), idempotencyKey: record.IdempotencyKey, tags: record.ListIndexTags(), isFinished: record.Finished}, nil
+	result := describeRecord(&record)
+	result.encoded, result.isEarlierFormat = bytes.Clone(encoded), earlier != nil
+	return result, nil
 }
 
 // encodeEntry refuses a record that could not be read back.
@@ -57,19 +66,21 @@ var currentPayloads = payloadFormat{readHeader: readCheckpointHeader, readEntry:
 type change struct {
 	entries        []*entry
 	levels         []decision.LevelUpdate
+	sideValues     []*sideValue
 	lostBefore     time.Time
 	diskOrigin     decision.DiskOrigin
 	drainMark      decision.DrainMark
 	crashFreeSince time.Time
 }
 
-// The first byte of a change has these flags, with its drainMark between them and its diskOrigin above them.
+// A change starts with a varint of these flags, with its drainMark between them and its diskOrigin above them.
 const (
 	flagLostBefore     = 1
 	flagCrashFreeSince = 1 << 3
 	diskOriginShift    = 4
 	// flagWriteMarker is always set. A build that would leave the write marker stale does not know it, and refuses the log.
 	flagWriteMarker = 1 << 6
+	flagSideValues  = 1 << 7
 )
 
 func newChange(batch *decision.Batch) (change, error) {
@@ -81,16 +92,24 @@ func newChange(batch *decision.Batch) (change, error) {
 		}
 		result.entries = append(result.entries, encoded)
 	}
+	var err error
+	if result.sideValues, err = newSideValues(batch); err != nil {
+		return change{}, fmt.Errorf("invalid batch: %w", err)
+	}
 	return result, nil
 }
 
 func (c *change) isEmpty() bool {
-	return len(c.entries)+len(c.levels) == 0 && c.lostBefore.IsZero() && c.drainMark == decision.DrainUnchanged
+	return len(c.entries)+len(c.levels)+len(c.sideValues) == 0 && c.lostBefore.IsZero() && c.drainMark == decision.DrainUnchanged
 }
 
 func (c *change) appendChange(out []byte) []byte {
 	flagsIndex := len(out)
-	out = append(out, flagWriteMarker|byte(c.drainMark)<<1|byte(c.diskOrigin)<<diskOriginShift)
+	flags := flagWriteMarker | uint64(c.drainMark)<<1 | uint64(c.diskOrigin)<<diskOriginShift
+	if len(c.sideValues) > 0 {
+		flags |= flagSideValues
+	}
+	out = binary.AppendUvarint(out, flags)
 	if !c.lostBefore.IsZero() {
 		out[flagsIndex] |= flagLostBefore
 		out = binary.AppendVarint(out, c.lostBefore.UnixNano())
@@ -108,13 +127,22 @@ func (c *change) appendChange(out []byte) []byte {
 	for i := range c.levels {
 		out = appendLevel(append(out, c.levels[i].ID[:]...), c.levels[i].Level)
 	}
+	if len(c.sideValues) > 0 {
+		out = binary.AppendUvarint(out, uint64(len(c.sideValues)))
+	}
+	for _, value := range c.sideValues {
+		out = value.appendValue(codec.AppendBytes(out, []byte(value.key)))
+	}
 	return out
 }
 
 // readChange leaves errors in reader.
 func readChange(reader *codec.Reader, format payloadFormat) change {
-	flags := reader.ReadUvarint(flagWriteMarker|uint64(decision.DiskOriginReplacement)<<diskOriginShift|flagCrashFreeSince|uint64(decision.DrainCleared)<<1|flagLostBefore) &^ flagWriteMarker
-	result := change{drainMark: decision.DrainMark(flags % flagCrashFreeSince >> 1), diskOrigin: decision.DiskOrigin(flags >> diskOriginShift)}
+	flags := reader.ReadUvarint(2*flagSideValues - 1)
+	result := change{drainMark: decision.DrainMark(flags % flagCrashFreeSince >> 1), diskOrigin: decision.DiskOrigin(flags % flagWriteMarker >> diskOriginShift)}
+	if result.diskOrigin > decision.DiskOriginReplacement || result.drainMark > decision.DrainCleared {
+		reader.Fail(codec.ErrOutOfRange)
+	}
 	if flags&flagLostBefore != 0 {
 		result.lostBefore = time.Unix(0, reader.ReadVarint()).UTC()
 	}
@@ -131,6 +159,16 @@ func readChange(reader *codec.Reader, format payloadFormat) change {
 	}
 	for range reader.ReadUvarint(uint64(reader.Len())) {
 		result.levels = append(result.levels, decision.LevelUpdate{ID: readID(reader), Level: readLevel(reader)})
+	}
+	if flags&flagSideValues != 0 {
+		for range reader.ReadUvarint(uint64(reader.Len())) {
+			key := reader.ReadBytes(maxSideKeyBytes)
+			if len(key) == 0 {
+				reader.Fail(codec.ErrOutOfRange)
+				return change{}
+			}
+			result.sideValues = append(result.sideValues, readSideValue(reader, key))
+		}
 	}
 	return result
 }

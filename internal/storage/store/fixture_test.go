@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"math/rand/v2"
@@ -63,17 +64,19 @@ func makeFullRecord(index int) decision.Record {
 	record := makeFullFormat3Record(index)
 	record.WasUncertain, record.AlarmedAt = true, testEpoch.Add(time.Hour)
 	record.TimeUnverifiedBy, record.Timers = 0b11, decision.SavedTimers{ClockID: 1<<64 - 1, CreatedAt: -time.Nanosecond, ExecutedAt: 9000 * time.Hour}
-	record.CancelledAt, record.UnverifiedTimerMembers = testEpoch.Add(time.Minute), 0b110
+	record.UnverifiedTimerMembers = 0b110
 	record.Conflicting, record.Abstained, record.FarBelowThreshold = 0b10, 0b11000, 0b10000
-	record.Retries = []decision.Attempt{decision.NewAttempt(&record.Spec)}
-	record.Retries[0].Rounds = 50
+	record.Spec.Lineage = decision.Lineage{
+		ActionID: decision.ActionID{8: 1}, Number: 2, Listed: []decision.CancellationID{{4: 1}}, PublishedID: decision.Tag{8: 7},
+		FirstGroup: decision.FirstGroup{Members: []fleet.StationID{testStation, 9}, NeedsAll: true},
+	}
 	return record
 }
 
 // makeFullFormat3Record sets every field that the fixture of format 3 holds.
 func makeFullFormat3Record(index int) decision.Record {
 	record := makeFullFormat2Record(index)
-	record.Spec.KeyScope, record.Spec.InheritedTag = decision.KeyScopeCentres, decision.Tag{8: 7}
+	record.Spec.KeyScope = decision.KeyScopeCentres
 	record.Spec.CutoffSpan, record.FirstCutoff = 9*time.Second, 7001*time.Millisecond
 	record.Resolution = &decision.Resolution{By: "operator@north", At: testEpoch.Add(time.Hour), Note: "checked on site", Switched: 0b1, Failed: 0b10, KnownFailed: 0b100}
 	return record
@@ -104,6 +107,18 @@ func makeFullFormat1Record(index int) decision.Record {
 		{Station: fleet.MaxStationID, Durable: protocol.Durable{Vote: protocol.VoteNo, Outcome: protocol.OutcomeNoGo}, Execution: decision.ExecutionUnknown},
 	}
 	return record
+}
+
+// addEarlierLineages makes records those of a fixture of an earlier format. publishedID is the stored action_id of its retries, or zero.
+func addEarlierLineages(records []decision.Record, publishedID decision.Tag) []decision.Record {
+	for index := range records {
+		if spec := &records[index].Spec; spec.RetryOf.IsZero() {
+			spec.UpgradeLineage(spec.GetOwnTag(), nil)
+		} else {
+			spec.UpgradeLineage(cmp.Or(publishedID, (&decision.Spec{ID: spec.RetryOf}).GetOwnTag()), &records[index-1].Spec)
+		}
+	}
+	return records
 }
 
 func makeOptions(fs vfs.FS) Options {

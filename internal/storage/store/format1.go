@@ -45,6 +45,7 @@ func decodeFormat1Record(id decision.ID, encoded []byte) (decision.Record, error
 	if record.Outcome == protocol.OutcomeGo && record.Execution == decision.ExecutionNone && !record.Spec.Test && !record.Finished {
 		record.Confirmation = decision.ConfirmationPending
 	}
+	record.Spec.UpgradeLineage(record.Spec.GetOwnTag(), nil)
 	return record, c.checkDecodedRecord(&record)
 }
 

@@ -21,15 +21,9 @@ func TestMigrationIndexesKeysOfFormat1ForRepeatsAtOtherStations(t *testing.T) {
 	for range 2 {
 		for _, index := range []int{20, 30, 31} {
 			record := makeFormat1Records()[index]
-			repeat := record.Spec
-			repeat.ID = decision.NewID(testEpoch, testStation+1, decision.DeriveIDSuffix(record.IdempotencyKey, [decision.IDRandomBytes]byte{}))
-			var found []decision.ID
-			for _, tag := range repeat.ListTags() {
-				ids, err := store.ListTagged(tag)
-				require.NoError(t, err)
-				found = append(found, ids...)
-			}
-			require.Equal(t, []decision.ID{record.Spec.ID}, found, "decisions that share a tag with the repeat of "+record.IdempotencyKey)
+			_, found, err := store.FindAction(decision.NewKeyActionID(record.IdempotencyKey, record.Spec.Action, record.Spec.Test))
+			require.NoError(t, err)
+			require.Equal(t, []decision.ID{record.Spec.ID}, found, "records in the action of a repeat of "+record.IdempotencyKey)
 		}
 		require.NoError(t, errors.Join(store.maintainArchive(1), store.maintainLog(true)))
 	}
@@ -43,10 +37,10 @@ func TestArchiveThatAMigrationLeftWithoutTagsIsIndexed(t *testing.T) {
 	require.NoError(t, errors.Join(store.maintainArchive(1), store.maintainLog(true)))
 	batch := store.archive.db.NewBatch()
 	record := makeFormat1Records()[20]
-	for _, tag := range record.ListIndexTags() {
+	for _, tag := range ListIndexTags(&record) {
 		require.NoError(t, batch.Delete(makeTagKey(tag, record.Spec.ID), nil))
 	}
-	require.NoError(t, errors.Join(batch.Delete([]byte(tagsCompleteKey), nil), store.archive.commitBatch(batch), store.Close()))
+	require.NoError(t, errors.Join(batch.Delete([]byte(indexCompleteKey), nil), store.archive.commitBatch(batch), store.Close()))
 
 	full := options
 	full.FS = injectFault(options.FS, func(operation errorfs.Op) error {
@@ -58,7 +52,7 @@ func TestArchiveThatAMigrationLeftWithoutTagsIsIndexed(t *testing.T) {
 	// The full disk has no room for the index.
 	for _, options := range []Options{full, options} {
 		store, _ = openManualStore(t, options)
-		for _, tag := range record.ListIndexTags() {
+		for _, tag := range ListIndexTags(&record) {
 			ids, err := store.ListTagged(tag)
 			require.NoError(t, err)
 			require.Equal(t, []decision.ID{record.Spec.ID}, ids, "decisions with the tag")

@@ -49,12 +49,13 @@ func requireFormat2Content(t *testing.T, options Options, isLost bool) {
 			spec.KeyScope = decision.KeyScopeBoth
 		}
 	}
+	addEarlierLineages(expected, decision.Tag{})
 	store, recovered := openManualStore(t, options)
 	defer store.Close()
 	require.Equal(t, decision.Recovered{Unfinished: expected[32:], DiskLost: isLost, LostBefore: testEpoch}, recovered, "Recovered")
 	require.Equal(t, expected, listRecords(t, store, Span{}, -1), "records")
 	for _, record := range expected {
-		for _, tag := range record.Spec.ListTags() {
+		for _, tag := range ListIndexTags(&record) {
 			ids, err := store.ListTagged(tag)
 			require.NoError(t, err)
 			require.True(t, slices.Contains(ids, record.Spec.ID), fmt.Sprintf("presence of %s under the tag %s", record.Spec.ID, tag))

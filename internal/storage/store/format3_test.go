@@ -20,12 +20,13 @@ func requireFormat3Content(t *testing.T, options Options, isLost bool) {
 	recent.WasUnsaved, recent.WasUnconfirmed, recent.WasLate, recent.IsTimeUnverified, recent.HasConflictingResult = true, true, true, true, true
 	expected := append(makeRecords(0, 30, true), makeFullFormat3Record(30), recent, makeRecord(32, false))
 	expected[32].Level = 300
+	addEarlierLineages(expected, decision.Tag{8: 7})
 	store, recovered := openManualStore(t, options)
 	defer store.Close()
 	require.Equal(t, decision.Recovered{Unfinished: expected[32:], DiskLost: isLost, LostBefore: testEpoch, WasDrained: true}, recovered, "Recovered")
 	require.Equal(t, expected, listRecords(t, store, Span{}, -1), "records")
 	for _, record := range expected {
-		for _, tag := range record.Spec.ListTags() {
+		for _, tag := range ListIndexTags(&record) {
 			ids, err := store.ListTagged(tag)
 			require.NoError(t, err)
 			require.True(t, slices.Contains(ids, record.Spec.ID), fmt.Sprintf("presence of %s under the tag %s", record.Spec.ID, tag))

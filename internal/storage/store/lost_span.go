@@ -54,9 +54,21 @@ func saveLostSpan(batch *pebble.Batch, fromKey, beforeKey []byte, writtenAt time
 		before = decision.GetLowestID(slices.MaxFunc([]time.Time{writtenAt, from.CreatedAt()}, time.Time.Compare).Add(maxCreationLead))
 	}
 	if hasRecords && decision.CompareIDs(from, before) < 0 {
-		for _, prefix := range lostSpanPrefixes {
-			_ = batch.Set(slices.Concat([]byte{prefix}, from[:], before[:]), nil, nil)
-		}
+		addLostSpan(batch, from, before)
+	}
+}
+
+// saveLostSideValues notes a gap that may have held side values as an empty span, which only GetDroppedUntil reports.
+func saveLostSideValues(batch *pebble.Batch, fromKey, beforeKey []byte, writtenAt time.Time) {
+	if fromKey[0] <= slices.Max(sidePrefixes) && beforeKey[0] >= slices.Min(sidePrefixes) {
+		until := decision.GetLowestID(writtenAt.Add(maxCreationLead))
+		addLostSpan(batch, until, until)
+	}
+}
+
+func addLostSpan(batch *pebble.Batch, from, before decision.ID) {
+	for _, prefix := range lostSpanPrefixes {
+		_ = batch.Set(slices.Concat([]byte{prefix}, from[:], before[:]), nil, nil)
 	}
 }
 
@@ -114,7 +126,7 @@ func (a *archive) checkSpan(span Span) error {
 		return nil
 	}
 	prunedUntil := a.getPrunedUntil()
-	return describeLoss(ErrRecordsLost, span, slices.DeleteFunc(slices.Clone(*spans), func(lost Span) bool { return lost.Before.CreatedAt().Before(prunedUntil) }))
+	return describeLoss(ErrRecordsLost, span, slices.DeleteFunc(slices.Clone(*spans), func(lost Span) bool { return lost.From == lost.Before || lost.Before.CreatedAt().Before(prunedUntil) }))
 }
 
 // CheckSpan returns ErrRecordsLost or errLogLost if a scan of span may have lacked records. Call it after the scan.
@@ -124,7 +136,7 @@ func (s *Store) CheckSpan(span Span) error {
 	})
 }
 
-// GetDroppedUntil returns the end of the latest span of lost records, or zero.
+// GetDroppedUntil returns the end of the latest span of decisions whose records, action states or keys may be lost, or zero.
 func (s *Store) GetDroppedUntil() (until time.Time) {
 	_ = s.readArchive(func(a *archive) error { // The read that this call follows has the same error.
 		if spans := a.lostSpans.Load(); spans != nil && len(*spans) > 0 {

@@ -5,6 +5,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
+	"slices"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -144,22 +146,34 @@ func (s *Store) setArchiveFailure(err error) {
 
 func (s *Store) archiveFinished(minRecords int) error {
 	var finished []*entry
+	var sideValues []*sideValue
 	s.mutex.Lock()
 	sequence := s.working.sequence
-	if s.working.finishedCount >= minRecords {
-		finished = s.working.selectEntries(func(e *entry) bool { return e.isFinished })
+	if s.working.countUnarchived() >= minRecords {
+		finished, sideValues = s.working.selectEntries(func(e *entry) bool { return e.isFinished }), slices.Collect(maps.Values(s.working.sideValues))
 	}
 	s.mutex.Unlock()
-	if len(finished) == 0 {
+	if len(finished)+len(sideValues) == 0 {
 		return nil
 	}
-	if err := s.archive.saveEntries(finished, sequence, s.getUptime()); err != nil {
+	if err := s.runWithRepair(s.archive, func(a *archive) error {
+		earlier, err := a.listEarlierStates(finished)
+		if err != nil {
+			return err
+		}
+		return a.saveEntries(finished, append(earlier, sideValues...), sequence, s.getUptime())
+	}); err != nil {
 		return err
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	for _, entry := range finished {
 		s.working.removeEntry(entry)
+	}
+	for _, value := range sideValues {
+		if s.working.sideValues[value.key] == value {
+			delete(s.working.sideValues, value.key)
+		}
 	}
 	s.working.archivedSequence = sequence
 	return nil
@@ -178,7 +192,7 @@ func (s *Store) connectArchive(open archiveOpener) error {
 		err = nil
 	}
 	if err == nil && !opened.isReadOnly {
-		err = s.runWithRepair(opened, (*archive).indexFormat2Tags)
+		err = s.runWithRepair(opened, s.completeIndex)
 		if opened.isIndexed = err == nil; pebble.IsCorruptionError(err) {
 			err = nil
 		}

@@ -81,8 +81,8 @@ func recoverFormat1State(options *Options, salt uint32) (*workingSet, error) {
 	return working, nil
 }
 
-// migrateInPlace upgrades formats 2 and 3, whose records and log frames are valid in the current format. It completes
-// the index of tags, and replaces the identity file so that an earlier build refuses the directory. A checkpoint first
+// migrateInPlace upgrades formats 2 to 4, whose records and log frames the current format reads. It replaces the identity
+// file, so that an earlier build refuses the directory before rebuildIndex changes the archive. A checkpoint first
 // saves the new file's fingerprint.
 func (s *Store) migrateInPlace() error {
 	options, fs := &s.options, s.options.FS
@@ -94,7 +94,6 @@ func (s *Store) migrateInPlace() error {
 	stored.Format = FormatVersion
 	syncDirectory := func() error { return durable.SyncDirectory(fs.OpenDir, options.Directory) }
 	if err := runSteps(
-		func() error { return s.connectArchive(openWritableArchive) },
 		s.makeArchiveReadOnly,
 		s.detectDiskLoss,
 		func() error { return writeIdentity(options, migratedIdentityName, stored) },

@@ -66,7 +66,7 @@ func installFormat1(t *testing.T, options *Options) (activePath string, endOffse
 func makeFormat1Records() []decision.Record {
 	records := slices.Concat(makeRecords(0, 30, true), []decision.Record{makeFullFormat1Record(30), makeFullFormat1Record(31)}, makeRecords(32, 35, false))
 	records[31].IdempotencyKey, records[33].Level = "recent", 300
-	return records
+	return addEarlierLineages(records, decision.Tag{})
 }
 
 func requireFormat1Content(t *testing.T, options Options, isLost bool) {

@@ -93,15 +93,22 @@ func (s *Store) FindRecord(id decision.ID) (record decision.Record, found bool, 
 	}, func(a *archive) (decision.Record, bool, error) { return a.findRecord(id) })
 }
 
-// FindIdempotencyKey returns the decision that was opened with key.
+// FindIdempotencyKey returns the latest decision that was opened with key or that a decision.KeyBinding names for it.
 func (s *Store) FindIdempotencyKey(key string) (id decision.ID, found bool, err error) {
-	return findStored(s, func() (decision.ID, bool, error) {
+	recent, archived, bindingErr := s.findSideValues(makeBindingKey(key))
+	id, found, err = findStored(s, func() (decision.ID, bool, error) {
 		id, found := s.working.idsByKey[key]
 		return id, found, nil
 	}, func(a *archive) (decision.ID, bool, error) { return a.findIdempotencyKey(key) })
+	if bindingErr == nil {
+		id = slices.MaxFunc([]decision.ID{id, recent.expiresWith, archived.expiresWith}, decision.CompareIDs)
+	} else if !found {
+		err = bindingErr
+	}
+	return id, !id.IsZero(), err
 }
 
-// ListTagged returns the IDs of the records with tag among their Spec.ListTags, in increasing order.
+// ListTagged returns the IDs of the records with tag among their ListIndexTags, in increasing order.
 func (s *Store) ListTagged(tag decision.Tag) ([]decision.ID, error) {
 	var ids []decision.ID
 	s.mutex.Lock()

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"math"
-	"slices"
 
 	"github.com/pelham-grid/gonogo/internal/base/codec"
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
@@ -45,89 +44,62 @@ var (
 	}
 )
 
-// codeRecord is the record layout of the current format: everything but the ID.
-func (c fieldCodec) codeRecord(record *decision.Record) {
-	c.codeFormat2Fields(record)
-	if c.IsDecoding() && !c.HasInput() {
-		// A record of format 2 ends here, and leaves the other later fields zero.
-		record.Spec.KeyScope = inferFormat2KeyScope(&record.Spec)
-		return
-	}
-	c.codeFormat3Fields(record)
-	if c.IsDecoding() && !c.HasInput() {
-		return // A record of format 3 ends here.
-	}
-	c.codeFormat4Fields(record)
+// optionalField is a field that a record stores only if it is not zero.
+type optionalField struct {
+	isPresent bool
+	code      func()
 }
 
-// codeFormat4Fields codes the fields that are zero in a record of an earlier format.
-func (c fieldCodec) codeFormat4Fields(record *decision.Record) {
-	c.codeMemberSet(&record.TimeUnverifiedBy)
-	hasUnverifiedTimerMembers := record.UnverifiedTimerMembers != 0
-	if c.Flags(&record.WasUncertain, &hasUnverifiedTimerMembers); hasUnverifiedTimerMembers {
-		c.codeMemberSet(&record.UnverifiedTimerMembers)
+// codeOptionalFields codes the rest of a record of format 5: a bit for each field, and then those that are present.
+// To add a field, append it here. A decoder ignores the fields that it does not know.
+func (c fieldCodec) codeOptionalFields(record *decision.Record) {
+	spec := &record.Spec
+	fields := [...]optionalField{
+		{record.Timers != decision.SavedTimers{}, func() { c.codeTimers(&record.Timers) }},
+		{spec.KeyScope != decision.KeyScopeInitiator, func() { codec.Unsigned(c.Coder, &spec.KeyScope, uint64(decision.KeyScopeBoth)) }},
+		{spec.CutoffSpan != 0, func() { c.codeDuration(&spec.CutoffSpan) }},
+		{record.FirstCutoff != 0, func() { c.codeDuration(&record.FirstCutoff) }},
+		{!spec.Lineage.IsZero(), func() { spec.Lineage.Code(c.Coder) }},
+		{record.WasUncertain, func() { c.Flags(&record.WasUncertain) }},
+		{record.UnverifiedTimerMembers != 0, func() { c.codeMemberSet(&record.UnverifiedTimerMembers) }},
+		{record.TimeUnverifiedBy != 0, func() { c.codeMemberSet(&record.TimeUnverifiedBy) }},
+		{!record.AlarmedAt.IsZero(), func() { c.codeOptionalTime(&record.AlarmedAt, spec.ID.CreatedAt()) }},
+		{record.Conflicting != 0, func() { c.codeMemberSet(&record.Conflicting) }},
+		{record.Abstained != 0, func() { c.codeMemberSet(&record.Abstained) }},
+		{record.FarBelowThreshold != 0, func() { c.codeMemberSet(&record.FarBelowThreshold) }},
+		{record.Resolution != nil, func() {
+			codec.Optional(c.Coder, &record.Resolution, func(resolution *decision.Resolution) { resolution.Code(c.Coder) })
+		}},
 	}
-	c.codeOptionalTime(&record.AlarmedAt, record.Spec.ID.CreatedAt())
-	if timers := &record.Timers; c.codePresence(*timers != decision.SavedTimers{}) {
-		codec.Unsigned(c.Coder, &timers.ClockID, math.MaxUint64)
-		codec.Signed(c.Coder, &timers.CreatedAt)
-		codec.Signed(c.Coder, &timers.ExecutedAt)
-	}
-	c.codeRetryFields(record)
-	c.codeOptionalTime(&record.CancelledAt, record.Spec.ID.CreatedAt())
-	// A record without this field ends here.
-	if c.IsDecoding() && c.HasInput() || !c.IsDecoding() && (!record.Spec.RequestedRetry.IsZero() || len(record.Cancellations) > 0) {
-		c.Fixed(record.Spec.RequestedRetry[:])
-	}
-	if c.IsDecoding() && c.HasInput() || !c.IsDecoding() && len(record.Cancellations) > 0 {
-		codec.Slice(c.Coder, &record.Cancellations, decision.MaxCancellations, c.codeCancellation)
-	}
-	hasMonotonicTime := func(held decision.HeldCancellation) bool {
-		return held.LearnedAt.ClockID != 0 || held.LearnedAt.Mono != 0
-	}
-	if c.IsDecoding() && c.HasInput() || !c.IsDecoding() && slices.ContainsFunc(record.Cancellations, hasMonotonicTime) {
-		for index := range record.Cancellations {
-			learnedAt := &record.Cancellations[index].LearnedAt
-			codec.Unsigned(c.Coder, &learnedAt.ClockID, math.MaxUint64)
-			codec.Signed(c.Coder, &learnedAt.Mono)
+	var presentBits uint64
+	for index := range fields {
+		if fields[index].isPresent {
+			presentBits |= 1 << index
 		}
 	}
-}
-
-func (c fieldCodec) codeCancellation(held *decision.HeldCancellation) {
-	codec.Unsigned(c.Coder, &held.Origin, uint64(fleet.MaxStationID))
-	c.Time(&held.At)
-	delay := held.LearnedAt.Wall.Sub(held.At)
-	if codec.Signed(c.Coder, &delay); c.IsDecoding() {
-		held.LearnedAt.Wall = held.At.Add(delay)
+	codec.Unsigned(c.Coder, &presentBits, math.MaxUint64)
+	for index := range fields {
+		if presentBits&(1<<index) != 0 {
+			fields[index].code()
+		}
+	}
+	for presentBits>>len(fields) != 0 && c.HasInput() {
+		c.Fixed(make([]byte, 1))
 	}
 }
 
-// codeRetryFields takes one byte in the usual record.
-func (c fieldCodec) codeRetryFields(record *decision.Record) {
-	isPresent := record.Conflicting|record.Abstained|record.FarBelowThreshold != 0 || len(record.Retries) > 0
-	if c.Flags(&isPresent); isPresent {
-		c.codeMemberSet(&record.Conflicting)
-		c.codeMemberSet(&record.Abstained)
-		c.codeMemberSet(&record.FarBelowThreshold)
-		codec.Slice(c.Coder, &record.Retries, decision.MaxRegisteredRetries, func(retry *decision.Attempt) { retry.Code(c.Coder) })
-	}
+func (c fieldCodec) codeTimers(timers *decision.SavedTimers) {
+	codec.Unsigned(c.Coder, &timers.ClockID, math.MaxUint64)
+	codec.Signed(c.Coder, &timers.CreatedAt)
+	codec.Signed(c.Coder, &timers.ExecutedAt)
 }
 
-// codeFormat3Fields is released and must not change.
-func (c fieldCodec) codeFormat3Fields(record *decision.Record) {
-	record.Spec.CodeTagFields(c.Coder)
-	c.codeDuration(&record.Spec.CutoffSpan)
-	c.codeDuration(&record.FirstCutoff)
-	codec.Optional(c.Coder, &record.Resolution, func(resolution *decision.Resolution) { resolution.Code(c.Coder) })
-}
-
-// codeFormat2Fields is released and must not change.
-func (c fieldCodec) codeFormat2Fields(record *decision.Record) {
+// codeCommonFields is the start of a record since format 2. It is released and must not change.
+func (c fieldCodec) codeCommonFields(record *decision.Record, hasOptionalFields *bool) {
 	createdAt := record.Spec.ID.CreatedAt()
 	c.codeDurable(&record.Durable)
 	c.codeLevel(&record.Threshold)
-	c.Flags(&record.Finished, &record.WasUnsaved, &record.WasUnconfirmed, &record.WasLate, &record.IsTimeUnverified, &record.HasConflictingResult)
+	c.Flags(&record.Finished, &record.WasUnsaved, &record.WasUnconfirmed, &record.WasLate, &record.IsTimeUnverified, &record.HasConflictingResult, hasOptionalFields)
 	codec.Enumeration(c.Coder, &record.Reason, reasons)
 	codec.Enumeration(c.Coder, &record.Group, groups)
 	codec.Enumeration(c.Coder, &record.Execution, executions)
@@ -195,17 +167,31 @@ func (c fieldCodec) codeMembers(members *[]fleet.StationID) {
 // setEncodedLevel replaces the level, which is the first field of an encoded record.
 func setEncodedLevel(encoded []byte, level protocol.Level) { appendLevel(encoded[:0], level) }
 
+// appendRecord appends everything but the ID.
 func appendRecord(out []byte, record *decision.Record) []byte {
 	encoder := fieldCodec{&codec.Coder{Output: out}}
-	encoder.codeRecord(record)
+	encoder.codeCommonFields(record, new(true))
+	encoder.codeOptionalFields(record)
 	return encoder.Output
 }
 
 // decodeRecord returns a record that does not alias encoded.
 func decodeRecord(id decision.ID, encoded []byte) (decision.Record, error) {
-	decoder, record := fieldCodec{codec.NewDecoder(encoded)}, decision.Record{Spec: decision.Spec{ID: id}}
-	decoder.codeRecord(&record)
-	return record, decoder.checkDecodedRecord(&record)
+	record, _, err := decodeAnyFormat(id, encoded)
+	return record, err
+}
+
+// decodeAnyFormat reads formats 2 to 5. earlier is nil for format 5.
+func decodeAnyFormat(id decision.ID, encoded []byte) (record decision.Record, earlier *earlierFields, err error) {
+	decoder, hasOptionalFields := fieldCodec{codec.NewDecoder(encoded)}, false
+	record.Spec.ID = id
+	if decoder.codeCommonFields(&record, &hasOptionalFields); hasOptionalFields {
+		decoder.codeOptionalFields(&record)
+	} else {
+		earlier = decoder.decodeEarlierFields(&record)
+		record.Spec.UpgradeLineage(earlier.getPublishedID(&record.Spec), nil)
+	}
+	return record, earlier, decoder.checkDecodedRecord(&record)
 }
 
 func (c fieldCodec) checkDecodedRecord(record *decision.Record) error {

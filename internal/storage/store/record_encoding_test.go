@@ -1,8 +1,8 @@
 package store
 
 import (
+	"encoding/binary"
 	"reflect"
-	"slices"
 	"testing"
 	"time"
 
@@ -29,17 +29,10 @@ func visitLeafFields(value reflect.Value, path string, visit func(field reflect.
 func TestEveryRecordFieldIsStored(t *testing.T) {
 	record := makeFullRecord(1)
 	record.WasUnsaved, record.WasUnconfirmed, record.WasLate, record.IsTimeUnverified, record.HasConflictingResult = true, true, true, true, true
-	record.Spec.RequestedRetry = makeID(0)
-	record.AddCancellation(decision.ClockReading{Wall: testEpoch.Add(time.Nanosecond), Mono: time.Hour, ClockID: 5}, decision.Cancellation{Origin: 7, At: testEpoch.Add(time.Second)})
-	record.Cancellations = record.Cancellations[:1]
 	visitLeafFields(reflect.ValueOf(record), "Record", func(field reflect.Value, path string) {
-		// Pacing hints mean nothing once the process has ended.
-		isPacingHint := path == "Record.Spec.LevelTime" || path == "Record.Spec.FrameInterval"
-		// The store derives this one at each scan.
-		isDerived := path == "Record.MaxWallTime"
-		// A restarted member does not vote.
-		if field.IsZero() && !isPacingHint && !isDerived && path != "Record.Spec.FollowsRefusal" {
-			t.Errorf("%s is zero: set it in this test, and store it in codeRecord", path)
+		// The store derives MaxWallTime at each scan.
+		if field.IsZero() && path != "Record.MaxWallTime" {
+			t.Errorf("%s is zero: set it in this test, and store it in codeOptionalFields", path)
 		}
 	})
 	for _, expected := range []decision.Record{record, makeRecord(2, false)} {
@@ -49,17 +42,14 @@ func TestEveryRecordFieldIsStored(t *testing.T) {
 	}
 }
 
-func TestCancellationWithoutAMonotonicTimeIsDecoded(t *testing.T) {
+func TestRecordWithAFieldOfALaterBuildIsDecoded(t *testing.T) {
 	expected := makeRecord(2, false)
-	expected.AddCancellation(decision.ClockReading{Wall: testEpoch}, decision.Cancellation{Origin: 7, At: testEpoch.Add(time.Second)})
-	current := expected
-	current.Cancellations = slices.Clone(expected.Cancellations)
-	current.Cancellations[0].LearnedAt.ClockID, current.Cancellations[0].LearnedAt.Mono = 5, 1
-	// Each of the two fields takes one byte, and the earlier layout ends before them.
-	encoded := appendRecord(nil, &current)
-	decoded, err := decodeRecord(expected.Spec.ID, encoded[:len(encoded)-2])
+	encoded := appendRecord(nil, &expected)
+	// The last byte is the bits of the optional fields, and this record has none.
+	encoded = append(binary.AppendUvarint(encoded[:len(encoded)-1], 1<<63), "later field"...)
+	decoded, err := decodeRecord(expected.Spec.ID, encoded)
 	require.NoError(t, err)
-	require.Equal(t, expected, decoded, "record in the earlier layout")
+	require.Equal(t, expected, decoded)
 }
 
 func FuzzDecodeRecord(f *testing.F) {

@@ -19,7 +19,7 @@ func (s *Store) recoverState() (decision.Recovered, error) {
 	if err == nil && stored.Format == 1 {
 		err = runSteps(func() error { return s.recoverReadOnlyFormat1(stored) }, s.recoverArchive, s.recoverNames)
 	} else if err == nil {
-		err = runSteps(func() error { return s.recoverLog(stored) }, s.migrateInPlace, s.recoverArchive, s.recoverNames, s.recoverMarker)
+		err = runSteps(func() error { return s.recoverLog(stored) }, s.migrateInPlace, s.recoverArchive, s.upgradeWorkingSet, s.recoverNames, s.recoverMarker)
 	}
 	if err != nil {
 		return decision.Recovered{}, err

@@ -30,7 +30,7 @@ func TestReadsDuringARepairSeeEveryRecord(t *testing.T) {
 			return found, err
 		},
 		"ListTagged": func() (bool, error) {
-			ids, err := store.ListTagged(record.Spec.ListTags()[0])
+			ids, err := store.ListTagged(ListIndexTags(&record)[0])
 			return len(ids) > 0, err
 		},
 		"ScanSpan": func() (found bool, err error) {

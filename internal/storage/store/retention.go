@@ -24,7 +24,10 @@ func (s *Store) pruneExpired(ctx context.Context) (count int, err error) {
 	if retention == 0 || archivedBefore <= 0 || before.IsZero() {
 		return 0, nil
 	}
-	return s.archive.deleteRecords(ctx, Span{Before: before}, archivedBefore)
+	if count, err = s.archive.deleteRecords(ctx, Span{Before: before}, archivedBefore); err == nil && count < pruneBatchRecords {
+		err = s.pruneSideValues(ctx, before, archivedBefore)
+	}
+	return count, err
 }
 
 // deleteRecords deletes up to pruneBatchRecords records in span that were archived before the uptime
@@ -44,7 +47,7 @@ func (a *archive) deleteRecords(ctx context.Context, span Span, archivedBefore t
 				_ = batch.Delete(makeIdempotencyKey(record.IdempotencyKey), nil)
 			}
 		}
-		for _, tag := range record.ListIndexTags() {
+		for _, tag := range ListIndexTags(&record) {
 			_ = batch.Delete(makeTagKey(tag, value.id), nil)
 		}
 		key := makeRecordKey(value.id)

@@ -24,7 +24,7 @@ import (
 )
 
 // FormatVersion is the version of the data directory that this build writes. Open migrates earlier ones.
-const FormatVersion = 4
+const FormatVersion = 5
 
 // maxUnarchivedRecords bounds the working set while the archive cannot be written.
 const maxUnarchivedRecords = 16_384
@@ -162,7 +162,7 @@ func (s *Store) commitChange(c *change) error {
 	defer s.mutex.Unlock()
 	s.working.applyChange(c)
 	s.working.sequence, s.logErr = s.log.sequence, nil
-	if s.working.finishedCount >= archiveBatchRecords && s.archiveErr == nil {
+	if s.working.countUnarchived() >= archiveBatchRecords && s.archiveErr == nil {
 		s.requestMaintenance()
 	}
 	return nil
@@ -175,8 +175,8 @@ func (s *Store) encodePayload(c *change) (isCheckpoint bool, err error) {
 	if s.log == nil {
 		return false, errClosed
 	}
-	if s.working.finishedCount >= maxUnarchivedRecords && !c.isEmpty() {
-		return false, errors.Join(fmt.Errorf("%d finished records wait for the archive, which is the limit", s.working.finishedCount), s.archiveErr)
+	if s.working.countUnarchived() >= maxUnarchivedRecords && !c.isEmpty() {
+		return false, errors.Join(fmt.Errorf("%d finished records wait for the archive, which is the limit", s.working.countUnarchived()), s.archiveErr)
 	}
 	if err := s.working.checkLevels(c.levels); err != nil {
 		return false, fmt.Errorf("invalid batch: %w", err)

@@ -74,7 +74,7 @@ func TestOpenRefusesDirectory(t *testing.T) {
 		message  string
 	}{
 		"other station":    {func(o *Options) error { o.Station++; return nil }, ErrWrongStation, "ID 3, and this station has ID 4"},
-		"later format":     {replaceIdentity(`{"format":5,"station_id":"a"}`), ErrUnknownFormat, "version 5: this build reads versions 1 to 4"},
+		"later format":     {replaceIdentity(`{"format":6,"station_id":"a"}`), ErrUnknownFormat, "version 6: this build reads versions 1 to 5"},
 		"empty identity":   {replaceIdentity(""), ErrCorrupt, identityName},
 		"missing identity": {removeFile(identityName), ErrCorrupt, identityName},
 		"missing segment":  {removeFile("log/0.wal"), ErrCorrupt, "0.wal"},

@@ -10,7 +10,7 @@ import (
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
 )
 
-// workingSet is the state that the log describes: the unfinished records, and the finished ones
+// workingSet is the state that the log describes: the unfinished records, and the finished ones and side values
 // that the archive does not hold yet. It overrides the archive.
 type workingSet struct {
 	checkpointHeader
@@ -20,13 +20,14 @@ type workingSet struct {
 	crashFreeSince time.Time
 	entries        map[decision.ID]*entry
 	idsByKey       map[string]decision.ID
+	sideValues     map[string]*sideValue
 	finishedCount  int
 	// sequence is that of the last log frame applied.
 	sequence uint64
 }
 
 func newWorkingSet() *workingSet {
-	return &workingSet{entries: map[decision.ID]*entry{}, idsByKey: map[string]decision.ID{}}
+	return &workingSet{entries: map[decision.ID]*entry{}, idsByKey: map[string]decision.ID{}, sideValues: map[string]*sideValue{}}
 }
 
 // replayFrames rebuilds the working set from the payloads of one log segment.
@@ -85,6 +86,9 @@ func (w *workingSet) applyChange(c *change) {
 			w.finishedCount++
 		}
 	}
+	for _, value := range c.sideValues {
+		w.sideValues[value.key] = value
+	}
 	w.wasDrained = c.drainMark.Apply(w.wasDrained)
 	if c.drainMark != decision.DrainUnchanged {
 		w.crashFreeSince = c.crashFreeSince
@@ -93,6 +97,9 @@ func (w *workingSet) applyChange(c *change) {
 		w.lostBefore, w.diskOrigin, w.isDiskLost = c.lostBefore, c.diskOrigin, false
 	}
 }
+
+// countUnarchived returns the number of values that wait for the archive.
+func (w *workingSet) countUnarchived() int { return w.finishedCount + len(w.sideValues) }
 
 // removeEntry does nothing if a newer version has replaced e.
 func (w *workingSet) removeEntry(e *entry) {
@@ -135,7 +142,7 @@ func (w *workingSet) decodeEntries(isSelected func(*entry) bool) ([]decision.Rec
 
 // appendCheckpoint appends the whole state, as replayFrames expects it in the first payload.
 func (w *workingSet) appendCheckpoint(out []byte) []byte {
-	state := change{entries: slices.Collect(maps.Values(w.entries)), lostBefore: w.lostBefore, diskOrigin: w.diskOrigin}
+	state := change{entries: slices.Collect(maps.Values(w.entries)), sideValues: slices.Collect(maps.Values(w.sideValues)), lostBefore: w.lostBefore, diskOrigin: w.diskOrigin}
 	if w.wasDrained {
 		state.drainMark, state.crashFreeSince = decision.DrainSet, w.crashFreeSince
 	}
