@@ -6,14 +6,27 @@ import (
 	"io"
 	"io/fs"
 	"os"
+	"path/filepath"
 
 	"github.com/spf13/cobra"
 
+	"github.com/pelham-grid/gonogo/internal/base/durable"
 	"github.com/pelham-grid/gonogo/internal/domain/fleet"
 )
 
+// A build may remove the larger of these without --confirm-removals. More is typical of a filtered or cut-off list.
+const (
+	maxUnconfirmedRemovals       = 2
+	maxUnconfirmedRemovalPercent = 5
+)
+
+type fleetBuildOptions struct {
+	outputPath            string
+	confirmedRemovalCount int
+}
+
 func newFleetBuildCommand() *cobra.Command {
-	var outputPath string
+	var options fleetBuildOptions
 	command := &cobra.Command{
 		Use:   "build STATIONS.csv --out FLEET",
 		Short: "Build a fleet file from a station list",
@@ -23,17 +36,21 @@ Required columns: name, address, public_key.
 Optional columns: tower, tower_rate, latitude and longitude (or x and y), link_class,
 link_rate, link_delay, metered, relay_only, centre.
 
-Always build over the current fleet file: stations then keep their IDs, and the ID of a
-removed station is never used again.`,
+Always build over the current fleet file: stations then keep their IDs, and nodes accept
+the result. The replaced file is kept in FLEET.backups. To undo a build, build again from the
+earlier list or from a backup: a removed station that returns with its key gets its ID back.`,
 		Args: requireArguments("STATIONS.csv"),
-		RunE: func(cmd *cobra.Command, args []string) error { return buildFleetFile(cmd, args[0], outputPath) },
+		RunE: func(cmd *cobra.Command, args []string) error { return buildFleetFile(cmd, args[0], options) },
 	}
-	command.Flags().StringVar(&outputPath, "out", "", "fleet `file` to create or update")
+	command.Flags().StringVar(&options.outputPath, "out", "", "fleet `file` to create or update")
+	command.Flags().IntVar(&options.confirmedRemovalCount, "confirm-removals", 0,
+		fmt.Sprintf("`count` of stations that the list removes, if over %d and over %d%% of the fleet", maxUnconfirmedRemovals, maxUnconfirmedRemovalPercent))
 	cobra.CheckErr(command.MarkFlagRequired("out"))
 	return command
 }
 
-func buildFleetFile(cmd *cobra.Command, listPath, outputPath string) error {
+func buildFleetFile(cmd *cobra.Command, listPath string, options fleetBuildOptions) error {
+	outputPath := options.outputPath
 	previous, err := fleet.Load(outputPath)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return fmt.Errorf("refusing to overwrite --out, whose station IDs cannot be read: %w", err)
@@ -59,6 +76,16 @@ func buildFleetFile(cmd *cobra.Command, listPath, outputPath string) error {
 	if err := checkReachability(built, false); err != nil {
 		fmt.Fprintf(cmd.ErrOrStderr(), "warning: gonogo fleet check will fail: %s\n", joinLines(err.Error()))
 	}
+	if previous != nil && !previous.Equal(built) {
+		if err := checkRemovals(cmd.ErrOrStderr(), previous, built, options); err != nil {
+			return err
+		}
+		backupPath, err := backUpFleetFile(outputPath, previous)
+		if err != nil {
+			return fmt.Errorf("%s was not written, because its backup failed: %w", outputPath, err)
+		}
+		fmt.Fprintf(cmd.ErrOrStderr(), "the previous fleet file is in %s\n", backupPath)
+	}
 	if err := fleet.Save(outputPath, built); err != nil {
 		return err
 	}
@@ -69,14 +96,44 @@ func buildFleetFile(cmd *cobra.Command, listPath, outputPath string) error {
 	return nil
 }
 
+// checkRemovals lists the removed stations on output if their count needs a confirmation that options lacks.
+func checkRemovals(output io.Writer, previous, built *fleet.Fleet, options fleetBuildOptions) error {
+	removed, previousCount := previous.ListAbsentFrom(built), len(previous.Stations())
+	if len(removed) == options.confirmedRemovalCount || len(removed) <= max(maxUnconfirmedRemovals, previousCount*maxUnconfirmedRemovalPercent/100) {
+		return nil
+	}
+	for _, station := range removed {
+		fmt.Fprintf(output, "would remove %s (ID %d)\n", station.Name, station.ID)
+	}
+	return fmt.Errorf("the list removes %d of %d stations, so %s was not written; export it without a filter, or pass --confirm-removals %[1]d",
+		len(removed), previousCount, options.outputPath)
+}
+
+// backUpFleetFile copies the file at path, which holds content, and returns the copy's path.
+func backUpFleetFile(path string, content *fleet.Fleet) (string, error) {
+	path, err := filepath.EvalSymlinks(path)
+	if err != nil {
+		return "", err
+	}
+	original, err := os.ReadFile(path)
+	if err != nil {
+		return "", err
+	}
+	backupPath := filepath.Join(path+".backups", fmt.Sprintf("%06d-%v.csv", content.GetSerial(), content.GetRevision()))
+	if err := os.MkdirAll(filepath.Dir(backupPath), 0o755); err != nil {
+		return "", err
+	}
+	return backupPath, durable.ReplaceFile(backupPath, original, 0o644)
+}
+
 func printFleetChanges(output io.Writer, previous, built *fleet.Fleet) {
-	for _, station := range previous.Stations() {
-		if built.FindByID(station.ID) == nil {
-			fmt.Fprintf(output, "removed %s (ID %d)\n", station.Name, station.ID)
-		}
+	for _, station := range previous.ListAbsentFrom(built) {
+		fmt.Fprintf(output, "removed %s (ID %d)\n", station.Name, station.ID)
 	}
 	for _, station := range built.Stations() {
 		switch old := previous.FindByID(station.ID); {
+		case old == nil && previous.HasIssuedID(station.ID):
+			fmt.Fprintf(output, "restored %s (ID %d), with the key that it had at its removal\n", station.Name, station.ID)
 		case old == nil:
 			fmt.Fprintf(output, "added %s (ID %d)\n", station.Name, station.ID)
 		case old.Name != station.Name:
@@ -103,8 +160,8 @@ func summarizeFleet(f *fleet.Fleet) string {
 			locatedCount++
 		}
 	}
-	return fmt.Sprintf("stations %d (relay-only %d, control centres %d, with a location %d), towers %d, revision %v",
-		len(f.Stations()), relayCount, len(f.ListCentres()), locatedCount, len(towers), f.GetRevision())
+	return fmt.Sprintf("stations %d (relay-only %d, control centres %d, with a location %d), towers %d, serial %d, revision %v",
+		len(f.Stations()), relayCount, len(f.ListCentres()), locatedCount, len(towers), f.GetSerial(), f.GetRevision())
 }
 
 func newFleetCheckCommand() *cobra.Command {

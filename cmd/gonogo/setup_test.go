@@ -9,6 +9,8 @@ import (
 
 	"github.com/spf13/cobra"
 	"github.com/stretchr/testify/require"
+
+	"github.com/pelham-grid/gonogo/internal/domain/fleet"
 )
 
 type exitCodeSevenError struct{ error }
@@ -47,7 +49,7 @@ func TestFleetSetup(t *testing.T) {
 		t.Fatal(err)
 	}
 	expectExit(1, "refusing to overwrite", "fleet build list.csv --out a.key")
-	expectExit(0, "re-keyed alder (ID 1)", "fleet build list.csv --out fleet.csv")
+	expectExit(0, "re-keyed alder (ID 1)", "fleet build list.csv --out fleet.csv --confirm-removals 6")
 	expectExit(0, "is valid", "fleet check fleet.csv --station alder --key a.key")
 }
 
@@ -61,6 +63,34 @@ func writeStationList(t *testing.T, rows ...string) string {
 	path := filepath.Join(t.TempDir(), "list.csv")
 	require.NoError(t, os.WriteFile(path, []byte(list), 0o600))
 	return path
+}
+
+func TestFleetBuildRefusesAFilteredListAndUndoesARemoval(t *testing.T) {
+	var rows []string
+	for index := range 100 {
+		rows = append(rows, fmt.Sprintf("s%d,192.0.2.1:%[1]d", index+1))
+	}
+	fleetFile := filepath.Join(t.TempDir(), "fleet.csv")
+	build := func(exitCode int, expected, list string, flags ...string) {
+		t.Helper()
+		requireCommand(t, exitCode, expected, append([]string{"fleet", "build", list, "--out", fleetFile}, flags...)...)
+	}
+	build(0, "serial 1", writeStationList(t, rows...))
+	original, err := fleet.Load(fleetFile)
+	require.NoError(t, err)
+	filtered := writeStationList(t, rows[:4]...)
+	build(exitCodeFailure, "would remove s5 (ID 5)", filtered)
+	build(exitCodeFailure, "--confirm-removals 96", filtered, "--confirm-removals", "3")
+	build(0, "removed s96 (ID 96)", writeStationList(t, rows[:95]...))
+	build(0, "serial 3", filtered, "--confirm-removals", "91")
+
+	backups, err := filepath.Glob(fleetFile + ".backups/*")
+	require.NoError(t, err)
+	require.Len(t, backups, 2)
+	build(0, "restored s100 (ID 100)", backups[0])
+	restored, err := fleet.Load(fleetFile)
+	require.NoError(t, err)
+	require.Equal(t, original.Stations(), restored.Stations())
 }
 
 func TestFleetBuildPrintsEveryErrorOnItsOwnLine(t *testing.T) {

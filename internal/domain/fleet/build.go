@@ -8,8 +8,8 @@ import (
 const kilometresPerDegree = 111.195
 
 // Build makes a fleet from a station list as a spreadsheet exports it, and also returns the headings
-// that it did not recognize. previous may be nil. A station keeps its ID from previous if it keeps
-// its public key, or else its name; any other gets an ID that previous and its predecessors never used.
+// that it did not recognize. previous may be nil. A station gets the ID that its public key has in previous
+// or had at its removal, or else the ID of its name; any other gets an ID that previous and its predecessors never used.
 // If rows are defective, the error is an *InvalidError that lists all of them.
 func Build(list io.Reader, previous *Fleet) (f *Fleet, ignoredColumns []string, err error) {
 	t, err := readTable(list)
@@ -31,45 +31,15 @@ func Build(list io.Reader, previous *Fleet) (f *Fleet, ignoredColumns []string, 
 		projectLocations(stations, &t.problems)
 	}
 	if previous == nil {
-		previous = &Fleet{nextID: 1}
+		previous = &Fleet{lineage: lineage{nextID: 1}}
 	}
 	checkUsableKeys(stations, &t.problems)
-	nextID := assignIDs(stations, previous)
+	assignIDs(stations, previous)
 	if f, err = assemble(stations, &t.problems); err != nil {
 		return nil, nil, err
 	}
-	f.nextID = nextID
+	f.lineage = f.deriveLineage(previous)
 	return f, t.ignoredColumns, nil
-}
-
-// assignIDs returns the lowest ID that remains unused. A key takes precedence over a name: it stays with
-// the machine whose data directory holds the ID, whereas a name can pass to another station.
-func assignIDs(stations []Station, previous *Fleet) StationID {
-	unclaimedByKey := make(map[PublicKey]StationID, len(previous.stations))
-	for _, station := range previous.stations {
-		unclaimedByKey[station.PublicKey] = station.ID
-	}
-	// Each ID is claimed once, so that two rows with one name or key are not also reported for a duplicate ID.
-	claimID := func(key PublicKey) StationID {
-		id := unclaimedByKey[key]
-		delete(unclaimedByKey, key)
-		return id
-	}
-	for index := range stations {
-		stations[index].ID = claimID(stations[index].PublicKey)
-	}
-	nextID := previous.nextID
-	for index := range stations {
-		station := &stations[index]
-		if match := previous.FindByName(station.Name); station.ID == 0 && match != nil {
-			station.ID = claimID(match.PublicKey)
-		}
-		if station.ID == 0 {
-			station.ID = nextID
-			nextID++
-		}
-	}
-	return nextID
 }
 
 // projectLocations replaces (longitude, latitude) with kilometres east and north of the fleet's

@@ -8,32 +8,11 @@ import (
 	"io"
 	"os"
 	"path/filepath"
-	"slices"
-	"strconv"
-	"strings"
 
 	"github.com/pelham-grid/gonogo/internal/base/durable"
 )
 
-// FileVersion is the version of the fleet file that this package writes.
-const FileVersion = 2
-
-// columnCountsByVersion lists the readable versions. Each version appends columns to the one before.
-var columnCountsByVersion = map[int]int{1: columnRelayOnly + 1, FileVersion: columnCount}
-
-// preamble is what the first two lines of a fleet file declare.
-type preamble struct {
-	stationCount int
-	nextID       StationID
-	columnCount  int
-}
-
-const (
-	fileMagic = "gonogo-fleet"
-	// preambleFormat is the first line. The station count exposes a truncated copy.
-	preambleFormat = fileMagic + ",version=%d,stations=%d,next_id=%d"
-	maxFileBytes   = 64 << 20
-)
+const maxFileBytes = 64 << 20
 
 // Load reads the fleet file at path.
 func Load(path string) (*Fleet, error) {
@@ -71,12 +50,10 @@ func Parse(input io.Reader) (*Fleet, error) {
 		if len(stations) == stationCount {
 			return nil, fmt.Errorf("line %d: more than the %d stations that line 1 declares; add stations with gonogo fleet build", line, stationCount)
 		}
-		id, err := validateRecord(record, declared)
+		cells, id, err := declared.arrangeRecord(record)
 		if err != nil {
 			return nil, fmt.Errorf("line %d: %w", line, err)
 		}
-		var cells row
-		copy(cells[:], record)
 		problems.lines = append(problems.lines, line)
 		station := rowParser{&cells, &columnNames, len(stations), problems}.parseStation()
 		station.ID = id
@@ -89,53 +66,13 @@ func Parse(input io.Reader) (*Fleet, error) {
 	if err != nil {
 		return nil, err
 	}
-	f.nextID = declared.nextID
+	f.lineage = declared.lineage
 	return f, nil
-}
-
-// readPreamble consumes the first line and the header.
-func readPreamble(reader *csv.Reader) (preamble, error) {
-	var p preamble
-	record, err := reader.Read()
-	if err != nil && !errors.Is(err, io.EOF) {
-		return p, err
-	}
-	var version int
-	scanned, err := fmt.Sscanf(strings.TrimPrefix(strings.Join(record, ","), "\ufeff"), preambleFormat, &version, &p.stationCount, &p.nextID)
-	p.columnCount = columnCountsByVersion[version]
-	switch {
-	case scanned == 0:
-		return p, fmt.Errorf("line 1: does not start with %q; convert a station list with gonogo fleet build", fileMagic+",version=")
-	case p.columnCount == 0:
-		return p, fmt.Errorf("line 1: unknown version %d; this program reads versions 1 to %d", version, FileVersion)
-	case err != nil || p.stationCount < 1 || p.stationCount > MaxStations || p.nextID > MaxStationID+1:
-		return p, fmt.Errorf("line 1: expected stations=N (1 to %d) and next_id=N (at most %d) after the version", MaxStations, MaxStationID+1)
-	}
-	header := columnNames[:p.columnCount]
-	if record, err = reader.Read(); err != nil || !slices.Equal(record, header) {
-		return p, fmt.Errorf("line 2: expected the header %s", strings.Join(header, ","))
-	}
-	return p, nil
-}
-
-// validateRecord checks that record is complete, and returns its ID.
-func validateRecord(record []string, declared preamble) (StationID, error) {
-	if len(record) != declared.columnCount {
-		return 0, fmt.Errorf("has %d cells, expected %d", len(record), declared.columnCount)
-	}
-	id, err := strconv.ParseUint(record[columnID], 10, 32)
-	if err != nil || StationID(id) >= declared.nextID {
-		return 0, fmt.Errorf("id %.80q is not an integer below next_id=%d", record[columnID], declared.nextID)
-	}
-	if last := len(record) - 1; record[last] == "" {
-		return 0, fmt.Errorf("truncated: %s is empty", columnNames[last])
-	}
-	return StationID(id), nil
 }
 
 // Write writes f in the format that Parse reads.
 func Write(output io.Writer, f *Fleet) error {
-	if _, err := fmt.Fprintf(output, preambleFormat+"\n", FileVersion, len(f.stations), f.nextID); err != nil {
+	if err := writeAttributes(output, f); err != nil {
 		return err
 	}
 	return writeStations(output, f)

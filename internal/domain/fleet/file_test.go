@@ -3,7 +3,6 @@ package fleet
 import (
 	"net/netip"
 	"os"
-	"reflect"
 	"slices"
 	"strings"
 	"testing"
@@ -11,20 +10,26 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-// The first release built testdata/version1.csv from testdata/version1_list.csv.
-func TestLoadReadsVersion1(t *testing.T) {
-	loaded, err := Load("testdata/version1.csv")
-	if err != nil {
-		t.Fatal(err)
-	}
+// The releases that wrote versions 1 and 2 built these files from testdata/version1_list.csv.
+func TestLoadReadsEarlierVersions(t *testing.T) {
 	list, err := os.ReadFile("testdata/version1_list.csv")
-	if err != nil {
-		t.Fatal(err)
+	require.NoError(t, err)
+	for _, path := range []string{"testdata/version1.csv", "testdata/version2.csv"} {
+		loaded, err := Load(path)
+		require.NoError(t, err)
+		require.Equal(t, mustBuild(t, string(list), nil).Stations(), loaded.Stations(), path)
+		// Centres store revisions, and compare them with those of other releases.
+		require.Equal(t, "fbbae55d", loaded.GetRevision().String(), path)
+		require.NoError(t, loaded.CheckSuccessor(mustBuild(t, string(list), loaded)), path)
 	}
-	built := mustBuild(t, string(list), nil)
-	if !reflect.DeepEqual(loaded, built) || loaded.GetRevision() != built.GetRevision() {
-		t.Errorf("loaded\n%s\nexpected\n%s", formatFleet(t, loaded), formatFleet(t, built))
-	}
+}
+
+func TestParseSkipsUnknownAttributesAndColumns(t *testing.T) {
+	expected := mustBuild(t, sampleList, nil)
+	extended := strings.NewReplacer("version=2", "version=3", "serial=1", "serial=1,signature=00ff", ",centre", ",backup_tower,centre", ",false\n", ",,false\n").Replace(formatFleet(t, expected))
+	parsed, err := Parse(strings.NewReader(extended))
+	require.NoError(t, err)
+	require.Equal(t, expected, parsed)
 }
 
 const centreList = `name,address,public_key,tower,Metered,Control Center,relay_only

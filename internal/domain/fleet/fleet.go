@@ -7,8 +7,8 @@ import (
 	"time"
 )
 
-// StationID identifies a station on the wire and on disk. It is stable across fleet files and is
-// never reused. Zero is invalid.
+// StationID identifies a station on the wire and on disk. It is stable across fleet files and never
+// passes to another station. Zero is invalid.
 type StationID uint32
 
 // MaxStationID is the largest ID; a decision ID holds it in three bytes.
@@ -74,8 +74,7 @@ type Fleet struct {
 	byName   map[string]*Station
 	centres  []*Station
 	derived  sync.Map
-	// nextID is above every ID that this fleet or one that it was rebuilt from has used.
-	nextID StationID
+	lineage
 }
 
 // Stations returns all stations in order of ID. The caller must not modify them.

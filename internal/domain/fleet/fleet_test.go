@@ -60,7 +60,7 @@ func expectRoundTrip(t testing.TB, f *Fleet) *Fleet {
 }
 
 func TestBuildAppliesDefaults(t *testing.T) {
-	expected := expandKeys(`gonogo-fleet,version=2,stations=3,next_id=4
+	expected := expandKeys(`gonogo-fleet,version=2,stations=3,next_id=4,serial=1
 id,name,address,public_key,tower,tower_rate,x,y,link_class,link_rate,link_delay,relay_only,metered,centre
 1,a,[::1]:1,KEY1,North Ridge,2500kbit,1.25,-2.125,radio,64kbit,500µs,false,false,false
 2,b,[::1]:2,KEY2,North Ridge,2500kbit,3,4,default,256kbit,45ms,false,false,false
@@ -136,15 +136,16 @@ func TestBuildProjectsAcrossAntimeridian(t *testing.T) {
 	require.ErrorContains(t, err, "line 4: latitude 91")
 }
 
-func TestRebuildKeepsIDsAndNeverReusesOne(t *testing.T) {
+func TestRebuildKeepsIDsAndGivesNoneToAnotherStation(t *testing.T) {
 	f := mustBuild(t, sampleList, nil)
 	for _, step := range []struct{ rows, expected string }{
 		{"b,[::1]:2,KEY2\na,[::1]:1,KEY9", "1=a 2=b "},
-		{"c,[::1]:3,KEY3\nrenamed,[::1]:2,KEY2\na,[::1]:1,KEY9", "1=a 2=renamed 4=c "},
-		{"d,[::1]:4,KEY9\na,[::1]:1,KEY1", "1=d 5=a "},
-		{"a,[::1]:4,KEY9\nd,[::1]:1,KEY1", "1=a 5=d "},
-		{"d,[::1]:4,KEY9\ne,[::1]:1,KEY1\na,[::1]:2,KEY2", "1=d 5=e 6=a "},
-		{"a,[::1]:4,KEY9\ne,[::1]:1,KEY3", "1=a 5=e "},
+		{"c,[::1]:3,KEY3\nrenamed,[::1]:2,KEY2\na,[::1]:1,KEY9", "1=a 2=renamed 3=c "},
+		{"d,[::1]:4,KEY9\na,[::1]:1,KEY1", "1=d 4=a "},
+		{"a,[::1]:4,KEY9\nd,[::1]:1,KEY1", "1=a 4=d "},
+		{"d,[::1]:4,KEY9\ne,[::1]:1,KEY1\na,[::1]:2,KEY7", "1=d 4=e 5=a "},
+		{"a,[::1]:4,KEY9\ne,[::1]:1,KEY8", "1=a 4=e "},
+		{"c,[::1]:4,KEY6\ne,[::1]:1,KEY2", "2=e 6=c "},
 	} {
 		f = expectRoundTrip(t, mustBuild(t, "name,address,public_key\n"+step.rows, f))
 		actual := ""
@@ -166,13 +167,17 @@ func TestParseRejectsDamagedFiles(t *testing.T) {
 	}
 	for _, test := range []struct{ old, replacement, expected string }{
 		{text, sampleList, "gonogo fleet build"},
-		{"version=2", "version=3", "line 1: unknown version 3"},
+		{"version=2", "version=4", "line 1: unknown version 4"},
+		{"2,stations=3,next_id=4,serial=1", "3,stations=3,next_id=4", "line 1: expected serial=N"},
+		{"serial=1", "serial=1,serial=2", "line 1: expected serial=N once"},
+		{"serial=1", "serial=1,removed=4:00", `line 1: removed="4:00"`},
 		{"stations=3", "stations=2", "line 5: more than the 2 stations"},
 		{"stations=3", "stations=999999999", "line 1: expected stations=N"},
 		{"next_id=4", "next_id=3", `line 5: id "3"`},
 		{"\n2,", "\n1,", `line 4: id "1" duplicates line 3`},
 		{"\n2,", "\n0,", "line 4: id 0"},
-		{"x,y", "y,x", "line 2: expected the header"},
+		{"x,y", "x,z", "line 2: the header has no y column"},
+		{"x,y", "x,x", "line 2: the header has two x columns"},
 	} {
 		_, err := Parse(strings.NewReader(strings.Replace(text, test.old, test.replacement, 1)))
 		require.ErrorContains(t, err, test.expected)

@@ -11,7 +11,8 @@ import (
 	"github.com/pelham-grid/gonogo/internal/base/decimal"
 )
 
-// Indexes into a row, in the order of the fleet file.
+// Indexes into a row, in the order in which the fleet file is written. Add new ones before columnCentre: a copy that
+// is truncated inside its last row is detected because that column is never empty, and no prefix of its values is valid.
 const (
 	columnID = iota
 	columnName

@@ -53,7 +53,7 @@ func assemble(stations []Station, problems *problemList) (*Fleet, error) {
 		stations: stations,
 		byID:     make(map[StationID]*Station, len(stations)),
 		byName:   make(map[string]*Station, len(stations)),
-		nextID:   stations[len(stations)-1].ID + 1,
+		lineage:  lineage{nextID: stations[len(stations)-1].ID + 1},
 	}
 	for index := range stations {
 		station := &stations[index]

@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/pelham-grid/gonogo/internal/domain/fleet"
 	"github.com/pelham-grid/gonogo/internal/storage/store"
 )
 
@@ -24,7 +25,8 @@ func CheckConfig(path string) (summary string, err error) {
 	if err := config.validate(); err != nil {
 		return "", file.locateErrors(err)
 	}
-	member, memberErr := loadMembership(config)
+	accepted, _ := fleet.Load(config.getAcceptedFleetFile()) // A start also carries on without it.
+	member, memberErr := loadMembership(config, accepted)
 	directoryErr := checkWritableDirectory(config.DataDirectory)
 	if memberErr == nil {
 		memberErr = checkListenFamily(config, member)

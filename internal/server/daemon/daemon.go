@@ -42,8 +42,9 @@ type daemon struct {
 	driver  *driver
 	server  *httpServer
 	// history is nil at a station.
-	history *database.Database
-	// isReloadDue means that SIGHUP arrived during the start, after the fleet file was read.
+	history   *database.Database
+	fleetCopy *fleetCopy
+	// isReloadDue means that SIGHUP arrived during the start, or that the start refused the fleet file, which a reload reports.
 	isReloadDue bool
 }
 
@@ -78,11 +79,12 @@ func Run(ctx context.Context, config Config, options Options) error {
 func (d *daemon) readWallClock() time.Time { return d.options.Clock().Wall }
 
 func (d *daemon) openComponents(ctx context.Context, logs *logQueue) error {
-	member, err := loadMembership(&d.config)
+	d.fleetCopy = openFleetCopy(&d.config, d.logger)
+	member, isFileRefused, err := loadStartMembership(&d.config, d.fleetCopy.saved)
 	if err != nil {
 		return err
 	}
-	d.self = member.self.ID
+	d.self, d.isReloadDue = member.self.ID, isFileRefused
 	d.driver.fleet.Store(member.fleet)
 	recovered, err := d.openStore(ctx)
 	if err != nil {
@@ -91,6 +93,7 @@ func (d *daemon) openComponents(ctx context.Context, logs *logQueue) error {
 	recovered.HistoryGap = new(d.driver.store.GetRecoveredGap())
 	d.driver.store.SetFleet(member.fleet)
 	d.driver.store.SaveNames()
+	d.fleetCopy.save(d.driver.GetFleet)
 	if member.self.IsCentre {
 		if err := d.openCentre(ctx); err != nil {
 			return err

@@ -341,6 +341,7 @@ func TestReloadReplacesGoodFilesAndKeepsBadOnesOut(t *testing.T) {
 	require.NoError(t, os.WriteFile(configs[0].FleetFile, []byte("garbage"), 0o600))
 	station.signals <- syscall.SIGHUP
 	station.waitForMetric(t, "gonogo_last_reload_successful 0")
+	require.NoError(t, fleet.Save(configs[0].FleetFile, station.driver.GetFleet()))
 
 	key, err := fleet.GeneratePrivateKey(rand.Reader)
 	require.NoError(t, errors.Join(err, os.Remove(configs[0].KeyFile), fleet.WritePrivateKey(configs[0].KeyFile, key)))

@@ -58,8 +58,9 @@ func (d *daemon) startReloader(ctx context.Context, workers *sync.WaitGroup) *re
 		addStep(d.server.reloadNamedTokens, nil),
 		addStep(d.server.reloadDefaultToken, nil),
 		addStep(d.driver.certificate.replaceServed, addStep(saveCertificateCopy, nil)),
-		addStep(d.reloadMembership, addStep(d.saveNames, nil)),
+		addStep(d.reloadMembership, addStep(d.saveFleet, nil)),
 	}
+	workers.Go(func() { d.fleetCopy.retrySaves(ctx, d.driver.GetFleet) })
 	if listener := d.options.ReloadListener; listener != nil {
 		workers.Go(func() { r.serveReloads(ctx, listener, workers) })
 	}
@@ -141,7 +142,7 @@ func (r *reloader) completeStep(step *reloadStep, err error) {
 
 // reloadMembership replaces the fleet, the key and the UDP address together.
 func (d *daemon) reloadMembership() error {
-	member, err := loadMembership(&d.config)
+	member, err := loadMembership(&d.config, d.driver.GetFleet())
 	if err != nil {
 		return err
 	}
@@ -179,7 +180,8 @@ func (d *daemon) setMembershipAndRebind(member membership) error {
 	return errors.Join(err, spare.close())
 }
 
-func (d *daemon) saveNames() error {
+func (d *daemon) saveFleet() error {
+	d.fleetCopy.save(d.driver.GetFleet)
 	d.driver.store.SaveNames()
 	return d.saveCentreNames()
 }

@@ -148,3 +148,35 @@ func TestReloadMovesEveryStationToItsNewPort(t *testing.T) {
 		requireExecution(t, executed, opened)
 	}
 }
+
+func TestOlderFleetFileRestoresNoRemovedStation(t *testing.T) {
+	t.Parallel()
+	configs, declared := createFleet(t, 3)
+	config := configs[0]
+	older, err := os.ReadFile(config.FleetFile)
+	require.NoError(t, err)
+	station := startStation(t, config)
+	fleettest.Save(t, config.FleetFile, declared[:2])
+	station.reloadFleet(t)
+	testutil.WaitUntil(t, "the fleet is saved", func() bool {
+		accepted, err := fleet.Load(config.getAcceptedFleetFile())
+		return err == nil && len(accepted.Stations()) == 2
+	})
+	requireRefusal := func() {
+		station.waitForMetric(t, "gonogo_last_reload_successful 0")
+		require.Nil(t, station.driver.GetFleet().FindByID(declared[2].ID), "the removed station")
+	}
+
+	require.NoError(t, os.WriteFile(config.FleetFile, older, 0o600))
+	station.signals <- syscall.SIGHUP
+	requireRefusal()
+	station.cancel()
+	require.NoError(t, station.waitForExit(t))
+	station = startStation(t, config)
+	requireRefusal()
+
+	require.NoError(t, fleet.Save(config.FleetFile, station.driver.GetFleet()))
+	fleettest.Save(t, config.FleetFile, declared)
+	station.reloadFleet(t)
+	station.waitForMetric(t, "gonogo_last_reload_successful 1")
+}

@@ -49,10 +49,13 @@ func Create(t testing.TB, directory string, names ...string) Files {
 	return files
 }
 
-// Save replaces the fleet file at path.
+// Save replaces the fleet file at path with its successor.
 func Save(t testing.TB, path string, stations []fleet.Station) {
 	t.Helper()
 	declared, err := fleet.New(stations)
+	if previous, loadErr := fleet.Load(path); loadErr == nil {
+		declared, err = previous.Revise(stations)
+	}
 	require.NoError(t, err)
 	require.NoError(t, fleet.Save(path, declared))
 }
