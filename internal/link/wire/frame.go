@@ -19,7 +19,9 @@ type Ack struct {
 	Earlier uint32
 	// The fields below are in a full acknowledgement only. Delay is the time since Largest arrived.
 	Delay time.Duration
-	Load  Load
+	// HostDelay is how long Largest waited for a processor at the sender of the acknowledgement, before Delay began.
+	HostDelay time.Duration
+	Load      Load
 }
 
 // Load is the part of a relay's state that changes too quickly for its Advert.
@@ -67,6 +69,7 @@ const (
 	flagAckSoon = 1 << iota
 	flagAckNow
 	flagAck
+	// Without flagAck, flagFullAck marks a full acknowledgement that has a HostDelay.
 	flagFullAck
 	flagClock
 	flagAdvert
@@ -102,6 +105,10 @@ func (f *Frame) Append(out []byte) []byte {
 	case f.HasAck && f.IsFullAck:
 		out = binary.LittleEndian.AppendUint32(binary.AppendUvarint(out, ack.Largest), ack.Earlier)
 		out = append(appendMillis(out, ack.Delay), compressScalar(ack.Load.IntervalScale), compressShare(ack.Load.BusyShare))
+		if code := compressDuration(ack.HostDelay); code != 0 {
+			out[flagsIndex] &^= flagAck
+			out = append(out, code)
+		}
 	case f.HasAck:
 		out = append(out, byte(ack.Largest), byte(ack.Earlier))
 	}
@@ -149,13 +156,16 @@ func (f *Frame) Decode(plaintext []byte) error {
 		reader.Fail(codec.ErrOutOfRange)
 	}
 	f.Reset()
-	f.AckSoon, f.AckNow, f.HasAck = flags&flagAckSoon != 0, flags&flagAckNow != 0, flags&flagAck != 0
+	f.AckSoon, f.AckNow, f.HasAck = flags&flagAckSoon != 0, flags&flagAckNow != 0, flags&(flagAck|flagFullAck) != 0
 	f.IsFullAck, f.HasClock = flags&flagFullAck != 0, flags&flagClock != 0
 	switch ack := &f.Ack; {
 	case f.HasAck && f.IsFullAck:
 		ack.Largest, ack.Earlier = reader.ReadUvarint(math.MaxInt64), binary.LittleEndian.Uint32(reader.ReadFixed(4))
 		ack.Delay = readMillis(&reader, MaxAckDelay)
 		ack.Load = Load{IntervalScale: expandScalar(reader.ReadUint8()), BusyShare: expandShare(reader.ReadUint8())}
+		if flags&flagAck == 0 {
+			ack.HostDelay = expandDuration(reader.ReadUint8())
+		}
 	case f.HasAck:
 		ack.Largest, ack.Earlier = uint64(reader.ReadUint8()), uint32(reader.ReadUint8())
 	}
