@@ -4,7 +4,6 @@ package wire
 
 import (
 	"encoding/binary"
-	"math"
 	"time"
 
 	"github.com/pelham-grid/gonogo/internal/base/codec"
@@ -80,12 +79,14 @@ const (
 // Size bounds for filling a frame.
 const (
 	// MaxHeaderBytes covers the flags, the acknowledgement, the clock sample and the counts.
-	MaxHeaderBytes = 1 + (binary.MaxVarintLen64 + 4 + 4 + 2) + 4*binary.MaxVarintLen64 + 13
+	MaxHeaderBytes = 1 + (8 + 4 + 4 + 3) + 5*binary.MaxVarintLen64 + 4
 	// MaxFragmentOverhead covers a fragment's sequence number, flags and length.
 	MaxFragmentOverhead = binary.MaxVarintLen64 + 2
 	// MaxAckDelay is the largest Ack.Delay.
 	MaxAckDelay   = time.Hour
 	maxFrameBytes = 1200
+	// maxAckCounter takes 8 bytes. Counters start at zero, and no link sends that many frames.
+	maxAckCounter = 1<<56 - 1
 )
 
 func packFlags(flags ...bool) (packed uint64) {
@@ -160,7 +161,7 @@ func (f *Frame) Decode(plaintext []byte) error {
 	f.IsFullAck, f.HasClock = flags&flagFullAck != 0, flags&flagClock != 0
 	switch ack := &f.Ack; {
 	case f.HasAck && f.IsFullAck:
-		ack.Largest, ack.Earlier = reader.ReadUvarint(math.MaxInt64), binary.LittleEndian.Uint32(reader.ReadFixed(4))
+		ack.Largest, ack.Earlier = reader.ReadUvarint(maxAckCounter), binary.LittleEndian.Uint32(reader.ReadFixed(4))
 		ack.Delay = readMillis(&reader, MaxAckDelay)
 		ack.Load = Load{IntervalScale: expandScalar(reader.ReadUint8()), BusyShare: expandShare(reader.ReadUint8())}
 		if flags&flagAck == 0 {

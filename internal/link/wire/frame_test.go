@@ -66,7 +66,7 @@ func (g generator) drawFrame() *Frame {
 	f.IsFullAck = f.HasAck && g.drawBool()
 	if f.IsFullAck {
 		f.Ack = Ack{
-			Largest: g.drawNumber(math.MaxInt64), Earlier: g.Uint32(), Delay: g.drawMillis(MaxAckDelay), HostDelay: expandDuration(byte(g.IntN(2) * g.IntN(256))),
+			Largest: g.drawNumber(maxAckCounter), Earlier: g.Uint32(), Delay: g.drawMillis(MaxAckDelay), HostDelay: expandDuration(byte(g.IntN(2) * g.IntN(256))),
 			Load: Load{IntervalScale: expandScalar(byte(g.Uint32())), BusyShare: expandShare(byte(g.Uint32()))},
 		}
 	} else if f.HasAck {
