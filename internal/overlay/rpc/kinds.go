@@ -13,4 +13,6 @@ const (
 	KindVetoNotice Kind = 3
 	// KindTime compares clocks and timers.
 	KindTime Kind = 4
+	// KindSpec asks for the spec of a decision.
+	KindSpec Kind = 16
 )

@@ -53,11 +53,6 @@ func (d *driver) Get(ctx context.Context, id decision.ID) (decision.View, error)
 	return queryEngine(ctx, d, func(now clock.Now) (decision.View, error) { return d.engine.Get(now, id) })
 }
 
-func (d *driver) FindSwitchingAttempt(ctx context.Context, id decision.ID) (decision.ID, error) {
-	since := d.readClock().Mono
-	return queryEngine(ctx, d, func(now clock.Now) (decision.ID, error) { return d.engine.FindSwitchingAttemptSince(now, id, since) })
-}
-
 // scanRecords returns when ctx ends, even if the disk does not. maxScans bounds the reads left behind.
 func (d *driver) scanRecords(ctx context.Context, span store.Span, limit int) ([]decision.Record, error) {
 	errStalled := errors.New("a read is stalled")

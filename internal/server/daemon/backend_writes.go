@@ -58,39 +58,9 @@ func (d *driver) waitForAnswer(ctx context.Context, id decision.ID, answer *pend
 	if err != nil {
 		// A *decision.Error would tell the client that the write had no effect.
 		return decision.View{}, errors.Join(ctx.Err(), fmt.Errorf(
-			"decision %s is not confirmed as saved (%s); repeat the request, with the same idempotency key if it opens a decision", id, err.Error()))
+			"decision %s is not confirmed as saved (%s); repeat the request", id, err.Error()))
 	}
 	return view, nil
-}
-
-func (d *driver) Open(ctx context.Context, request decision.Request) (view decision.View, isRepeat bool, err error) {
-	var answer *pendingAnswer
-	// The request can wait for the engine, and a cancellation that arrives meanwhile must cover it.
-	request.ReceivedAt = cmp.Or(request.ReceivedAt, d.readClock().Wall.Add(-request.GetAge()))
-	id, err := queryEngine(ctx, d, func(now clock.Now) (decision.ID, error) {
-		id, err := d.engine.Open(now, request)
-		if err == nil {
-			isRepeat, answer = !d.engine.WasJustOpened(id), d.expectAnswer(id)
-		}
-		return id, err
-	})
-	if err == nil {
-		view, err = d.waitForAnswer(ctx, id, answer)
-		if request.NeedsKeyQuorum(err) {
-			return d.findRefusedRepeat(ctx, &request, err)
-		}
-	}
-	return view, isRepeat, err
-}
-
-// findRefusedRepeat returns the route's refusal, unless the members hold an earlier decision of the request or may do so.
-func (d *driver) findRefusedRepeat(ctx context.Context, request *decision.Request, refusal error) (view decision.View, isRepeat bool, err error) {
-	id, err := queryEngine(ctx, d, func(now clock.Now) (decision.ID, error) { return d.engine.FindRefusedRepeat(now, request, refusal) })
-	if err != nil || id.IsZero() {
-		return view, false, cmp.Or(err, refusal)
-	}
-	view, err = d.waitForAnswer(ctx, id, nil)
-	return view, true, err
 }
 
 // updateDecision runs write, and returns the decision once that is on disk.
@@ -114,11 +84,6 @@ func (d *driver) updateDecision(ctx context.Context, id decision.ID, write func(
 
 func (d *driver) Vote(ctx context.Context, id decision.ID, vote protocol.Vote, note string) (decision.View, error) {
 	return d.updateDecision(ctx, id, func(now clock.Now) error { return d.engine.CastVote(now, id, vote, note) })
-}
-
-func (d *driver) Cancel(ctx context.Context, id decision.ID, note, caller string) (decision.View, error) {
-	var identity decision.Cancellation
-	return d.updateDecision(ctx, id, func(now clock.Now) error { return d.engine.Cancel(now, id, note, caller, &identity) })
 }
 
 // ReportResult waits for the disk before it refuses a conflicting result, because no controller repeats a refused one.

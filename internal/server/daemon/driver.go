@@ -55,6 +55,8 @@ type driver struct {
 	mutex                            sync.Mutex
 	engine                           *engine.Engine
 	answers                          map[decision.ID]*pendingAnswer
+	// calls has, for each call in progress, the channel that closes at its end.
+	calls map[*engine.Call]chan struct{}
 	isDraining, isDrained, isStopped bool
 	// retry closes, and is replaced, when the calls that returned decision.ErrPending should be repeated.
 	retry chan struct{}
@@ -104,6 +106,7 @@ func (d *driver) callEngineAheadOfQueue(input func(now clock.Now) error) error {
 		d.centre.HandleEvent(event)
 	}
 	d.deliverAnswers(output.Answers)
+	d.deliverCalls(output.Calls)
 	if output.Batch != nil {
 		d.batches <- output.Batch
 	}
@@ -202,6 +205,9 @@ func (d *driver) stop() {
 	close(d.batches)
 	close(d.reads)
 	close(d.retry)
+	for _, done := range d.calls {
+		close(done)
+	}
 	for _, pending := range d.answers {
 		close(pending.done)
 	}

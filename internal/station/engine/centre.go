@@ -159,3 +159,20 @@ func (e *Engine) completeCentreOutput(now clock.Now, output *Output) {
 	}
 	output.WakeAt = min(output.WakeAt, c.station.GetWakeAt(now))
 }
+
+// FindKeyOwner returns the decision, other than a duplicate, that the station holds under one of tags, or zero.
+// maySwitch is false if that is NO-GO for the whole group.
+func (h centreHost) FindKeyOwner(tags []decision.Tag) (id decision.ID, maySwitch bool, err error) {
+	owners, err := h.reconciler.ListTagged(tags)
+	owners = slices.DeleteFunc(slices.Clone(owners), func(record *decision.Record) bool { return h.live[record.Spec.ID] != nil })
+	for _, m := range h.live {
+		if spec := &m.record.Spec; spec.ID.HasKey() && (slices.Contains(tags, spec.GetOwnTag()) || slices.Contains(tags, decision.Tag(decision.NewActionID(spec.GetOwnTag(), spec.Action, spec.Test)))) {
+			owners = append(owners, &m.record)
+		}
+	}
+	owner := selectKeyOwner(slices.DeleteFunc(owners, func(record *decision.Record) bool { return record.Reason == decision.ReasonDuplicate }))
+	if owner == nil || err != nil {
+		return decision.ID{}, false, err
+	}
+	return owner.Spec.ID, owner.Group != protocol.GroupAllNoGo, nil
+}

@@ -56,7 +56,10 @@ type StoredKey struct {
 
 // LoadKey reads the decision of key, which may be empty, and the records under tags, once for each value of loadID.
 func (r *Reconciler) LoadKey(key string, tags []decision.Tag, loadID uint64) (StoredKey, error) {
-	return loadResult(r, query{kind: queryKey, serial: loadID}, func(archive decision.Archive) (stored StoredKey, err error) {
+	return loadResult(r, query{kind: queryKey, serial: loadID}, func(archive decision.Archive) (StoredKey, error) { return fetchKey(archive, key, tags) })
+}
+
+func fetchKey(archive decision.Archive, key string, tags []decision.Tag) (stored StoredKey, err error) {
 		var ids []decision.ID
 		if key != "" {
 			stored.BoundID, _, err = archive.FindIdempotencyKey(key)
@@ -72,7 +75,12 @@ func (r *Reconciler) LoadKey(key string, tags []decision.Tag, loadID uint64) (St
 			stored.Records, err = fetchRecords(archive, slices.Compact(ids))
 		}
 		return stored, err
-	})
+}
+
+// ListTagged returns the stored records under tags, which the caller must not modify. The result can be resultLifetime old.
+func (r *Reconciler) ListTagged(tags []decision.Tag) ([]*decision.Record, error) {
+	stored, err := loadResult(r, query{kind: queryKey, text: fmt.Sprint(tags)}, func(archive decision.Archive) (StoredKey, error) { return fetchKey(archive, "", tags) })
+	return stored.Records, err
 }
 
 // FindRecord returns the latest state of a decision that is not live, or nil. Unlike Get it starts no work.

@@ -39,6 +39,8 @@ type Participant interface {
 
 // Station implements sim.Engine.
 type Station struct {
+	// calls have yet to appear in an output.
+	calls []*engine.Call
 	config         engine.Config
 	newParticipant func(*Decision) Participant
 	random         *rand.Rand
@@ -104,7 +106,14 @@ func (s *Station) scheduleStep(d *Decision, at time.Duration) {
 }
 
 // Open implements sim.Engine.
-func (s *Station) Open(now clock.Now, request decision.Request) (decision.ID, error) {
+func (s *Station) Open(now clock.Now, request decision.Request) *engine.Call {
+	call := &engine.Call{}
+	call.ID, call.Err = s.openDecision(now, request)
+	s.calls = append(s.calls, call)
+	return call
+}
+
+func (s *Station) openDecision(now clock.Now, request decision.Request) (decision.ID, error) {
 	if s.isDraining {
 		return decision.ID{}, decision.NewError(decision.CodeUnavailable, "", "the station is draining")
 	}
@@ -135,8 +144,10 @@ func (s *Station) Open(now clock.Now, request decision.Request) (decision.ID, er
 }
 
 // Cancel implements sim.Engine. A comparison protocol commits from its start.
-func (s *Station) Cancel(clock.Now, decision.ID, string, string, *decision.Cancellation) error {
-	return decision.NewError(decision.CodeTooLate, "", "this protocol has no cancellation")
+func (s *Station) Cancel(clock.Now, engine.Subject, string, string) *engine.Call {
+	call := &engine.Call{Err: decision.NewError(decision.CodeTooLate, "", "this protocol has no cancellation")}
+	s.calls = append(s.calls, call)
+	return call
 }
 
 // ReportResult implements sim.Engine. A comparison protocol discards results.
@@ -205,6 +216,15 @@ func (s *Station) Advance(now clock.Now) engine.Output {
 			s.scheduleStep(d, d.step(now.Mono))
 		}
 	}
+	s.calls = slices.DeleteFunc(s.calls, func(call *engine.Call) bool {
+		if call.IsDone = call.Err != nil || s.IsSaved(call.ID); call.IsDone && call.Err == nil {
+			call.View, call.Err = s.Get(now, call.ID)
+		}
+		if call.IsDone {
+			s.output.Calls = append(s.output.Calls, call)
+		}
+		return call.IsDone
+	})
 	output := s.output
 	s.output = engine.Output{}
 	output.WakeAt = s.timers.GetNextTime()

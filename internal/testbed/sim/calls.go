@@ -14,7 +14,8 @@ import (
 
 // call is a controller's request to change something at its station.
 type call struct {
-	cancellation decision.Cancellation
+	// started is set once the engine has an opening call or a cancellation.
+	started *engine.Call
 	// kind is eventSubmit, eventVote, eventCancel or eventReport.
 	kind   eventKind
 	script *scenario.Decision
@@ -25,10 +26,8 @@ type call struct {
 
 // callState holds the calls in progress.
 type callState struct {
-	// waitingCalls wait for a paused station or for Output.RetryCalls, and unsavedCalls for an engine.Answer.
+	// waitingCalls wait for a paused station or for Output.RetryCalls, and unsavedCalls for an engine.Answer or for Output.Calls.
 	waitingCalls, unsavedCalls []call
-	// admittedCalls are opening calls that have succeeded and have yet to read their decisions.
-	admittedCalls []call
 }
 
 // entryKinds holds the history entry before each kind of call, except the opening call.
@@ -86,24 +85,24 @@ func (c *controller) makeCall(pending call) {
 	var err error
 	switch now := st.readClock(); pending.kind {
 	case eventSubmit:
-		pending.id, err = st.engine.Open(now, c.world.BuildRequest(pending.script))
+		pending.started = st.engine.Open(now, c.world.BuildRequest(pending.script))
 	case eventVote:
 		err = st.engine.CastVote(now, pending.id, pending.vote, "")
 	case eventCancel:
-		err = st.engine.Cancel(now, pending.id, "", "", &pending.cancellation)
+		pending.started = st.engine.Cancel(now, engine.Subject{ID: pending.id}, "", "")
 	default:
 		err = st.engine.ReportResult(now, pending.id, pending.result)
 	}
 	switch {
 	case errors.Is(err, decision.ErrPending):
 		c.waitingCalls = append(c.waitingCalls, pending)
-	case err != nil || st.engine.IsSaved(pending.id):
-		c.endCall(pending, err)
+	case pending.started == nil && (err != nil || st.engine.IsSaved(pending.id)):
+		c.answerCall(pending, getErrorCode(err))
 		return
 	default:
 		c.unsavedCalls = append(c.unsavedCalls, pending)
 	}
-	if pending.kind == eventSubmit {
+	if pending.kind == eventSubmit && (pending.started == nil || !pending.started.IsDone) {
 		// The answer that makes the deadline known may be a few windows away.
 		c.busyUntil = max(c.busyUntil, st.now+st.sim.refusalTimeout+decision.ExecuteWindow)
 	}
@@ -124,51 +123,37 @@ func (c *controller) repeatWaitingCalls() (hasCalled bool) {
 	return len(waiting) > 0
 }
 
-// handleAnswer ends the calls that wait for the decision. It does not call the engine.
-func (c *controller) handleAnswer(answer engine.Answer) {
-	c.unsavedCalls = slices.DeleteFunc(c.unsavedCalls, func(pending call) bool {
-		if pending.id == answer.ID {
-			c.endCall(pending, answer.Err)
-		}
-		return pending.id == answer.ID
-	})
-}
-
-func (c *controller) endCall(ended call, err error) {
-	if ended.kind == eventSubmit && err == nil {
-		c.admittedCalls = append(c.admittedCalls, ended)
-	} else {
-		c.answerCall(ended, getErrorCode(err))
+// handleAnswers ends the calls that output answers. It does not call the engine.
+func (c *controller) handleAnswers(output *engine.Output) {
+	if len(output.Answers)+len(output.Calls) == 0 {
+		return
 	}
-}
-
-// finishAdmittedCalls answers each with its decision, as the API does.
-func (c *controller) finishAdmittedCalls() {
-	st := c.station
-	c.admittedCalls = slices.DeleteFunc(c.admittedCalls, func(admitted call) bool {
-		view, err := st.engine.Get(st.readClock(), admitted.id)
-		switch {
-		case errors.Is(err, decision.ErrPending):
+	c.unsavedCalls = slices.DeleteFunc(c.unsavedCalls, func(pending call) bool {
+		index := slices.IndexFunc(output.Answers, func(answer engine.Answer) bool { return answer.ID == pending.id })
+		switch started := pending.started; {
+		case started == nil && index >= 0:
+			c.answerCall(pending, getErrorCode(output.Answers[index].Err))
+		case started == nil || !started.IsDone:
 			return false
-		case err != nil:
-			c.answerCall(admitted, getErrorCode(err))
+		case started.Err != nil || pending.kind != eventSubmit:
+			c.answerCall(pending, getErrorCode(started.Err))
 		default:
-			c.observeSpec(&view.Spec)
-			st.record(history.Entry{Kind: history.KindOpened, Request: admitted.script.GetRequestNumber(), Decision: admitted.id, View: history.NewView(&view)})
+			c.observeSpec(&started.View.Spec)
+			c.station.record(history.Entry{Kind: history.KindOpened, Request: pending.script.GetRequestNumber(), Decision: started.ID, View: history.NewView(&started.View)})
 		}
 		return true
 	})
 }
 
 func (c *controller) abortCalls() {
-	for _, pending := range slices.Concat(c.admittedCalls, c.unsavedCalls, c.waitingCalls) {
+	for _, pending := range slices.Concat(c.unsavedCalls, c.waitingCalls) {
 		c.answerCall(pending, history.CodeTransport)
 	}
 	c.callState = callState{}
 }
 
 // answerCall records the end of a call, and repeats it if the policy says so. code is empty on success,
-// except that finishAdmittedCalls records a successful opening call.
+// except that handleAnswers records a successful opening call.
 func (c *controller) answerCall(answered call, code decision.ErrorCode) {
 	st := c.station
 	if answered.kind == eventSubmit {

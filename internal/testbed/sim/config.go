@@ -27,9 +27,9 @@ type Engine interface {
 	Advance(now clock.Now) engine.Output
 	CompleteSync(now clock.Now, err error)
 	CompleteRead(now clock.Now)
-	Open(now clock.Now, request decision.Request) (decision.ID, error)
+	Open(now clock.Now, request decision.Request) *engine.Call
 	CastVote(now clock.Now, id decision.ID, vote protocol.Vote, note string) error
-	Cancel(now clock.Now, id decision.ID, note, caller string, identity *decision.Cancellation) error
+	Cancel(now clock.Now, subject engine.Subject, note, caller string) *engine.Call
 	ReportResult(now clock.Now, id decision.ID, result decision.Result) error
 	SetControllerConnected(now clock.Now, isConnected bool)
 	IsSaved(id decision.ID) bool

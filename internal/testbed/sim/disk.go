@@ -19,17 +19,13 @@ type disk struct {
 	// ids is in increasing order.
 	ids            []decision.ID
 	idByKey        map[string]decision.ID
-	tagged         []taggedID
+	tagged         map[decision.Tag][]decision.ID
+	actions map[decision.ActionID][]byte
 	isLost         bool
 	lostBefore     time.Time
 	diskOrigin     decision.DiskOrigin
 	wasDrained     bool
 	crashFreeSince time.Time
-}
-
-type taggedID struct {
-	tag decision.Tag
-	id  decision.ID
 }
 
 type storedRecord struct {
@@ -38,14 +34,14 @@ type storedRecord struct {
 }
 
 func newDisk() *disk {
-	return &disk{records: map[decision.ID]storedRecord{}, idByKey: map[string]decision.ID{}, isLost: true}
+	return &disk{records: map[decision.ID]storedRecord{}, idByKey: map[string]decision.ID{}, tagged: map[decision.Tag][]decision.ID{}, actions: map[decision.ActionID][]byte{}, isLost: true}
 }
 
 // makeCopy returns a backup, which a station recognizes as a restored copy.
 func (d *disk) makeCopy() *disk {
 	backup := newDisk()
 	backup.ids, backup.idByKey, backup.lostBefore = slices.Clone(d.ids), maps.Clone(d.idByKey), d.lostBefore
-	backup.tagged = slices.Clone(d.tagged)
+	backup.tagged, backup.actions = maps.Clone(d.tagged), maps.Clone(d.actions)
 	for id, record := range d.records {
 		backup.records[id] = storedRecord{slices.Clone(record.EncodedRecord), record.isFinished}
 	}
@@ -65,8 +61,8 @@ func (d *disk) applyBatch(batch *decision.Batch) error {
 		stored, found := d.records[id]
 		if !found {
 			d.ids = slices.Insert(d.ids, d.findIndex(id), id)
-			for _, tag := range record.ListIndexTags() {
-				d.tagged = append(d.tagged, taggedID{tag, id})
+			for _, tag := range store.ListIndexTags(record) {
+				d.tagged[tag] = append(slices.Clip(d.tagged[tag]), id) // A backup shares the slice.
 			}
 		}
 		stored.Encode(record)
@@ -74,6 +70,12 @@ func (d *disk) applyBatch(batch *decision.Batch) error {
 		if record.IdempotencyKey != "" {
 			d.idByKey[record.IdempotencyKey] = id
 		}
+	}
+	for _, saved := range batch.Actions {
+		d.actions[saved.ID] = slices.Clone(saved.State)
+	}
+	for _, binding := range batch.Keys {
+		d.idByKey[binding.Key] = binding.ID
 	}
 	for _, update := range batch.Levels {
 		stored, found := d.records[update.ID]
@@ -124,14 +126,14 @@ func (d *disk) FindIdempotencyKey(key string) (decision.ID, bool, error) {
 }
 
 // ListTagged implements decision.Archive.
-func (d *disk) ListTagged(tag decision.Tag) (ids []decision.ID, err error) {
-	for _, entry := range d.tagged {
-		if entry.tag == tag {
-			ids = append(ids, entry.id)
-		}
-	}
-	slices.SortFunc(ids, decision.CompareIDs)
-	return slices.Compact(ids), nil
+func (d *disk) ListTagged(tag decision.Tag) ([]decision.ID, error) {
+	return slices.SortedFunc(slices.Values(d.tagged[tag]), decision.CompareIDs), nil
+}
+
+// FindAction implements decision.Archive.
+func (d *disk) FindAction(id decision.ActionID) (state []byte, records []decision.ID, err error) {
+	records, err = d.ListTagged(decision.Tag(id))
+	return d.actions[id], records, err
 }
 
 // ScanRecords implements decision.Archive.

@@ -263,9 +263,7 @@ func (st *station) advance() {
 	for hasInput := true; hasInput; {
 		output := st.engine.Advance(st.readClock())
 		// A hook sees that a vote is saved before it sees the datagram that carries it.
-		for _, answer := range output.Answers {
-			st.controller.handleAnswer(answer)
-		}
+		st.controller.handleAnswers(&output)
 		if err := st.applyOutput(&output); err != nil {
 			st.fail(err)
 			return
@@ -278,7 +276,6 @@ func (st *station) advance() {
 		}
 		// The controller's calls invalidate output.
 		st.engineEvents = append(st.engineEvents[:0], output.Events...)
-		st.controller.finishAdmittedCalls()
 		hasInput = st.saveReports(output.CentreMessages)
 		for index := range st.engineEvents {
 			if hook := st.sim.config.Hooks.OnEvent; hook != nil {
