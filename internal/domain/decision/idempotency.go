@@ -1,9 +1,9 @@
 package decision
 
 import (
-	"cmp"
 	"crypto/sha256"
-	"math"
+	"encoding/binary"
+	"strconv"
 	"time"
 
 	"github.com/pelham-grid/gonogo/internal/base/codec"

@@ -1,6 +1,7 @@
 package decision
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/pelham-grid/gonogo/internal/domain/fleet"

@@ -75,7 +75,7 @@ type Request struct {
 	Test           bool
 	IdempotencyKey string
 	KeyScope       KeyScope
-	KeyUse KeyUse
+	KeyUse         KeyUse
 	// HasMismatchedNames means that the caller's fleet file gives Members other names, so no decision may be opened.
 	HasMismatchedNames bool
 }
@@ -106,4 +106,3 @@ type PlanTable struct {
 	Chosen       Plan
 	Alternatives []Plan
 }
-

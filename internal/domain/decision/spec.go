@@ -49,7 +49,7 @@ type Spec struct {
 	// RetryOf is the previous attempt at the same action, or zero.
 	RetryOf ID
 	// Lineage is zero in a first attempt. See GetLineage.
-	Lineage Lineage
+	Lineage  Lineage
 	KeyScope KeyScope
 	// PriorBound is the sum of the split bounds of the previous attempts, rounded up to a multiple of
 	// 1/BoundSteps and at most 1.

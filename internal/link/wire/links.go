@@ -1,8 +1,6 @@
 package wire
 
 import (
-	"math"
-
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
 )
 

@@ -2,8 +2,6 @@ package wire
 
 import (
 	"math/bits"
-
-	"github.com/pelham-grid/gonogo/internal/domain/decision"
 )
 
 // These sizes are computed from the members, action and route alone, so they are the same before and

@@ -1,12 +1,11 @@
 package daemon
 
 import (
-	"cmp"
 	"context"
+	"errors"
 
 	"github.com/pelham-grid/gonogo/internal/base/clock"
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
-	"github.com/pelham-grid/gonogo/internal/server/api"
 	"github.com/pelham-grid/gonogo/internal/station/engine"
 )
 

@@ -52,11 +52,11 @@ type driver struct {
 	// drained closes once the process may exit.
 	drained chan struct{}
 
-	mutex                            sync.Mutex
-	engine                           *engine.Engine
-	answers                          map[decision.ID]*pendingAnswer
+	mutex   sync.Mutex
+	engine  *engine.Engine
+	answers map[decision.ID]*pendingAnswer
 	// calls has, for each call in progress, the channel that closes at its end.
-	calls map[*engine.Call]chan struct{}
+	calls                            map[*engine.Call]chan struct{}
 	isDraining, isDrained, isStopped bool
 	// retry closes, and is replaced, when the calls that returned decision.ErrPending should be repeated.
 	retry chan struct{}

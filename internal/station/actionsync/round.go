@@ -47,8 +47,8 @@ type Round struct {
 	peers    map[fleet.StationID]*peerState
 	// lostBefore has that field of each reply.
 	lostBefore map[fleet.StationID]time.Time
-	calls    []rpc.CallID
-	timer    clock.Timer
+	calls      []rpc.CallID
+	timer      clock.Timer
 }
 
 type peerState struct {

@@ -37,9 +37,9 @@ type Action struct {
 	isDirty, isWriting bool
 	// isDeferred means that the last review waits for a read.
 	needsReview, isDeferred bool
-	userCount                       int
-	requests                        []heldRequest
-	rounds                          []*Round
+	userCount               int
+	requests                []heldRequest
+	rounds                  []*Round
 }
 
 // ID names the action.

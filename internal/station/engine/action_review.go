@@ -21,7 +21,9 @@ type ActionHistory interface {
 }
 
 // SetActionHistory adds history to every action state that the node reads.
-func (e *Engine) SetActionHistory(history ActionHistory) { e.centre.loadActionState = history.LoadActionState }
+func (e *Engine) SetActionHistory(history ActionHistory) {
+	e.centre.loadActionState = history.LoadActionState
+}
 
 // advanceActions runs the reviews, the rounds and the calls until none has more to do.
 func (e *Engine) advanceActions(now clock.Now) {

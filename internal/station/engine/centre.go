@@ -3,12 +3,13 @@ package engine
 import (
 	"math/rand/v2"
 	"slices"
-	"time"
 
 	"github.com/pelham-grid/gonogo/internal/base/clock"
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
 	"github.com/pelham-grid/gonogo/internal/domain/fleet"
+	"github.com/pelham-grid/gonogo/internal/domain/protocol"
 	"github.com/pelham-grid/gonogo/internal/overlay/rpc"
+	"github.com/pelham-grid/gonogo/internal/station/action"
 	"github.com/pelham-grid/gonogo/internal/station/feed"
 )
 
@@ -44,7 +45,9 @@ func (h centreHost) GetHealth(now clock.Now) feed.Health {
 }
 
 // Open returns the handle that feed.Station.CompleteOpen gets.
-func (h centreHost) Open(now clock.Now, request decision.Request) (handle any) { return h.Engine.Open(now, request) }
+func (h centreHost) Open(now clock.Now, request decision.Request) (handle any) {
+	return h.Engine.Open(now, request)
+}
 
 func (h centreHost) LoadRecords(from decision.ID, limit int) ([]decision.Record, error) {
 	return h.reconciler.LoadRecords(from, limit)

@@ -24,8 +24,9 @@ import (
 	"github.com/pelham-grid/gonogo/internal/link/session"
 	"github.com/pelham-grid/gonogo/internal/link/wire"
 	"github.com/pelham-grid/gonogo/internal/overlay/network"
+	"github.com/pelham-grid/gonogo/internal/overlay/rpc"
+	"github.com/pelham-grid/gonogo/internal/station/actionsync"
 	"github.com/pelham-grid/gonogo/internal/station/recovery"
-	"github.com/pelham-grid/gonogo/internal/station/retry"
 )
 
 const (
@@ -49,8 +50,8 @@ type Engine struct {
 	sessions   *session.Manager
 	network    *network.Network
 	reconciler *recovery.Reconciler
-	actions *actionsync.Table
-	calls callQueue
+	actions    *actionsync.Table
+	calls      callQueue
 	timers     clock.Timers
 	clocks     clockoffset.Estimator
 	// clockProbeAt is the earliest time of the next request for clock samples.
@@ -67,7 +68,7 @@ type Engine struct {
 	// verdictWriteTimeoutAt is how long a drain waits for the write that ends the last check of an execution's time.
 	verdictWriteTimeoutAt time.Duration
 
-	live      map[decision.ID]*liveDecision
+	live map[decision.ID]*liveDecision
 	// notices is oldest first.
 	notices []rpc.CallID
 	// executed holds the retired decisions whose execution window is open, for further listeners.

@@ -11,7 +11,6 @@ import (
 	"github.com/pelham-grid/gonogo/internal/overlay/network"
 	"github.com/pelham-grid/gonogo/internal/station/feed"
 	"github.com/pelham-grid/gonogo/internal/station/recovery"
-	"github.com/pelham-grid/gonogo/internal/station/retry"
 )
 
 // Datagram is one UDP payload to send.

@@ -33,7 +33,7 @@ type liveDecision struct {
 	closedAt time.Duration
 	timer    clock.Timer
 	route    routeState
-	action actionLink
+	action   actionLink
 
 	// progress is the fullest state that the route has reported, and voted the members known to have voted YES.
 	progress protocol.State

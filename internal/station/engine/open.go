@@ -3,6 +3,8 @@ package engine
 import (
 	"cmp"
 	"errors"
+	"fmt"
+	"io"
 	"slices"
 	"time"
 

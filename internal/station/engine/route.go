@@ -20,7 +20,7 @@ type routeState struct {
 	unsentOffer *wire.Offer
 	// syncTime is how long that sync took from openedAt. waitedTime is how long the caller had waited by then.
 	openedAt, syncTime, waitedTime time.Duration
-	wait     network.RouteWait
+	wait                           network.RouteWait
 }
 
 func (m *liveDecision) openRoute(now clock.Now) {

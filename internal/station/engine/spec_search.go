@@ -38,7 +38,7 @@ type specSearch struct {
 	spec   *decision.Spec
 	source fleet.StationID
 	// requestDigest is the initiator's, or zero.
-	requestDigest                uint64
+	requestDigest               uint64
 	hasInitiatorReply, hasEnded bool
 }
 

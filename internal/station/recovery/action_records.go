@@ -1,12 +1,16 @@
 package recovery
 
 import (
-	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
 
 	"github.com/pelham-grid/gonogo/internal/base/clock"
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
 	"github.com/pelham-grid/gonogo/internal/domain/fleet"
 	"github.com/pelham-grid/gonogo/internal/domain/protocol"
+	"github.com/pelham-grid/gonogo/internal/station/action"
 )
 
 // This file has what the engine needs of the records for the rules of actions.
@@ -60,21 +64,21 @@ func (r *Reconciler) LoadKey(key string, tags []decision.Tag, loadID uint64) (St
 }
 
 func fetchKey(archive decision.Archive, key string, tags []decision.Tag) (stored StoredKey, err error) {
-		var ids []decision.ID
-		if key != "" {
-			stored.BoundID, _, err = archive.FindIdempotencyKey(key)
-		}
-		if !stored.BoundID.IsZero() {
-			ids = append(ids, stored.BoundID)
-		}
-		for _, tag := range tags {
-			tagged, listErr := archive.ListTagged(tag)
-			ids, err = append(ids, tagged...), errors.Join(err, listErr)
-		}
-		if slices.SortFunc(ids, decision.CompareIDs); err == nil {
-			stored.Records, err = fetchRecords(archive, slices.Compact(ids))
-		}
-		return stored, err
+	var ids []decision.ID
+	if key != "" {
+		stored.BoundID, _, err = archive.FindIdempotencyKey(key)
+	}
+	if !stored.BoundID.IsZero() {
+		ids = append(ids, stored.BoundID)
+	}
+	for _, tag := range tags {
+		tagged, listErr := archive.ListTagged(tag)
+		ids, err = append(ids, tagged...), errors.Join(err, listErr)
+	}
+	if slices.SortFunc(ids, decision.CompareIDs); err == nil {
+		stored.Records, err = fetchRecords(archive, slices.Compact(ids))
+	}
+	return stored, err
 }
 
 // ListTagged returns the stored records under tags, which the caller must not modify. The result can be resultLifetime old.

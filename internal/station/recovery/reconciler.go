@@ -84,7 +84,7 @@ type Reconciler struct {
 	startedAt time.Duration
 
 	// lostBefore is the creation time up to which this disk may lack writes. Zero means no loss.
-	lostBefore        time.Time
+	lostBefore time.Time
 	// isLostSinceStart means that the disk may lack writes of the previous process.
 	isLostSinceStart bool
 	// hasEarlierDisk means that something suggests that the loss was not just the station's first boot.
@@ -106,7 +106,7 @@ type Reconciler struct {
 	// confirmedLookupCount is the number of lookups that a peer started.
 	confirmedLookupCount int
 	// stations holds Host.ListStations, from the first search of the fleet.
-	stations  []fleet.StationID
+	stations []fleet.StationID
 
 	writes writeQueue
 	reads  readQueue

@@ -40,7 +40,7 @@ type Participant interface {
 // Station implements sim.Engine.
 type Station struct {
 	// calls have yet to appear in an output.
-	calls []*engine.Call
+	calls          []*engine.Call
 	config         engine.Config
 	newParticipant func(*Decision) Participant
 	random         *rand.Rand

@@ -20,7 +20,7 @@ type disk struct {
 	ids            []decision.ID
 	idByKey        map[string]decision.ID
 	tagged         map[decision.Tag][]decision.ID
-	actions map[decision.ActionID][]byte
+	actions        map[decision.ActionID][]byte
 	isLost         bool
 	lostBefore     time.Time
 	diskOrigin     decision.DiskOrigin
