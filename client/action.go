@@ -7,8 +7,16 @@ import (
 
 // ActionState covers all attempts of an action: its first decision, and those of its repeats and retries.
 type ActionState struct {
-	MaySwitch bool   `json:"may_switch" doc:"Whether an attempt of the action has switched equipment or still may."`
-	Attempt   string `json:"attempt,omitempty" doc:"With may_switch: the ID of such an attempt, which can be the decision itself."`
+	MaySwitch     bool           `json:"may_switch" doc:"Whether an attempt of the action has switched equipment or still may."`
+	Attempt       string         `json:"attempt,omitempty" doc:"With may_switch: the ID of such an attempt, which can be the decision itself."`
+	Cancellations []Cancellation `json:"cancellations,omitempty" doc:"The known cancellations of the action."`
+}
+
+// Cancellation stops every attempt of an action whose request does not name it in OpenRequest.AfterCancellations.
+type Cancellation struct {
+	ID          string `json:"id"`
+	CancelledBy string `json:"cancelled_by,omitempty" doc:"The name of the token, and after @ that of the node."`
+	Note        string `json:"note,omitempty"`
 }
 
 // GetActionState returns the state of the action of the decision id. A NO-GO says only that this one attempt switches nothing.

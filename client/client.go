@@ -85,7 +85,8 @@ func New(config Config) (*Client, error) {
 func (c *Client) Close() { c.httpClient.CloseIdleConnections() }
 
 // Open opens a decision and returns once it is on the station's disk. It generates an idempotency key
-// if request has none. If the decision may exist despite an error, the error is an *IndeterminateError.
+// if request has none. If the decision may exist despite an error, the error is an *IndeterminateError. That includes
+// CodeBusy for a key without IsNewKey, because an overloaded node does not look for an earlier request.
 func (c *Client) Open(ctx context.Context, request OpenRequest) (Decision, error) {
 	if err := errors.Join(checkUTF8("members", request.Members...), checkUTF8("action", request.Action),
 		checkUTF8("note", request.Note), checkUTF8("idempotency_key", request.IdempotencyKey)); err != nil {
@@ -94,13 +95,13 @@ func (c *Client) Open(ctx context.Context, request OpenRequest) (Decision, error
 	if request.IdempotencyKey == "" {
 		request.IdempotencyKey, request.IsNewKey = rand.Text(), true
 	}
-	keyUse := keyUseRepeat
+	opening := call{method: http.MethodPost, path: "/v1/decisions", header: http.Header{}, body: request}
 	if request.IsNewKey {
-		keyUse = "first"
+		opening.header.Set(keyUseHeader, "first")
 	}
 	var decision Decision
-	uncertain, err := c.doJSON(ctx, call{method: http.MethodPost, path: "/v1/decisions", header: http.Header{keyUseHeader: {keyUse}}, body: request}, &decision)
-	if uncertain {
+	uncertain, err := c.doJSON(ctx, opening, &decision)
+	if uncertain || !request.IsNewKey && GetErrorCode(err) == CodeBusy {
 		return Decision{}, &IndeterminateError{IdempotencyKey: request.IdempotencyKey, Err: err}
 	}
 	return decision, err
@@ -119,8 +120,9 @@ func (c *Client) VoteWithNote(ctx context.Context, id string, vote Vote, note st
 	return c.updateDecision(ctx, id, "/vote", VoteRequest{Vote: vote, Note: note})
 }
 
-// Cancel makes a decision NO-GO for the whole group, also after this station's YES, and returns once
-// that is on disk. After the decision's CommitAt it may fail with CodeTooLate. note may be empty.
+// Cancel stops every attempt of the action of the decision id, also after this station's YES. Only a retry that names the
+// returned CancellationID can switch afterwards; see Decision.Complete for the exception. After the decision's CommitAt it
+// may fail with CodeTooLate. Each call adds a cancellation, even one that fails. note may be empty.
 func (c *Client) Cancel(ctx context.Context, id, note string) (Decision, error) {
 	if err := checkUTF8("note", note); err != nil {
 		return Decision{}, err

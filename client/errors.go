@@ -10,13 +10,13 @@ const (
 	CodeInvalid ErrorCode = "invalid"
 	// CodeInfeasible means that the request could not finish even with no loss. See Error.Nearest.
 	CodeInfeasible ErrorCode = "infeasible"
-	// CodeBusy means overload. No decision was opened.
+	// CodeBusy means overload. This request opened no decision.
 	CodeBusy ErrorCode = "busy"
-	// CodeUnavailable means that the station is starting, draining, or has a faulty disk or clock.
+	// CodeUnavailable means that the station is starting, draining, has a faulty disk or clock, or reaches too few members for a retry.
 	CodeUnavailable ErrorCode = "unavailable"
 	CodeNotFound    ErrorCode = "not_found"
 	// CodeConflict means a second, different vote or result, an idempotency key reused for another
-	// request, or a retry of a decision that may have switched.
+	// request, or a retry that another attempt or a cancellation stops. See Error.Attempt and Error.Cancellations.
 	CodeConflict ErrorCode = "conflict"
 	// CodeTooLate means a vote after vote_by, or a cancellation after the member has started the levels.
 	CodeTooLate ErrorCode = "too_late"
@@ -39,6 +39,9 @@ type Error struct {
 	RetryAfter   Duration  `json:"retry_after,omitempty" doc:"For busy and unavailable: the Retry-After header, not rounded."`
 	Nearest      *Plan     `json:"nearest,omitempty" doc:"For infeasible: the closest possible plan."`
 	Alternatives []Plan    `json:"alternatives,omitempty" doc:"For infeasible from /v1/plan: the possible plans, in order of deadline."`
+
+	Attempt       string         `json:"attempt,omitempty" doc:"For conflict and too_late: the attempt of the action that is in the way."`
+	Cancellations []Cancellation `json:"cancellations,omitempty" doc:"For conflict: the cancellations that the request would have to name in after_cancellations."`
 }
 
 func (e *Error) Error() string {
@@ -64,16 +67,19 @@ func (e *TransportError) Error() string { return "no response from the station: 
 
 func (e *TransportError) Unwrap() error { return e.Err }
 
-// IndeterminateError means that Open failed after a request may have reached the station, so the
+// IndeterminateError means that Open failed after a request with its key may have reached a node, so the
 // decision may exist. Repeat the request with IdempotencyKey to find out without opening a second one.
 type IndeterminateError struct {
 	IdempotencyKey string
-	// Err is the last error. It is not unwrapped if it is a refusal, because a refusal of a retry does
-	// not prove that the first attempt failed.
+	// Err is the last error. It is not unwrapped if it is a refusal, because the refusal of one request
+	// does not prove that an earlier one failed.
 	Err error
 }
 
 func (e *IndeterminateError) Error() string {
+	if GetErrorCode(e.Err) == CodeBusy {
+		return "the node is busy, and an earlier request may have opened the decision; repeat the request with idempotency key " + e.IdempotencyKey + ": " + e.Err.Error()
+	}
 	return "the decision may have been opened; repeat the request with idempotency key " + e.IdempotencyKey + ": " + e.Err.Error()
 }
 

@@ -55,10 +55,13 @@ type OpenRequest struct {
 	CancelTime     *Duration     `json:"cancel_time,omitempty" format:"duration" doc:"Least time before commit_at. If absent: all but the last minute with execute_at and no risk, else 0s."`
 	Priority       Priority      `json:"priority,omitempty" enum:"normal,urgent" doc:"In overload, urgent requests are refused last and served first."`
 	MinGo          *float64      `json:"min_go,omitempty" doc:"0 to 1; 0.9 if absent. A request with a lower predicted_go is refused."`
-	RetryOf        string        `json:"retry_of,omitempty" minLength:"1" doc:"ID of the previous attempt at this action. Refused while any attempt of the action may have switched anything."`
+	RetryOf        string        `json:"retry_of,omitempty" minLength:"1" doc:"ID of the latest attempt at this action. Refused while any attempt of the action may have switched anything."`
 	Test           bool          `json:"test,omitempty" doc:"Run in full and never execute."`
 	IdempotencyKey string        `json:"idempotency_key,omitempty" minLength:"1" doc:"At most 128 bytes. A repeated request returns the first decision."`
-	// IsNewKey states that no request has had IdempotencyKey yet. A refusal then waits for no other member.
+
+	AfterCancellations []string `json:"after_cancellations,omitempty" maxItems:"16" doc:"With retry_of: the IDs of the cancellations that this retry overrides. A conflict lists the missing ones."`
+
+	// IsNewKey states that no request has had IdempotencyKey yet. A refusal then waits for no other member, and CodeBusy is certain.
 	IsNewKey bool `json:"-"`
 }
 
@@ -68,7 +71,7 @@ type VoteRequest struct {
 	Note string `json:"note,omitempty" doc:"With vote no: the reason, which every member sees. At most 120 bytes."`
 }
 
-// CancelRequest withdraws a station from a decision before its commit_at.
+// CancelRequest stops the action of a decision.
 type CancelRequest struct {
 	Note string `json:"note,omitempty" doc:"The reason, which every member sees. At most 120 bytes."`
 }

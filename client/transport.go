@@ -23,8 +23,6 @@ const (
 	maxAttempts      = 4
 	maxRedirects     = 10
 	keyUseHeader     = "Gonogo-Key-Use"
-	keyUseRepeat     = "repeat"
-	requestAgeHeader = "Gonogo-Request-Age"
 )
 
 // call is one API request. Every operation is idempotent, so any call can be retried.
@@ -44,16 +42,13 @@ func (c *Client) doJSON(ctx context.Context, request call, response any) (uncert
 		if err = c.attemptJSON(ctx, request, response); err == nil {
 			return false, nil
 		}
-		if uncertain = uncertain || mayHaveTakenEffect(err); uncertain && request.header.Get(keyUseHeader) != "" {
-			request.header.Set(keyUseHeader, keyUseRepeat)
+		if uncertain = uncertain || mayHaveTakenEffect(err); uncertain {
+			request.header.Del(keyUseHeader)
 		}
 		if !isRetryable(err) || attempt == maxAttempts || IsTimeout(err) && time.Since(startedAt) >= responseTimeout || sleep(ctx, delay) != nil {
 			return uncertain, err
 		}
-		if delay *= 3; request.header.Get(keyUseHeader) != "" {
-			// A cancellation since the first send must cover a retry.
-			request.header.Set(requestAgeHeader, time.Since(startedAt).Truncate(time.Millisecond).String())
-		}
+		delay *= 3
 	}
 }
 

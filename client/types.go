@@ -61,7 +61,7 @@ const (
 	ReasonVetoed           Reason = "vetoed"
 	ReasonCancelled        Reason = "cancelled"
 	ReasonCloned           Reason = "cloned"
-	// ReasonDuplicate means that an earlier decision, whose ID is the note, has the same idempotency key.
+	// ReasonDuplicate means that another attempt of the action, whose ID is the note, was in the way.
 	ReasonDuplicate      Reason = "duplicate"
 	ReasonRefused        Reason = "refused"
 	ReasonNoController   Reason = "no_controller"
@@ -174,6 +174,10 @@ type Decision struct {
 	ExecuteNotAfter time.Time     `json:"execute_not_after,omitzero"`
 
 	Repeated bool `json:"repeated,omitempty" doc:"Only in the answer to an opening request: an earlier request with this idempotency key opened the decision."`
+
+	CancellationID string   `json:"cancellation_id,omitempty" doc:"Only in the answer to a cancellation: the ID that a retry must name in after_cancellations."`
+	Complete       *bool    `json:"complete,omitempty" doc:"Only in the answer to a cancellation: whether a quorum has saved it. If false, a retry that leaves out all of confirmed_by can still switch."`
+	ConfirmedBy    []string `json:"confirmed_by,omitempty" doc:"Only in the answer to a cancellation: the members that have saved it."`
 
 	MemberStates   []MemberState `json:"member_states,omitempty" doc:"At a control centre, except in events and alarms: what each member has reported."`
 	AcknowledgedBy string        `json:"acknowledged_by,omitempty" doc:"At a control centre: the token that last acknowledged an alarm of the decision."`

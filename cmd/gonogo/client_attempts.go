@@ -18,7 +18,8 @@ import (
 // actions are then not retried at the same moment.
 const minAttemptDelay = time.Second
 
-// runAttempts opens request and retries it, up to maxAttempts in all. It returns the last attempt.
+// runAttempts opens request and retries it, up to maxAttempts in all. A retry that is refused as unavailable counts, and
+// is sent again. It returns the last attempt.
 func (s *stationSession) runAttempts(ctx context.Context, request client.OpenRequest, maxAttempts int, needsConfirmation bool) (client.Decision, error) {
 	firstKey := cmp.Or(request.IdempotencyKey, cryptorand.Text())
 	request.IdempotencyKey, request.IsNewKey = firstKey, request.IdempotencyKey == ""
@@ -27,18 +28,27 @@ func (s *stationSession) runAttempts(ctx context.Context, request client.OpenReq
 		if indeterminate, ok := errors.AsType[*client.IndeterminateError](err); ok {
 			indeterminate.IdempotencyKey = firstKey
 		}
-		if err != nil || attempt == maxAttempts || !isRetryable(decided) {
+		var cause string
+		switch {
+		case attempt == maxAttempts:
+			return decided, err
+		case request.RetryOf != "" && client.GetErrorCode(err) == client.CodeUnavailable:
+			cause, request.IsNewKey = fmt.Sprintf("the retry of %s, was refused (%v)", request.RetryOf, err), false
+		case err == nil && isRetryable(decided):
+			cause = fmt.Sprintf("%s, is NO-GO at every member (%s)", decided.ID, decided.Reason)
+			// With this key, a command that is repeated with firstKey follows the same attempts, and the retry overrides
+			// only the cancellations that it inherits.
+			request.RetryOf, request.IdempotencyKey, request.IsNewKey = decided.ID, decision.FormatAutomaticRetryKey(decided.ID), false
+			request.AfterCancellations = nil
+		default:
 			return decided, err
 		}
-		fmt.Fprintln(s.stderr, display.Escape(fmt.Sprintf("attempt %d of %d, %s, is NO-GO at every member (%s); retrying", attempt, maxAttempts, decided.ID, decided.Reason)))
+		fmt.Fprintln(s.stderr, display.Escape(fmt.Sprintf("attempt %d of %d, %s; retrying", attempt, maxAttempts, cause)))
 		select {
 		case <-ctx.Done():
-			return decided, nil
+			return decided, err
 		case <-time.After(minAttemptDelay + rand.N(minAttemptDelay)):
 		}
-		// With this key, a command that is repeated with firstKey follows the same attempts, and a member
-		// that has taken a cancellation meanwhile votes NO.
-		request.RetryOf, request.IdempotencyKey, request.IsNewKey = decided.ID, decision.FormatAutomaticRetryKey(decided.ID), false
 	}
 }
 

@@ -35,7 +35,7 @@ func newVoteCommand() *cobra.Command {
 func newCancelCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:     "cancel ID",
-		Short:   "Make a decision NO-GO for the whole group, before its commit time",
+		Short:   "Stop a decision and the other attempts of its action, before its commit time",
 		Example: `  gonogo cancel ID --note "crew still on the line"`,
 		Args:    requireArguments("ID"),
 	}
@@ -51,6 +51,7 @@ func (s *stationSession) updateProposal(ctx context.Context, update func() (clie
 	if err != nil {
 		return err
 	}
+	fmt.Fprint(s.stderr, display.FormatCancellationWarning(decision))
 	return s.print(decision, display.FormatDecision(decision))
 }
 

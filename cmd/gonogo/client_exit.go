@@ -32,6 +32,7 @@ const clientExitCodeHelp = `Exit codes: 0 success or GO, 1 other failure, 2 inva
 4 abstained, 5 no saved outcome, 6 busy, 7 infeasible, 8 station not ready or unreachable,
 9 not found, 10 conflict, too late or too early, 11 wrong token, 12 may have been opened,
 13 group uncertain, 14 split, 15 failed, missed or conflicting result, 16 unconfirmed.
+With --idempotency-key, busy is 12, since an earlier run may have opened the decision.
 After 3 and 4 no member switches. After 5 and 12 to 16 some may: do not retry blindly.`
 
 var exitCodeByErrorCode = map[client.ErrorCode]int{

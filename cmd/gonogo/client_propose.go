@@ -109,7 +109,8 @@ GO comes before the equipment switches. For a step that depends on this one, use
 	votes := flags.StringArray("vote", nil, "this station's `vote`: yes, no, or later to leave it to its controller (default later; yes with --test)")
 	flags.StringVar(&request.Note, "note", "", "the reason for --vote no, which every member sees")
 	flags.BoolVar(&request.Test, "test", false, "run in full and never execute")
-	flags.StringVar(&request.RetryOf, "retry-of", "", "`ID` of the previous attempt; refused while any attempt of the action may have switched anything")
+	flags.StringVar(&request.RetryOf, "retry-of", "", "`ID` of the latest attempt; refused while any attempt of the action may have switched anything")
+	flags.StringSliceVar(&request.AfterCancellations, "after-cancellation", nil, "`ID` of a cancellation that this retry overrides; can be repeated")
 	flags.StringVar(&request.IdempotencyKey, "idempotency-key", "", "a repeated request with this `key` returns the first decision")
 	maxAttempts := flags.Int("attempts", 1, "most attempts: a NO-GO of the whole group is retried unless it was cancelled, and the risks add")
 	noWait := flags.Bool("no-wait", false, "exit with 0 once the decision is opened")
@@ -131,6 +132,9 @@ GO comes before the equipment switches. For a step that depends on this one, use
 		}
 		if *maxAttempts < 1 {
 			return newClientUsageError("--attempts is %d; it must be at least 1", *maxAttempts)
+		}
+		if flags.Changed("after-cancellation") && request.RetryOf == "" {
+			return newClientUsageError("--after-cancellation needs --retry-of")
 		}
 		if *noWait {
 			return station.openWithoutWaiting(ctx, request)

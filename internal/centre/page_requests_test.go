@@ -57,6 +57,27 @@ func TestPageDeletesARequestOnceItHasShownTheEnd(t *testing.T) {
 	require.Equal(t, 2, f.countOpened(), "decisions after a later use of the text")
 }
 
+func TestPageKeepsTheWarningOfAnOpenDialogWhenTheEarlierDecisionEnds(t *testing.T) {
+	for name, script := range map[string]string{"same tab": "true", "deleted by another tab": "!localStorage.clear()"} {
+		t.Run(name, func(t *testing.T) {
+			f := startPageFixture(t, browsertest.Desktop)
+			f.reviewAction()
+			f.page.Click("#confirm")
+			f.page.WaitForText("#detail", "Pendingclose tie")
+			f.reviewAction()
+			f.page.WaitForText("#confirmation", "An earlier request has already opened this action:Pending")
+			// The first decision has then been displayed for longer than minDisplayMs.
+			browsertest.Evaluate[bool](f.page, `Boolean(performance.now = () => 1e9) && `+script)
+			f.completeDecision(f.lastSpec.Load())
+			f.page.WaitForText("#detail", "Switched")
+			f.page.WaitForText("#confirmation", "An earlier request has already opened this action:Switched")
+			f.page.Click("#confirm")
+			f.page.WaitUntil(`document.activeElement.id === "open-again"`)
+			require.Equal(t, 1, f.countOpened(), "decisions")
+		})
+	}
+}
+
 func TestPageKeepsARequestThatIsAnsweredJustBeforeAReload(t *testing.T) {
 	f := startPageFixture(t, browsertest.Desktop)
 	f.interceptRequests("POST /v1/decisions", replaceResponse(http.StatusBadGateway, ""))

@@ -30,9 +30,9 @@ const statusByCode = {
 
 // A RequestError has a message for an operator. Unless isRefusal, the request may have taken effect.
 class RequestError extends Error {
-  constructor(code, message, field) {
+  constructor(code, message, { field, cancellations = [] } = {}) {
     super(message);
-    Object.assign(this, { code, field, isRefusal: !["timeout", "internal", "no_answer"].includes(code) });
+    Object.assign(this, { code, field, cancellations, isRefusal: !["timeout", "internal", "no_answer"].includes(code) });
   }
 }
 
@@ -61,6 +61,6 @@ export async function sendRequest(path, body, requiredField) {
     throw new RequestError("no_answer", "The centre does not answer.");
   }
   if (response.ok && (!requiredField || answer?.[requiredField] !== undefined)) return answer;
-  if (statusByCode[answer?.code] === response.status) throw new RequestError(answer.code, describeRefusal(answer), answer.field);
+  if (statusByCode[answer?.code] === response.status) throw new RequestError(answer.code, describeRefusal(answer), answer);
   throw new RequestError("no_answer", `The centre does not answer: a proxy returned status ${response.status}.`);
 }

@@ -4,6 +4,7 @@ import { describeAdvice, describeAlarmBadge, describeAlarmTimes, describeBadges,
 import { formatCause, formatNames, formatRisk, formatTime, formatTimeWithCountdown, formatWords, getPosition, listBlockers, listEntered, listResolutions } from "./format.js";
 import { needsActionState } from "./requests.js";
 import { describeResolveButton } from "./resolve.js";
+import { describeCancellations, prepareRetry } from "./retry.js";
 import { changeDecision, fetchDecision, showDecision, showStation } from "./selection.js";
 import { canOperate, getDataTime, getNow, hooks, isStale, renderers, renderPage, state } from "./state.js";
 
@@ -40,11 +41,12 @@ function cancelDecision(decision) {
     ],
     confirmLabel: "Cancel the decision",
     async action() {
-      await changeDecision(decision.id, "cancel", { note: getElement("note").value.trim() || undefined }).catch((error) => {
+      const { complete, confirmed_by } = await changeDecision(decision.id, "cancel", { note: getElement("note").value.trim() || undefined }).catch((error) => {
         error.message += " The action may still switch, or have switched.";
         throw error;
       });
-      showMessage(`“${decision.action}” will not execute.`);
+      const warning = complete ? "" : ` Only ${formatNames(confirmed_by, Infinity)} confirmed; until the others do, a retry that leaves out all of these can switch.`;
+      showMessage(`“${decision.action}” will not execute.${warning}`, !complete);
       return () => getElement("detail").focus();
     },
   });
@@ -114,12 +116,14 @@ function renderDetail() {
   if (!decision) return render(getElement("detail"));
   const isOpen = decision.outcome === "pending";
   const { resolution } = decision;
+  const cancellations = state.actionStates.get(decision.id)?.cancellations;
   render(getElement("detail"), describe("article", { key: decision.id },
     describe("h2", null, describeBadges(decision), decision.action ?? "Decision"),
     isStale(decision.requestedAtMs) && describe("p", { id: "detail-age", class: "error" }, `Not current: this is from ${formatTime(getDataTime(decision))}.`),
     describe("p", { id: "cause" }, formatCause(decision)),
     describeFacts([
       ["All attempts", needsActionState(decision) && describeActionState(decision)],
+      ["Cancelled by", cancellations && describeCancellations(cancellations)],
       ["Opened", `${formatTime(decision.created_at)}${decision.opened_by ? ` by ${decision.opened_by}` : ""}, at ${decision.initiator}`],
       ["No contact with", decision.unreachable && describe("span", { class: "error" }, formatNames(decision.unreachable, Infinity))],
       ["Vote by", isOpen && formatTimeWithCountdown(decision.vote_by)],
@@ -136,6 +140,7 @@ function renderDetail() {
     ]),
     describe("p", { class: "row" },
       formatCancelLimit(decision) && canOperate() && describeButton("Cancel decision…", () => cancelDecision(decision), { key: "cancel", id: "cancel" }),
+      needsActionState(decision) && isProvenNotSwitched(decision) && canOperate() && describeButton("Retry…", () => prepareRetry(decision), { key: "retry", id: "prepare-retry" }),
       state.selectedAlarms.some((alarm) => !alarm.ended_at) && describeResolveButton(decision),
       hooks.describeDecisionActions(decision),
       describeButton("Close", closeDetail, { key: "close", id: "close-detail" })),

@@ -3,6 +3,7 @@ import { describe, describeButton, getElement, handleSubmit, render, showMessage
 import { describeBadges, describeFacts } from "./elements.js";
 import { formatDuration, formatNames, formatRisk, formatTime, formatTimeWithCountdown, parseSeconds } from "./format.js";
 import { deleteRequest, hasEnded } from "./requests.js";
+import { describeCancellations, fetchCancellations, renderRetry } from "./retry.js";
 import { askRepetition, createRequest, findUnanswered, listAlreadyOpened, sendOpening } from "./send.js";
 import { canOperate, findOutage, findStation, getNow, renderers, renderPage, state } from "./state.js";
 import { buildBody, formatSeconds, getCancelSeconds, planTerms } from "./terms.js";
@@ -77,6 +78,7 @@ function describePlan(terms) {
   const [verb, isEarliest] = [request.test ? "Ends" : "Executes", request.execution === "earliest"];
   return describeFacts([
     ["Action", request.action],
+    ["Retry of", request.retry_of],
     ["Stations", formatNames(request.members, Infinity)],
     [verb, describeExecution(terms)],
     ["Expected wait", isEarliest && formatDuration(plan.expected_wait)],
@@ -90,36 +92,55 @@ function describePlan(terms) {
   ]);
 }
 
-const joinKeys = (requests) => requests.map(({ key }) => key).join();
+// describeConsent asks for the tick again whenever subjects changes.
+const describeConsent = (id, subjects, warning, details, label) => subjects.length > 0 && describe("div", { key: `${id} ${subjects}` },
+  describe("p", { class: "error" }, warning), details,
+  describe("label", { class: "check" }, describe("input", { id, type: "checkbox", required: true, value: subjects.join() }), label));
 
-// describeAlreadyOpened asks for consent again whenever requests changes.
-const describeAlreadyOpened = (requests) => requests.length > 0 && describe("div", { key: joinKeys(requests) },
-  describe("p", { class: "error" }, "An earlier request has already opened this action:"),
-  requests.map(({ key }) => state.followed.get(key)).map((decision) =>
+const hasConsent = (id, subjects) => !subjects.length || document.querySelector(`#${id}:checked`)?.value === subjects.join();
+
+const describeAlreadyOpened = (keys) => describeConsent("open-again", keys, "An earlier request has already opened this action:",
+  keys.map((key) => state.followed.get(key)).map((decision) =>
     describe("p", null, describeBadges(decision), `${formatTime(decision.created_at)} · ${formatNames(decision.members ?? [])}`)),
-  describe("label", { class: "check" }, describe("input", { id: "open-again", type: "checkbox", required: true, value: joinKeys(requests) }), "Open a second decision, which can switch it again"));
+  "Open a second decision, which can switch it again");
 
-function askOpening(form, terms) {
-  // unanswered keeps its key for this dialog, even if another tab shows its decision and deletes it.
+const listIds = (cancellations) => cancellations.map(({ id }) => id);
+
+const describeOverride = (cancellations) => describeConsent("override", listIds(cancellations), "This action has been cancelled:",
+  describe("p", null, describeCancellations(cancellations)), "Override this, and let the action switch");
+
+function askOpening(form, terms, cancellations) {
+  // unanswered and earlierKeys last for this dialog, even if another tab shows their decisions and deletes the requests.
   let unanswered, sentKey;
+  const [earlierKeys, retriedActionId] = [new Set(), state.retriedDecision?.action_id];
+  function listEarlierKeys() {
+    for (const key of listAlreadyOpened(form)) earlierKeys.add(key);
+    // At most one attempt of the retried action switches.
+    return [...earlierKeys].filter((key) => key !== sentKey && state.followed.has(key) && !(retriedActionId && state.followed.get(key).action_id === retriedActionId));
+  }
   async function openDecision() {
     if (unanswered) return sendOpening(unanswered, true);
     if (findUnanswered(form)) throw new Error("An earlier request for this action may have opened a decision. Repeat that request unchanged to find out, or dismiss it.");
-    const earlier = listAlreadyOpened(form).filter(({ key }) => key !== sentKey);
-    if (earlier.length && document.querySelector("#open-again:checked")?.value !== joinKeys(earlier)) throw new Error("Nothing was sent: see the earlier request above.");
-    const request = createRequest(buildBody(terms), form, sentKey);
+    const earlier = listEarlierKeys();
+    if (!hasConsent("open-again", earlier)) throw new Error("Nothing was sent: see the earlier request above.");
+    if (!hasConsent("override", listIds(cancellations))) throw new Error("Nothing was sent: see the cancellation above.");
+    const request = createRequest({ ...buildBody(terms), after_cancellations: cancellations.length ? listIds(cancellations) : undefined }, form, sentKey);
     sentKey = request.key;
-    const ended = earlier.filter(({ key }) => hasEnded(state.followed.get(key)));
+    const ended = earlier.filter((key) => hasEnded(state.followed.get(key)));
     const afterClose = await sendOpening(request, false).catch((error) => {
       if (error.isRefusal === false) unanswered = request;
+      if (error.cancellations?.length) {
+        cancellations = [...cancellations, ...error.cancellations.filter(({ id }) => !listIds(cancellations).includes(id))];
+        sentKey = undefined;
+      }
       throw error;
     });
-    for (const { key } of ended) deleteRequest(key);
+    for (const key of ended) deleteRequest(key);
     return afterClose;
   }
   askConfirmation({
-    title: form.test ? "Open this test?" : "Open this switching action?",
-    describeBody: () => [describePlan(terms), !unanswered && describeAlreadyOpened(listAlreadyOpened(form).filter(({ key }) => key !== sentKey))],
+    title: form.test ? "Open this test?" : `${form.retry_of ? "Retry" : "Open"} this switching action?`,
+    describeBody: () => [describePlan(terms), !unanswered && [describeAlreadyOpened(listEarlierKeys()), describeOverride(cancellations)]],
     confirmLabel: form.test ? "Open the test" : "Open the decision",
     action: openDecision,
   });
@@ -131,15 +152,15 @@ async function reviewRequest() {
   if (!action) return showMessage("Enter the action.", true);
   if (state.group.size < 2) return showMessage("Add at least 2 stations to the group.", true);
   if (isPlanning || getElement("confirmation").open) return;
-  const form = { ...readPlanRequest(), action, test: getElement("test").checked };
+  const form = { ...readPlanRequest(), action, test: getElement("test").checked, retry_of: state.retriedDecision?.id };
   const unanswered = findUnanswered(form);
   if (unanswered && JSON.stringify(unanswered.form) === JSON.stringify(form)) return askRepetition(unanswered);
   isPlanning = true;
   showMessage("Asking the group for its plan…");
   try {
-    const terms = await planTerms(form);
+    const [terms, cancellations] = await Promise.all([planTerms(form), form.retry_of ? fetchCancellations(form.retry_of) : []]);
     showMessage("");
-    askOpening(form, terms);
+    askOpening(form, terms, cancellations);
   } catch (error) {
     showMessage(error.message, true);
   } finally {
@@ -148,7 +169,7 @@ async function reviewRequest() {
 }
 
 export function installOpening() {
-  renderers.push(renderGroup);
+  renderers.push(renderGroup, renderRetry);
   getElement("execution").onchange = renderGroup;
   handleSubmit("member-form", addMembers);
   handleSubmit("open-form", reviewRequest);

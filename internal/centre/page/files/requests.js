@@ -1,5 +1,6 @@
 // The opening requests whose end the page has not shown yet. All tabs of a browser share them, and they
 // survive a reload, a closed tab and a sign-out, because their decisions do.
+import { getElement } from "./dom.js";
 import { getNow, state } from "./state.js";
 
 const itemPrefix = "gonogo-request-";
@@ -45,8 +46,9 @@ export const needsActionState = (decision) => ["no_go", "unknown"].includes(deci
 // isShown reports whether the decision of key has been the selected one since the page was loaded.
 export const isShown = (key) => state.followed.has(key) && selectionsByKey.get(key)?.id === state.followed.get(key).id;
 
-// deleteEndedRequests keeps a request until the operator has seen its decision.
+// deleteEndedRequests keeps a request until the operator has seen its decision. An open dialog may be showing any of them.
 export function deleteEndedRequests() {
+  if (getElement("confirmation").open) return;
   for (const [index, { key, sentAt }] of listSavedRequests().filter(isOnlyRefused).reverse().entries()) {
     if (index >= maxRefusedRequests || getNow() - sentAt > refusedLifetimeMs) deleteRequest(key);
   }

@@ -22,9 +22,9 @@ export const createRequest = (body, form, key) => ({
 // findUnanswered ignores the group, which an operator may have changed because the first request seemed to fail.
 export const findUnanswered = (form) => listSameAction(form).find(({ key, isRefused }) => !isRefused && !state.followed.has(key));
 
-// listAlreadyOpened returns the earlier requests whose decisions have the action of form at some of its members.
+// listAlreadyOpened returns the keys of the earlier requests whose decisions have the action of form at some of its members.
 export const listAlreadyOpened = (form) => listSameAction(form)
-  .filter(({ key, body }) => !form.test && state.followed.has(key) && body.members.some((name) => form.members.includes(name)));
+  .filter(({ key, body }) => !form.test && state.followed.has(key) && body.members.some((name) => form.members.includes(name))).map(({ key }) => key);
 
 // isExpired reports whether the refusal also holds for a delayed copy of the request.
 const isExpired = ({ body }, error) => Boolean(body.execute_at) && (error.code === "infeasible" || (error.code === "invalid" && error.field === "execute_at"));
@@ -42,6 +42,9 @@ export async function sendOpening(request, isRepetition) {
     } else if (isExpired(request, error)) {
       deleteRequest(request.key);
       error.message += " Nothing was opened. Go back and review again for a new time.";
+    } else if (error.cancellations.length && !isRepetition) {
+      // Only one retry of an attempt can switch, so the request that names these cancellations needs no earlier key.
+      deleteRequest(request.key);
     } else if (isRepetition || (isKeyReused && error.code === "conflict")) {
       error.message += " The earlier request may still have opened the decision.";
       error.isRefusal = false;
@@ -55,6 +58,7 @@ export async function sendOpening(request, isRepetition) {
   state.followed.set(request.key, opened);
   if (getElement("action").value.trim() === request.body.action) {
     state.group.clear();
+    state.retriedDecision = null;
     getElement("action").value = "";
     getElement("priority").value = "normal";
   }
@@ -63,7 +67,7 @@ export async function sendOpening(request, isRepetition) {
 }
 
 const listRequestFacts = ({ body, sentAt, sentBy }) => [
-  [body.test ? "Test" : "Action", body.action], ["Stations", formatNames(body.members, Infinity)], ["Sent", `${formatTime(sentAt)} by ${sentBy}`],
+  [body.test ? "Test" : "Action", body.action], ["Retry of", body.retry_of], ["Stations", formatNames(body.members, Infinity)], ["Sent", `${formatTime(sentAt)} by ${sentBy}`],
 ];
 
 export function askRepetition(request) {

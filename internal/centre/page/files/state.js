@@ -17,6 +17,8 @@ export const state = {
   // selectedAlarms holds the open and past alarms of selectedDecision.
   selectedAlarms: [],
   group: new Set(),
+  // retriedDecision is the NO-GO that the opening form retries, or null.
+  retriedDecision: null,
 };
 
 // An extension may replace these.

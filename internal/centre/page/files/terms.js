@@ -14,7 +14,7 @@ export const formatSeconds = (seconds) => `${Math.round(seconds * 1000)}ms`;
 
 const truncateToSecond = (timeMs) => Math.floor(timeMs / 1000) * 1000;
 
-const fetchPlan = async ({ action, test, ...terms }) => (await sendRequest("v1/plan", terms, "chosen")).chosen;
+const fetchPlan = async ({ action, test, retry_of, ...terms }) => (await sendRequest("v1/plan", terms, "chosen")).chosen;
 
 // completeForm gives a value to an empty risk or deadline.
 async function completeForm(form) {

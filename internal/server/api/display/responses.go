@@ -26,6 +26,8 @@ func listFields(d client.Decision) table {
 	fields.addField("held up by", formatNames(d.HeldUpBy))
 	fields.addField("note", d.Note)
 	fields.addField("cancelled by", d.CancelledBy)
+	fields.addField("cancellation", d.CancellationID)
+	fields.addField("confirmed by", formatNames(d.ConfirmedBy))
 	fields.addField("missing votes", formatNames(d.MissingVotes))
 	fields.addField("unreachable", formatNames(d.Unreachable))
 	fields.addField("group", string(d.Group))
@@ -97,6 +99,14 @@ func FormatOpening(d client.Decision) string {
 		line += "; unreachable: " + formatNames(d.Unreachable)
 	}
 	return Escape(line) + "\n"
+}
+
+// FormatCancellationWarning returns one line if d is the answer to a cancellation that no quorum has saved.
+func FormatCancellationWarning(d client.Decision) string {
+	if d.Complete == nil || *d.Complete {
+		return ""
+	}
+	return Escape(fmt.Sprintf("only %s confirmed the cancellation; until it reaches the others, a retry that leaves out all of these can switch", formatNames(d.ConfirmedBy))) + "\n"
 }
 
 // FormatList returns one decision per row.
@@ -244,6 +254,9 @@ func FormatError(err error) string {
 		}
 		if plan := refusal.Nearest; plan != nil {
 			message += fmt.Sprintf("; nearest possible: --deadline %s --rounds %d (predicted GO %s)", plan.Deadline, plan.Rounds, FormatPercent(plan.PredictedGo))
+		}
+		for _, cancellation := range refusal.Cancellations {
+			message += fmt.Sprintf("; --after-cancellation %s overrides the one by %q with the note %q", cancellation.ID, cancellation.CancelledBy, cancellation.Note)
 		}
 	}
 	return Escape(message)
