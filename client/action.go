@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"net/http"
+	"time"
 )
 
 // ActionState covers all attempts of an action: its first decision, and those of its repeats and retries.
@@ -14,9 +15,10 @@ type ActionState struct {
 
 // Cancellation stops every attempt of an action whose request does not name it in OpenRequest.AfterCancellations.
 type Cancellation struct {
-	ID          string `json:"id"`
-	CancelledBy string `json:"cancelled_by,omitempty" doc:"The name of the token, and after @ that of the node."`
-	Note        string `json:"note,omitempty"`
+	ID          string    `json:"id"`
+	CancelledBy string    `json:"cancelled_by,omitempty" doc:"The name of the token, and for a control centre after @ that of the centre."`
+	CancelledAt time.Time `json:"cancelled_at,omitzero" doc:"By the clock of the node that took the call. No rule depends on it."`
+	Note        string    `json:"note,omitempty"`
 }
 
 // GetActionState returns the state of the action of the decision id. A NO-GO says only that this one attempt switches nothing.

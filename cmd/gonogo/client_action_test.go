@@ -70,3 +70,38 @@ func TestRetryOfADecisionThatTheStationLacksIsNotFound(t *testing.T) {
 	requireCommand(t, exitCodeNotFound, "not a known member", "propose", "a", "-m", "east", "--retry-of", decision.ID{1}.String())
 	requireCommand(t, exitCodeUsage, "retry_of", "propose", "a", "-m", "east", "--retry-of", "x")
 }
+
+func TestCancellationIsShownAndOverriddenByItsID(t *testing.T) {
+	station, view := startScriptedStation(t), apitest.NewView(time.Now(), 1, decision.StatusPending)
+	station.Store(view)
+	id, cancellationID := view.Spec.ID.String(), apitest.CancellationID.String()
+	require.NotContains(t, requireCommand(t, 0, "cancellation "+cancellationID, "cancel", id), "only")
+	station.Update(func(script *apitest.Script) { script.IsCutOff = true })
+	requireCommand(t, 0, "only north confirmed the cancellation", "cancel", id)
+	requireCommand(t, 0, `"complete":false,"confirmed_by":["north"]`, "cancel", id, "--json")
+
+	retry := []string{"propose", "a", "-m", "east", "--no-wait", "--retry-of", id}
+	station.Update(func(script *apitest.Script) {
+		script.Err = &decision.Error{Code: decision.CodeConflict, Cancellations: []decision.ActionCancellation{{ID: apitest.CancellationID, Caller: "crew", Note: "on the\nline"}}}
+	})
+	requireCommand(t, exitCodeConflict, "--after-cancellation "+cancellationID+` overrides the one by crew: "on the\nline"`, retry...)
+	station.Update(func(script *apitest.Script) { script.Err, script.Requests = nil, nil })
+	requireCommand(t, 0, "", append(retry, "--after-cancellation", cancellationID+",c00000000", "--after-cancellation", "c00000001")...)
+	requireCommand(t, exitCodeUsage, "needs --retry-of", "propose", "a", "-m", "east", "--after-cancellation", cancellationID)
+	station.Update(func(script *apitest.Script) {
+		require.Len(t, script.Requests, 1)
+		require.Equal(t, []decision.CancellationID{apitest.CancellationID, {}, {4: 1}}, script.Requests[0].AfterCancellations)
+	})
+}
+
+func TestBusyWithACallersKeyIsIndeterminate(t *testing.T) {
+	station := startScriptedStation(t)
+	station.Update(func(script *apitest.Script) {
+		script.Err = decision.NewRetryError(decision.CodeBusy, "the links are full")
+	})
+	requireCommand(t, exitCodeIndeterminate, "the node is busy", "propose", "a", "-m", "east", "--idempotency-key", "k")
+	requireCommand(t, exitCodeBusy, "the links are full", "propose", "a", "-m", "east")
+	station.Update(func(script *apitest.Script) {
+		require.Equal(t, []decision.KeyUse{"", decision.KeyUseFirst}, []decision.KeyUse{script.Requests[0].KeyUse, script.Requests[1].KeyUse})
+	})
+}

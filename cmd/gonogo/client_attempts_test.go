@@ -30,6 +30,20 @@ func TestEachAttemptNamesThePreviousOne(t *testing.T) {
 	require.Zero(t, len(runPropose(decision.StatusGo, exitCodeUsage, "--attempts is 0", "0")), "request count with 0 attempts")
 }
 
+func TestOnlyARetryThatIsUnavailableIsSentAgain(t *testing.T) {
+	station := startScriptedStation(t)
+	for expectedCount, flags := range map[int][]string{1: nil, 2: {"--retry-of", decision.ID{1}.String()}} {
+		station.Update(func(script *apitest.Script) {
+			script.Err, script.Requests = decision.NewRetryError(decision.CodeUnavailable, "too few members"), nil
+		})
+		requireCommand(t, exitCodeUnavailable, "too few members", append([]string{"propose", "a", "-m", "east", "--attempts", "2"}, flags...)...)
+		station.Update(func(script *apitest.Script) {
+			require.Len(t, script.Requests, expectedCount)
+			require.Equal(t, script.Requests[0].IdempotencyKey, script.Requests[expectedCount-1].IdempotencyKey)
+		})
+	}
+}
+
 func TestOnlyAProvenNoGoThatNobodyCancelledIsRetried(t *testing.T) {
 	for _, test := range []struct {
 		group    client.Group

@@ -47,8 +47,7 @@ func startStationProcesses(t *testing.T, names ...string) (processes []*exec.Cmd
 
 func TestCancellationCoversARetryThatWaitsAtAPausedStation(t *testing.T) {
 	t.Parallel()
-	// clockMargin exceeds twice max_clock_error.
-	const pausedIndex, clockMargin = 2, time.Second
+	const pausedIndex = 2
 	names := []string{"a", "b", "c"}
 	processes, stations := startStationProcesses(t, names...)
 	paused := stations[pausedIndex]
@@ -64,32 +63,19 @@ func TestCancellationCoversARetryThatWaitsAtAPausedStation(t *testing.T) {
 	}
 
 	require.NoError(t, processes[pausedIndex].Process.Signal(syscall.SIGSTOP))
-	time.Sleep(clockMargin)
 	request.RetryOf, request.Vote = vetoed.ID, ""
-	var retry client.Decision
 	var retryErr error
 	var isSent atomic.Bool
 	var caller sync.WaitGroup
 	trace := &httptrace.ClientTrace{WroteRequest: func(httptrace.WroteRequestInfo) { isSent.Store(true) }}
-	caller.Go(func() { retry, retryErr = paused.Open(httptrace.WithClientTrace(t.Context(), trace), request) })
+	caller.Go(func() { _, retryErr = paused.Open(httptrace.WithClientTrace(t.Context(), trace), request) })
 	testutil.WaitUntil(t, "the retry is in the station's socket", isSent.Load)
-	time.Sleep(clockMargin)
 	testutil.WaitUntil(t, "the cancellation has a quorum", func() bool {
 		_, err := stations[0].Cancel(t.Context(), vetoed.ID, "crew on the line")
 		return err == nil
 	})
-	time.Sleep(clockMargin)
 	require.NoError(t, processes[pausedIndex].Process.Signal(syscall.SIGCONT))
 	caller.Wait()
-	require.NoError(t, retryErr)
-
-	// A member that holds the cancellation replaces a yes by its no, unless the retry has ended before.
-	testutil.WaitUntil(t, "the member holds the retry", func() bool {
-		_, err := stations[0].Get(t.Context(), retry.ID, 0)
-		return err == nil
-	})
-	_, _ = stations[0].Vote(t.Context(), retry.ID, client.VoteYes) // The reason shows its effect.
-	retry, err = stations[0].Get(t.Context(), retry.ID, 30*time.Second)
-	require.NoError(t, err)
-	require.Equal(t, client.ReasonCancelled, retry.Reason, "reason of the retry")
+	require.Equal(t, client.CodeConflict, client.GetErrorCode(retryErr), "error of the retry")
+	require.ErrorContains(t, retryErr, "crew on the line")
 }

@@ -3,174 +3,106 @@ package centre
 import (
 	"cmp"
 	"context"
-	"slices"
+	"errors"
+	"time"
 
+	"github.com/pelham-grid/gonogo/internal/base/clock"
+	"github.com/pelham-grid/gonogo/internal/centre/database"
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
-	"github.com/pelham-grid/gonogo/internal/domain/fleet"
-	"github.com/pelham-grid/gonogo/internal/domain/protocol"
+	"github.com/pelham-grid/gonogo/internal/overlay/rpc"
+	"github.com/pelham-grid/gonogo/internal/planning/placement"
+	"github.com/pelham-grid/gonogo/internal/station/action"
+	"github.com/pelham-grid/gonogo/internal/station/engine"
 	"github.com/pelham-grid/gonogo/internal/station/feed"
-	"github.com/pelham-grid/gonogo/internal/station/retry"
 )
 
-// FindSwitchingAttempt asks the members, because their reports can lag, and then searches those reports.
-func (c *Centre) FindSwitchingAttempt(ctx context.Context, id decision.ID) (decision.ID, error) {
+// The node's engine runs the rounds about an action, as at a station. The centre supplies the spec and its reports.
+
+const (
+	// searchTimeout, after failoverInterval for the initiator, leaves action.RoundTimeout of the 10 s that the API gives a call.
+	searchTimeout = 3500 * time.Millisecond
+	// maxSearchedStations are asked in the first 3 s of a search.
+	maxSearchedStations = 2000
+	searchInterval      = 1500 * time.Microsecond
+)
+
+// LoadActionState returns what the reports say about an action. The engine starts its rounds from that, and replies with it.
+func (c *Centre) LoadActionState(id decision.ActionID) (state action.State, err error) {
+	summaries, err := c.db.ListTagged(decision.Tag(id))
+	for _, summary := range summaries {
+		state.Merge(summary.InferActionState())
+	}
+	return state, err
+}
+
+// ReadAction asks the members, because their reports can lag.
+func (c *Centre) ReadAction(ctx context.Context, id decision.ID) (decision.ActionStatus, error) {
 	view, err := c.Get(ctx, id)
-	if err != nil || view.MaySwitch() {
-		return id, err
+	if err != nil || view.Spec.Rounds == 0 {
+		return decision.ActionStatus{MaySwitch: true, Attempt: id}, err
 	}
-	if view.Spec.Test {
-		return decision.ID{}, nil
-	}
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	// A member of any attempt can open a retry.
-	survey := c.startSurvey(ctx, &view.Spec, slices.Clone)
-	survey.collectAnswers(preferenceTimeout, func() bool { return survey.maySwitch })
-	// A retry that is requested here after this answer is then dated after those of the members.
-	defer c.cancellations.addSamples(survey.samples)
-	if other, err := c.completeSurvey(&view.Spec, survey); !other.IsZero() || err != nil {
-		return other, err
-	}
-	if !c.GetSelf().CanOperate {
-		return c.askAddedMembers(ctx, &view.Spec, survey)
-	}
-	return c.denyRetries(ctx, &view.Spec, survey)
-}
-
-// askAddedMembers repeats survey with the members that its answers name, until they name no further one. A centre that
-// only observes cannot stop a retry, so it needs the answer of every station that can have opened one.
-func (c *Centre) askAddedMembers(ctx context.Context, spec *decision.Spec, survey actionSurvey) (decision.ID, error) {
-	isSilent := func(member fleet.StationID) bool { return !survey.isAvailable(member) }
-	for !survey.mayLackMembers && !slices.ContainsFunc(survey.members, isSilent) {
-		members := slices.Compact(slices.Sorted(slices.Values(slices.Concat(survey.members, listFleetMembers(survey.stations, survey.addedMembers)))))
-		if len(members) == len(survey.members) {
-			return decision.ID{}, nil
-		}
-		survey.pingRound = c.startPings(ctx, survey.stations, members, feed.Call{EndedSpec: spec})
-		survey.collectAnswers(preferenceTimeout, func() bool { return survey.maySwitch })
-		if other, err := c.completeSurvey(spec, survey); !other.IsZero() || err != nil {
-			return other, err
-		}
-	}
-	return decision.ID{}, decision.NewError(decision.CodeTimeout, "", "a silent member may have opened a retry of decision %s, which a centre that only observes cannot stop; ask a member", spec.ID)
-}
-
-// completeSurvey waits for a quorum, and returns an attempt that may switch according to its answers or the reports.
-func (c *Centre) completeSurvey(spec *decision.Spec, survey actionSurvey) (decision.ID, error) {
-	if survey.collectAnswers(pingTimeout, func() bool { return survey.maySwitch || survey.checkQuorum() == nil }); survey.maySwitch {
-		return survey.attempt, nil
-	}
-	reported, err := c.findReportedSwitchingAttempt(spec)
-	if !reported.IsZero() || err != nil {
-		return reported, err
-	}
-	// A member that such a retry leaves out has named it.
-	for _, named := range survey.namedAttempts {
-		if summary, err := c.db.FindSummary(named); summary == nil || summary.Spec == nil {
-			return named, err
-		}
-	}
-	return decision.ID{}, survey.checkQuorum()
-}
-
-// denyRetries withdraws a quorum from any retry that a station without an answer in survey has opened meanwhile. It returns
-// one that has reached them first.
-func (c *Centre) denyRetries(ctx context.Context, spec *decision.Spec, survey actionSurvey) (decision.ID, error) {
-	isSilent := func(member fleet.StationID) bool { return !survey.isAvailable(member) }
-	hasUnaskedMember := survey.mayLackMembers || slices.ContainsFunc(listFleetMembers(survey.stations, survey.addedMembers), isSilent)
-	hasSilentMember := hasUnaskedMember || slices.ContainsFunc(survey.attempts, func(attempt decision.Attempt) bool {
-		return slices.ContainsFunc(listFleetMembers(survey.stations, attempt.Members), isSilent)
+	call, err := c.RunCall(ctx, func(now clock.Now, e *engine.Engine) *engine.Call {
+		return e.ReadAction(now, engine.Subject{ID: id, Spec: &view.Spec})
 	})
-	responders := slices.DeleteFunc(slices.Clone(survey.members), isSilent)
-	survey.pingRound = c.startPings(ctx, survey.stations, survey.members, feed.Call{EndedSpec: spec, Responders: responders[:min(len(responders), protocol.MaxMembers)]})
-	if hasSilentMember {
-		return c.completeSurvey(spec, survey)
+	if err != nil {
+		return decision.ActionStatus{}, err
 	}
-	// This round is only for an initiator that no report or answer names, and an earlier version does not answer it.
-	if survey.collectAnswers(preferenceTimeout, func() bool { return survey.maySwitch || survey.checkQuorum() == nil }); survey.maySwitch {
-		return survey.attempt, nil
-	}
-	return decision.ID{}, nil
+	return call.Action, nil
 }
 
-// actionSurvey asks the members of a NO-GO decision, and of its action's first attempt, for the other attempts.
-type actionSurvey struct {
-	*pingRound
-	attempts []decision.Attempt
-	// isCounted is false for a member that must count as silent.
-	isCounted func(fleet.StationID) bool
+// Cancel cancels the action of a decision. It needs nothing from the centre's own disk.
+func (c *Centre) Cancel(ctx context.Context, id decision.ID, note, caller string) (decision.View, decision.CancelResult, error) {
+	operator, err := c.describeOperator(caller)
+	if err = errors.Join(err, checkLength("note", note, decision.MaxNoteBytes)); err != nil {
+		return decision.View{}, decision.CancelResult{}, err
+	}
+	spec, err := c.findSpec(ctx, id)
+	if err != nil {
+		return decision.View{}, decision.CancelResult{}, err
+	}
+	call, err := c.RunCall(ctx, func(now clock.Now, e *engine.Engine) *engine.Call {
+		return e.Cancel(now, engine.Subject{ID: id, Spec: spec}, note, operator)
+	})
+	if err != nil {
+		return decision.View{}, decision.CancelResult{}, err
+	}
+	return c.fetchCancelledView(ctx, spec, &call.Cancellation), call.Cancellation, nil
 }
 
-// listAttempts returns spec and the reported attempts of its action.
-func (c *Centre) listAttempts(spec *decision.Spec) []decision.Attempt {
-	attempts := []decision.Attempt{decision.NewAttempt(spec)}
-	states, _ := c.listAttemptStates(retry.Selector{Tags: spec.ListTags(), IDs: []decision.ID{spec.RetryOf}}) // With fewer attempts, more members must answer.
-	for _, state := range states {
-		attempts = append(attempts, state.Attempt)
+// fetchCancelledView asks the members that have confirmed a cancellation, whose reports may still be queued.
+func (c *Centre) fetchCancelledView(ctx context.Context, spec *decision.Spec, result *decision.CancelResult) decision.View {
+	reply, err := c.exchangeCall(ctx, feed.Call{Operation: feed.OperationGet, Decision: spec.ID}, rpc.Call{
+		Peers: result.ConfirmedBy, Timeout: failoverInterval, Priority: rpc.PriorityUrgent,
+	})
+	if err == nil {
+		_ = c.saveReply(ctx, failoverInterval, reply) // The members' disks hold the cancellation.
+	} else {
+		reply.Reply = &feed.Reply{Entry: &feed.Entry{ID: spec.ID, Spec: spec}}
 	}
-	return attempts
+	// A faulty disk may lack the reply, or the whole summary.
+	summary, _ := c.db.FindSummary(spec.ID)
+	return cmp.Or(summary, &database.Summary{ID: spec.ID}).BuildViewWithEntry(c.config.ReadClock(), reply.from, reply.Entry)
 }
 
-// startSurvey asks the members of spec, and of those reported attempts that selectAttempts returns.
-func (c *Centre) startSurvey(ctx context.Context, spec *decision.Spec, selectAttempts func([]decision.Attempt) []decision.Attempt) actionSurvey {
-	attempts, members := c.listAttempts(spec), slices.Clone(spec.Members)
-	for _, attempt := range selectAttempts(attempts) {
-		members = append(members, attempt.Members...)
+// findSpec asks the stations if the centre cannot read a report of the decision: first its initiator, and then the fleet from there outwards.
+func (c *Centre) findSpec(ctx context.Context, id decision.ID) (*decision.Spec, error) {
+	summary, _ := c.db.FindSummary(id)
+	if summary != nil && summary.Spec != nil {
+		return summary.Spec, nil
 	}
-	slices.Sort(members)
-	stations := c.GetFleet()
-	return actionSurvey{c.startPings(ctx, stations, listFleetMembers(stations, slices.Compact(members)), feed.Call{EndedSpec: spec}), attempts, func(fleet.StationID) bool { return true }}
-}
-
-func (s actionSurvey) checkQuorum() error {
-	isSilent := func(member fleet.StationID) bool {
-		return slices.Contains(s.members, member) && (!s.isAvailable(member) || !s.isCounted(member))
+	stations, call := c.GetFleet(), feed.Call{Operation: feed.OperationGet, Decision: id}
+	peers := c.listPeers(id, summary)
+	reply, err := c.exchangeCall(ctx, call, rpc.Call{Peers: peers, Timeout: failoverInterval, Priority: rpc.PriorityUrgent})
+	// The initiator saves a decision before it proposes it.
+	if len(peers) == 0 || decision.GetErrorCode(err) == decision.CodeNotFound {
+		return nil, newNotFoundError(id)
 	}
-	return decision.CheckQuorum(s.attempts, isSilent, func(member fleet.StationID) bool { return s.isIntact(member) && s.isCounted(member) })
-}
-
-// preferConflict returns refusal, which says that nothing has switched, unless request is the retry of an action that may have.
-func (c *Centre) preferConflict(ctx context.Context, request *decision.Request, refusal error) error {
-	if request.RetryOf.IsZero() {
-		return refusal
+	if err != nil {
+		peers = append(peers, placement.ListNearestMembers(stations, stations.FindByID(peers[0]), maxSearchedStations)...)
+		reply, err = c.exchangeCall(ctx, call, rpc.Call{Peers: peers, Timeout: searchTimeout, Stagger: searchInterval, Priority: rpc.PriorityUrgent})
 	}
-	other, err := c.FindSwitchingAttempt(ctx, request.RetryOf)
-	if err == nil && !other.IsZero() {
-		return decision.NewError(decision.CodeConflict, "retry_of", "decision %s is an attempt of the same action, and may switch or have switched equipment", other)
+	if err != nil || reply.Entry == nil || reply.Entry.Spec == nil {
+		return nil, decision.NewError(decision.CodeTimeout, "", "no station has reported decision %s, and none of its members answers; nothing was cancelled", id)
 	}
-	return cmp.Or(err, refusal)
-}
-
-// findSwitchedAttempt returns an attempt of spec's action that is known to have switched equipment, or zero.
-func (c *Centre) findSwitchedAttempt(spec *decision.Spec) decision.ID {
-	states, _ := c.listAttemptStates(retry.Selector{Tags: spec.ListTags(), IDs: []decision.ID{spec.ID, spec.RetryOf}}) // The station asks again.
-	if index := slices.IndexFunc(states, func(state retry.State) bool { return state.HasSwitched }); index >= 0 {
-		return states[index].ID
-	}
-	return decision.ID{}
-}
-
-func (c *Centre) findReportedSwitchingAttempt(spec *decision.Spec) (decision.ID, error) {
-	var attempts []decision.View
-	isRetried := map[decision.ID]bool{}
-	for _, tag := range spec.ListTags() {
-		summaries, err := c.db.ListTagged(tag)
-		if err != nil {
-			return decision.ID{}, err
-		}
-		for _, summary := range summaries {
-			view := summary.BuildGroupView(c.config.ReadClock())
-			attempts, isRetried[view.Spec.RetryOf] = append(attempts, view), true
-		}
-	}
-	for index := range attempts {
-		view := &attempts[index]
-		hasEvidence := len(view.ConflictingResultBy) > 0 || view.Resolution.HasSwitched()
-		hasEveryMemberFailed := len(view.FailedBy) == len(view.Spec.Members) && len(view.MissedBy) == 0
-		// A retry is opened only with the proof that the previous attempt switched nothing.
-		if hasEvidence || view.MaySwitch() && !isRetried[view.Spec.ID] && !hasEveryMemberFailed {
-			return view.Spec.ID, nil
-		}
-	}
-	return decision.ID{}, nil
+	return reply.Entry.Spec, nil
 }

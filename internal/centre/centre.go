@@ -19,7 +19,6 @@ import (
 	"github.com/pelham-grid/gonogo/internal/station/engine"
 	"github.com/pelham-grid/gonogo/internal/station/feed"
 	"github.com/pelham-grid/gonogo/internal/station/recovery"
-	"github.com/pelham-grid/gonogo/internal/station/retry"
 )
 
 const (
@@ -45,6 +44,8 @@ type Node interface {
 	SendMessages(messages []feed.Envelope)
 	// UseRPC runs use with exclusive access to the node's endpoint, unless the node has stopped. It may return before use has run.
 	UseRPC(use func(now clock.Now, endpoint *rpc.Endpoint))
+	// RunCall starts a call of the node's engine, and returns it once it is done. The error is that of the call or of ctx.
+	RunCall(ctx context.Context, start func(now clock.Now, e *engine.Engine) *engine.Call) (*engine.Call, error)
 	PublishEvents(events []decision.Event)
 }
 
@@ -68,10 +69,8 @@ type Centre struct {
 	alarmReports       chan ReceivedReport
 	otherReports       chan ReceivedReport
 	requests           chan rpc.Event
-	retryQueries       chan feed.Envelope
+	recoveryRequests   chan feed.Envelope
 	contacts           contactLog
-	witnessed          witnessLog
-	cancellations      cancellationLog
 	startedAt          time.Time
 	reportCount        atomic.Uint64
 	droppedReportCount atomic.Uint64
@@ -81,9 +80,7 @@ type Centre struct {
 	// namedFleet is the last fleet whose names are in the database.
 	namedFleet *fleet.Fleet
 
-	mutex sync.Mutex
-	// replies has a channel for each call in progress.
-	replies   map[uint64]chan receivedReply
+	mutex     sync.Mutex
 	refreshes map[decision.ID]*refresh
 }
 
@@ -92,9 +89,9 @@ func New(config Config) *Centre {
 	c := &Centre{
 		Node: config.Node, config: config, db: config.Database, startedAt: config.ReadClock(),
 		alarmReports: make(chan ReceivedReport, maxQueuedReports), otherReports: make(chan ReceivedReport, maxQueuedReports),
-		requests:     make(chan rpc.Event, maxQueuedRequests),
-		retryQueries: make(chan feed.Envelope, maxQueuedRetryQueries),
-		replies:      map[uint64]chan receivedReply{}, refreshes: map[decision.ID]*refresh{},
+		requests:         make(chan rpc.Event, maxQueuedRequests),
+		recoveryRequests: make(chan feed.Envelope, maxQueuedRequests),
+		refreshes:        map[decision.ID]*refresh{},
 	}
 	c.contacts.restoreSilence(c.db.GetStationAlarms())
 	return c
@@ -102,13 +99,14 @@ func New(config Config) *Centre {
 
 // Receive takes a message from an authenticated peer. It never blocks, and drops a malformed message.
 func (c *Centre) Receive(received feed.Envelope) {
-	if retry.IsMessage(received.Payload) || recovery.IsCentreRequest(received.Payload) {
-		c.queueRetryQuery(received)
+	if recovery.IsCentreRequest(received.Payload) {
+		select {
+		case c.recoveryRequests <- received:
+		default:
+		}
 	}
-	switch message, _ := feed.Decode(received.Payload); message := message.(type) {
-	case *feed.Reply:
-		c.deliverReply(receivedReply{received.Peer, message})
-	case *feed.Report:
+	decoded, _ := feed.Decode(received.Payload)
+	if message, isReport := decoded.(*feed.Report); isReport {
 		c.contacts.recordContact(received.Peer)
 		report, queue := ReceivedReport{received.Peer, message}, c.otherReports
 		if report.hasAlarm() || len(message.Entries) == 0 {
@@ -131,7 +129,7 @@ func (c *Centre) Run(ctx context.Context) {
 	maintenance.Go(func() { c.greetStations(ctx) })
 	maintenance.Go(func() { c.serveRequests(ctx.Done()) })
 	maintenance.Go(func() { c.watchOverdue(ctx) })
-	maintenance.Go(func() { c.answerRetryQueries(ctx) })
+	maintenance.Go(func() { c.answerRecoveryRequests(ctx) })
 	maintenance.Go(func() { c.deliverResolutions(ctx) })
 	maintenance.Go(func() { c.repeatTask(ctx, stationAlarmInterval, "save the stations' alarms", c.saveStationAlarms) })
 	maintenance.Go(func() { c.repeatTask(ctx, diskCheckInterval, "use the disk", c.checkDisk) })

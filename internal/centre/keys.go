@@ -11,33 +11,76 @@ import (
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
 	"github.com/pelham-grid/gonogo/internal/domain/fleet"
 	"github.com/pelham-grid/gonogo/internal/domain/protocol"
-	"github.com/pelham-grid/gonogo/internal/station/engine"
 )
 
-// listKeyTags returns the Spec.ListOwnTags of the decision that request would open with members.
-func listKeyTags(request *decision.Request, members []fleet.StationID) []decision.Tag {
-	id := decision.NewID(time.Time{}, 0, decision.DeriveIDSuffix(request.IdempotencyKey, [decision.IDRandomBytes]byte{}))
-	return (&decision.Spec{ID: id, Members: members, Action: request.Action, Test: request.Test, KeyScope: decision.KeyScopeCentres}).ListOwnTags()
+// buildKeyTag returns the tag of the decisions that key has opened at any centre.
+func buildKeyTag(key string) decision.Tag {
+	id := decision.NewID(time.Time{}, 0, decision.DeriveIDSuffix(key, [decision.IDRandomBytes]byte{}))
+	return (&decision.Spec{ID: id, KeyScope: decision.KeyScopeCentres}).GetOwnTag()
 }
 
-// findKeyOwner returns the decision of the request's key, as far as the centre has opened it or has a report of it, or nil.
-// isUnanswered means that the centre has sent the key to a member, and does not know the result.
-func (c *Centre) findKeyOwner(ctx context.Context, request *decision.Request, members []fleet.StationID) (owner *decision.View, isUnanswered bool, err error) {
-	var openedID decision.ID
+// listKeyTags returns the tag of the request's key at the centres, and that of the action which the key has opened at any node.
+func listKeyTags(request *decision.Request) []decision.Tag {
+	return []decision.Tag{buildKeyTag(request.IdempotencyKey), decision.Tag(decision.NewKeyActionID(request.IdempotencyKey, request.Action, request.Test))}
+}
+
+// GetByKey returns the reported decision of an idempotency key of the centres. Unlike a repeat, it never opens one.
+func (c *Centre) GetByKey(ctx context.Context, key string) (decision.View, error) {
+	switch owner, err := c.findReportedKeyOwner(key, buildKeyTag(key)); {
+	case err != nil:
+		return decision.View{}, err
+	case owner == nil:
+		return decision.View{}, decision.NewError(decision.CodeNotFound, "idempotency_key", "no station has reported a decision with this key, but one may exist")
+	default:
+		return c.Get(ctx, owner.Spec.ID)
+	}
+}
+
+// findReportedKeyOwner returns, of the stored decisions of key under tags, the first that may have GO, else the first that is no
+// duplicate, else the first, else nil. A refused decision leaves its key free.
+func (c *Centre) findReportedKeyOwner(key string, tags ...decision.Tag) (*decision.View, error) {
+	var views []decision.View
+	for _, tag := range tags {
+		summaries, err := c.db.ListTagged(tag)
+		if err != nil {
+			return nil, err
+		}
+		for _, summary := range summaries {
+			if view := summary.BuildGroupView(c.config.ReadClock()); summary.ID.HasDigestOf(key) && view.Reason != decision.ReasonRefused {
+				views = append(views, view)
+			}
+		}
+	}
+	for _, isPreferred := range []func(decision.View) bool{
+		func(view decision.View) bool { return view.Group != protocol.GroupAllNoGo },
+		func(view decision.View) bool { return view.Reason != decision.ReasonDuplicate },
+		func(decision.View) bool { return true },
+	} {
+		if index := slices.IndexFunc(views, isPreferred); index >= 0 {
+			return &views[index], nil
+		}
+	}
+	return nil, nil
+}
+
+// findKeyOwner returns the decision of the request's key, as far as the centre has answered with it or has a report of it, or nil.
+// previous is the spec of request.RetryOf, or nil. isUnanswered means that the centre has sent the key to a member, and does not know the result.
+func (c *Centre) findKeyOwner(ctx context.Context, request *decision.Request, previous *decision.Spec) (owner *decision.View, isUnanswered bool, err error) {
+	var id decision.ID
 	if err := c.db.UpdateOpening(request.IdempotencyKey, func(stored *database.Opening) *database.Opening {
 		if stored != nil {
-			openedID, isUnanswered = stored.ID, stored.ID.IsZero()
+			id, isUnanswered = stored.ID, stored.ID.IsZero()
 		}
 		return stored
 	}); err != nil {
 		return nil, false, err
 	}
-	reportedID, err := c.findReportedKeyOwner(listKeyTags(request, members))
-	id, stations := cmp.Or(reportedID, openedID), c.GetFleet()
-	if err == nil && id.IsZero() {
-		id, err = c.findMatchingKeyOwner(engine.ListKeyTagsOfUnknownGroup(stations, request, c.GetSelf()), func(spec *decision.Spec) bool {
-			return checkSameRequest(stations, spec, request) == nil || spec.IsOpenedBy(request) && spec.MayHaveHadNames(stations, request.Members)
-		})
+	tags := listKeyTags(request)
+	if previous != nil {
+		tags = append(tags, decision.Tag(previous.GetActionID()))
+	}
+	if owner, err = c.findReportedKeyOwner(request.IdempotencyKey, tags...); owner != nil {
+		id = owner.Spec.ID
 	}
 	if err != nil || id.IsZero() {
 		return nil, isUnanswered, err
@@ -46,69 +89,46 @@ func (c *Centre) findKeyOwner(ctx context.Context, request *decision.Request, me
 	if err != nil {
 		return nil, false, newIndeterminateError(fmt.Sprintf("the key belongs to decision %s, which cannot be read (%v)", id, err))
 	}
-	if view.Reason != decision.ReasonRefused {
-		return &view, isUnanswered, nil
+	if view.Reason == decision.ReasonRefused {
+		return nil, isUnanswered, c.releaseKey(request.IdempotencyKey, id)
 	}
-	return nil, isUnanswered, c.db.UpdateOpening(request.IdempotencyKey, func(stored *database.Opening) *database.Opening {
+	return &view, isUnanswered, nil
+}
+
+// checkSameRequest compares what a spec has of its request. An expired decision has no spec, and matches.
+func checkSameRequest(stations *fleet.Fleet, first *decision.Spec, request *decision.Request) error {
+	if first.Rounds == 0 || first.IsOpenedBy(request) && first.MayHaveMembers(stations, request.Members) && first.MeetsTerms(request) {
+		return nil
+	}
+	err := decision.NewError(decision.CodeConflict, "idempotency_key", "the key has been used for a different request, which opened decision %s", first.ID)
+	err.Attempt = first.ID
+	return err
+}
+
+// bindKey stores that key stands for the request with digest, and for the decision id unless that is zero. No member could notice
+// that the key returns with a disjoint group. The digest of an invalid request is zero, and matches any.
+func (c *Centre) bindKey(key string, digest uint64, id decision.ID) (isFirstUse bool, err error) {
+	var conflict error
+	err = c.db.UpdateOpening(key, func(stored *database.Opening) *database.Opening {
+		switch isFirstUse = stored == nil; {
+		case isFirstUse:
+			return &database.Opening{Digest: digest, ID: id, UsedAt: c.config.ReadClock()}
+		case digest != 0 && stored.Digest != 0 && digest != stored.Digest:
+			conflict = &decision.Error{Code: decision.CodeConflict, Field: "idempotency_key", Message: "the key has been used for a different request", Attempt: stored.ID}
+		case !id.IsZero() && id != stored.ID:
+			return &database.Opening{Digest: stored.Digest, ID: id, UsedAt: stored.UsedAt}
+		}
+		return stored
+	})
+	return isFirstUse, cmp.Or(err, conflict)
+}
+
+// releaseKey frees the key of a refused request, unless a concurrent request has bound it to another decision than id.
+func (c *Centre) releaseKey(key string, id decision.ID) error {
+	return c.db.UpdateOpening(key, func(stored *database.Opening) *database.Opening {
 		if stored != nil && stored.ID == id {
 			return nil
 		}
 		return stored
 	})
-}
-
-func (c *Centre) findReportedKeyOwner(tags []decision.Tag) (decision.ID, error) {
-	return c.findMatchingKeyOwner(tags, func(*decision.Spec) bool { return true })
-}
-
-// findKeyOwnerSpec is findReportedKeyOwner for a station that has lost its disk. It returns nil for a duplicate.
-func (c *Centre) findKeyOwnerSpec(tags []decision.Tag) (*decision.Spec, error) {
-	id, err := c.findReportedKeyOwner(tags)
-	if err != nil || id.IsZero() {
-		return nil, err
-	}
-	summary, err := c.db.FindSummary(id)
-	if summary == nil {
-		return nil, err
-	}
-	if view := summary.BuildGroupView(c.config.ReadClock()); view.Group == protocol.GroupAllNoGo && view.Reason == decision.ReasonDuplicate {
-		return nil, nil
-	}
-	return summary.Spec, nil
-}
-
-// findMatchingKeyOwner returns, of the stored decisions with one of tags as an own tag that isMatch accepts,
-// the first that may have GO, else the first that is no duplicate, else the first, else zero.
-func (c *Centre) findMatchingKeyOwner(tags []decision.Tag, isMatch func(*decision.Spec) bool) (decision.ID, error) {
-	var switching, ended, duplicate decision.ID
-	for _, tag := range tags {
-		summaries, err := c.db.ListTagged(tag)
-		if err != nil {
-			return decision.ID{}, err
-		}
-		for _, summary := range summaries {
-			switch view := summary.BuildGroupView(c.config.ReadClock()); {
-			case view.Reason == decision.ReasonRefused || !slices.Contains(view.Spec.ListOwnTags(), tag) || !isMatch(&view.Spec):
-			case view.Group != protocol.GroupAllNoGo:
-				switching = cmp.Or(switching, summary.ID)
-			case view.Reason != decision.ReasonDuplicate:
-				ended = cmp.Or(ended, summary.ID)
-			default:
-				duplicate = cmp.Or(duplicate, summary.ID)
-			}
-		}
-	}
-	return cmp.Or(switching, ended, duplicate), nil
-}
-
-// checkSameRequest compares what a spec has of its request. An expired decision has no spec, and matches.
-func checkSameRequest(stations *fleet.Fleet, first *decision.Spec, request *decision.Request) error {
-	if first.Rounds == 0 || first.IsOpenedBy(request) && first.MayHaveMembers(stations, request.Members) {
-		return nil
-	}
-	return newKeyConflictError(first.ID)
-}
-
-func newKeyConflictError(first decision.ID) error {
-	return decision.NewError(decision.CodeConflict, "idempotency_key", "the key has been used for a different request, which opened decision %s", first)
 }

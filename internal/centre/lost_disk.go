@@ -2,6 +2,7 @@ package centre
 
 import (
 	"cmp"
+	"context"
 	"slices"
 	"time"
 
@@ -12,6 +13,17 @@ import (
 	"github.com/pelham-grid/gonogo/internal/station/feed"
 	"github.com/pelham-grid/gonogo/internal/station/recovery"
 )
+
+func (c *Centre) answerRecoveryRequests(ctx context.Context) {
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case received := <-c.recoveryRequests:
+			c.SendMessages(AnswerRecoveryRequest(c.db, received))
+		}
+	}
+}
 
 // AnswerRecoveryRequest serves a station that has lost its disk. It returns nothing for any other message.
 func AnswerRecoveryRequest(db *database.Database, received feed.Envelope) (messages []feed.Envelope) {

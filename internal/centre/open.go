@@ -4,22 +4,18 @@ import (
 	"cmp"
 	"context"
 	"crypto/rand"
-	"crypto/sha256"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"slices"
-	"time"
 
-	"github.com/pelham-grid/gonogo/internal/centre/database"
+	"github.com/pelham-grid/gonogo/internal/base/clock"
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
 	"github.com/pelham-grid/gonogo/internal/domain/fleet"
 	"github.com/pelham-grid/gonogo/internal/domain/protocol"
+	"github.com/pelham-grid/gonogo/internal/station/action"
+	"github.com/pelham-grid/gonogo/internal/station/engine"
 	"github.com/pelham-grid/gonogo/internal/station/feed"
 )
-
-// maxRetryAge leaves a call a second until it expires. No program repeats a conflict by itself, unlike that timeout.
-const maxRetryAge = feed.CallLifetime - time.Second
 
 // buildCall checks what the encoding of a call needs, and leaves the rest to the initiator.
 func buildCall(stations *fleet.Fleet, operation feed.Operation, request decision.Request) (feed.Call, error) {
@@ -74,7 +70,7 @@ func (c *Centre) Plan(ctx context.Context, request decision.Request) (decision.P
 	if err != nil {
 		return decision.PlanTable{}, err
 	}
-	reply, err := c.callStation(ctx, planTimeout, call, initiator.ID)
+	reply, err := c.callStations(ctx, planTimeout, call, initiator.ID)
 	switch {
 	case errors.Is(err, errNoAnswer) || err == nil && reply.Plans == nil:
 		return decision.PlanTable{}, decision.NewError(decision.CodeUnavailable, "", "member %q was asked for a plan, and did not answer within %v", initiator.Name, planTimeout)
@@ -92,186 +88,164 @@ func (c *Centre) Plan(ctx context.Context, request decision.Request) (decision.P
 // Open asks a member to open the decision. That member's controller votes like the others.
 // It returns when ctx ends, even if the disk is stalled.
 func (c *Centre) Open(ctx context.Context, request decision.Request) (decision.View, bool, error) {
-	var view decision.View
-	var isRepeat bool
-	startedAt := cmp.Or(request.ArrivedAt, time.Now())
-	if err := runUntilCancelled(ctx, func() (err error) {
-		request.ReceivedAt = c.config.ReadClock()
-		if view, isRepeat, err = c.openDecision(ctx, request, startedAt); request.NeedsKeyQuorum(err) {
-			err = c.confirmRefusal(ctx, &request, err)
-		}
-		return err
-	}); err != nil {
-		return decision.View{}, false, err
-	}
-	return view, isRepeat, nil
-}
-
-// openDecision takes a request that arrived at the monotonic time startedAt.
-func (c *Centre) openDecision(ctx context.Context, request decision.Request, startedAt time.Time) (view decision.View, isRepeat bool, err error) {
 	if request.Vote != protocol.VoteNone && !request.Test {
-		return view, false, decision.NewError(decision.CodeInvalid, "vote", "a centre has no vote and no note; every member's controller votes")
+		return decision.View{}, false, decision.NewError(decision.CodeInvalid, "vote", "a centre has no vote and no note; every member's controller votes")
 	}
 	operator, err := c.describeOperator(request.OpenedBy)
 	if err != nil {
-		return view, false, err
+		return decision.View{}, false, err
 	}
-	if !request.ArrivedAt.IsZero() {
-		// confirmRefusal needs the later time, at which this process began to serve the request.
-		request.ReceivedAt = c.config.ReadClock().Add(-request.GetAge())
+	if request.IdempotencyKey == "" {
+		request.IdempotencyKey, request.KeyUse = rand.Text(), decision.KeyUseFirst
 	}
-	request.OpenedBy, request.IdempotencyKey = "", cmp.Or(request.IdempotencyKey, rand.Text())
-	stations := c.GetFleet()
+	request.OpenedBy, request.KeyScope = "", decision.KeyScopeCentres
+	o := &opening{Centre: c, stations: c.GetFleet(), operator: operator, request: request}
+	if err := runUntilCancelled(ctx, func() error { return o.run(ctx) }); err != nil {
+		return decision.View{}, false, err
+	}
+	return o.view, o.isRepeat, nil
+}
+
+// opening is one call of Open.
+type opening struct {
+	*Centre
+	stations *fleet.Fleet
+	operator string
+	request  decision.Request
+	// previous is the spec of request.RetryOf, or nil if that is zero or unknown.
+	previous *decision.Spec
+	// digest is feed.Call.DigestRequest, or zero for an invalid request.
+	digest uint64
+
+	// view and isRepeat are the result.
+	view     decision.View
+	isRepeat bool
+}
+
+func (o *opening) run(ctx context.Context) error {
+	call, invalid := buildCall(o.stations, feed.OperationOpen, o.request)
+	if invalid == nil {
+		o.digest = call.DigestRequest()
+	}
+	if !o.request.RetryOf.IsZero() {
+		// The member that opens the retry may know more.
+		if view, err := o.Get(ctx, o.request.RetryOf); err == nil && view.Spec.Rounds > 0 {
+			o.previous = &view.Spec
+		}
+	}
 	// The key comes first, because a change of the fleet can invalidate a request that has opened a decision.
-	call, invalid := buildCall(stations, feed.OperationOpen, request)
-	owner, isUnanswered, err := c.findKeyOwner(ctx, &request, call.Members)
-	if owner != nil {
-		err = checkSameRequest(stations, &owner.Spec, &request)
-	}
+	owner, isUnanswered, err := o.findKeyOwner(ctx, &o.request, o.previous)
 	switch {
 	case err != nil:
-		return view, false, err
-	case invalid != nil && owner != nil:
-		return *owner, true, nil
+		return err
+	case owner != nil && (owner.Reason != decision.ReasonDuplicate || invalid != nil || checkSameRequest(o.stations, &owner.Spec, &o.request) != nil):
+		return o.returnRepeat(owner)
 	case invalid != nil && isUnanswered:
-		return view, false, newIndeterminateError(fmt.Sprintf("%v; a member may have taken an earlier request with this key", invalid))
+		return newIndeterminateError(fmt.Sprintf("%v; a member may have taken an earlier request with this key", invalid))
 	case invalid != nil:
-		return view, false, c.preferConflict(ctx, &request, invalid)
+		return o.confirmRefusal(ctx, invalid)
 	}
-	opening, isFirstUse, err := c.claimKey(&call)
+	if err := o.checkSwitchEvidence(); err != nil {
+		return err
+	}
+	isFirstUse, err := o.bindKey(o.request.IdempotencyKey, o.digest, decision.ID{})
 	if err != nil {
-		return view, false, err
+		return err
 	}
-	// Only a NO-GO allows another decision with this key to have switched, which a member would know.
-	if owner != nil && owner.Spec.ID == opening.ID && owner.Group != protocol.GroupAllNoGo {
-		return *owner, true, nil
+	reply, err := o.sendOpenCall(ctx, call)
+	if err == nil {
+		return o.returnReply(reply)
 	}
-	call.Request.OpenedBy, call.Request.IsLookup = operator, owner != nil
-	reply, err := c.sendOpenCall(ctx, stations, call, isFirstUse, startedAt)
-	// Only the request that opened the decision may bind its key, since another node cannot compare every field.
-	isOpenedElsewhere := isFirstUse && (owner != nil || err == nil && reply.IsRepeat)
-	if code := decision.GetErrorCode(err); isOpenedElsewhere || isFirstUse && code != "" && code != codeTimeout {
-		c.releaseKey(request.IdempotencyKey)
-	}
-	switch {
-	case err == nil:
-	case owner == nil || isKeyConflict(err):
-		return view, false, err
-	case isFirstUse && owner.Spec.Rounds > 0 && !owner.Spec.MeetsTerms(&request):
-		return view, false, newKeyConflictError(owner.Spec.ID)
-	default:
-		return *owner, true, nil
-	}
-	if opening.ID = reply.Entry.ID; !isOpenedElsewhere {
-		if err := c.db.UpdateOpening(request.IdempotencyKey, func(*database.Opening) *database.Opening { return &opening }); err != nil {
-			return view, false, err
+	code := decision.GetErrorCode(err)
+	if isFirstUse && code != "" && code != codeTimeout {
+		if err := o.releaseKey(o.request.IdempotencyKey, decision.ID{}); err != nil {
+			o.config.Logger.Error("cannot free the idempotency key of a refused request", "error", err)
 		}
 	}
-	view, err = c.describeReply(reply)
-	return view, reply.IsRepeat, err
+	if !isFirstUse && (code == decision.CodeBusy || code == decision.CodeUnavailable) {
+		return newIndeterminateError(fmt.Sprintf("%s: %v; a member may have taken an earlier request with this key", code, err))
+	}
+	return o.confirmRefusal(ctx, err)
 }
 
-// sendOpenCall returns a refusal only if no call of this centre can have opened the decision.
-func (c *Centre) sendOpenCall(ctx context.Context, stations *fleet.Fleet, call feed.Call, isFirstUse bool, startedAt time.Time) (*feed.Reply, error) {
-	if !call.Request.IsLookup {
-		if err := c.findSwitchEvidence(call.Request.RetryOf); err != nil {
-			return nil, err
-		}
+// checkSwitchEvidence refuses a retry if the reports show that its action has switched. The members may not know: a
+// resolution can be undelivered, and a disk can be lost. The reports lag, so the member judges every other obstacle.
+func (o *opening) checkSwitchEvidence() error {
+	if o.previous == nil {
+		return nil
 	}
+	state, err := o.LoadActionState(o.previous.GetActionID())
+	if obstacle := state.FindObstacle(action.Attempt{}); obstacle.Cause == action.CauseSwitched {
+		return obstacle.NewConflict()
+	}
+	if err != nil {
+		return decision.NewRetryError(decision.CodeUnavailable, "cannot read the attempts of decision %s: %v", o.previous.ID, err)
+	}
+	return nil
+}
+
+// sendOpenCall returns a refusal only if this call has opened nothing, and never will.
+func (o *opening) sendOpenCall(ctx context.Context, call feed.Call) (*feed.Reply, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	opening := c.witnessed.addOpening(c.config.ReadClock(), listKeyTags(&call.Request, call.Members))
-	pings := c.startPingRound(ctx, stations, &call)
+	pings := o.startPingRound(ctx, o.stations, &call)
 	initiator, err := pings.waitForInitiator()
-	if age := call.Request.GetAge(); err == nil && !call.Request.IsLookup && age > maxRetryAge {
-		// The call would expire, so it can only return the decision of an earlier send.
-		initiator, err = waitForEarlierSend(pings, age, isFirstUse && call.Request.KeyUse == decision.KeyUseFirst)
-		call.Request.IsLookup = true
+	if err != nil {
+		return nil, err
 	}
+	call.Request.OpenedBy = o.operator
+	switch reply, err := o.callStations(ctx, writeTimeout, call, initiator.ID); {
+	case errors.Is(err, errNoAnswer) || err == nil && reply.Entry == nil:
+		return nil, newIndeterminateError(fmt.Sprintf("member %q was asked to open the decision, and has not answered", initiator.Name))
+	case reply == nil:
+		return nil, attributeRefusal(err, initiator)
+	case err != nil:
+		return nil, newIndeterminateError(fmt.Sprintf("member %q has opened decision %s, which the centre cannot store (%v)", initiator.Name, reply.Entry.ID, err))
+	case reply.Entry.Own.Status == decision.StatusPending:
+		reply.Unreachable = pings.addUnreachable(reply.Unreachable)
+		return reply, nil
+	default:
+		return reply, nil
+	}
+}
+
+func (o *opening) returnReply(reply *feed.Reply) (err error) {
+	if _, err = o.bindKey(o.request.IdempotencyKey, o.digest, reply.Entry.ID); err != nil {
+		return newIndeterminateError(fmt.Sprintf("the centre cannot store the key of decision %s (%v)", reply.Entry.ID, err))
+	}
+	o.isRepeat = reply.IsRepeat
+	o.view, err = o.describeReply(reply)
+	return err
+}
+
+// returnRepeat binds the key too, so that it cannot open another request at this centre.
+func (o *opening) returnRepeat(owner *decision.View) error {
+	err := checkSameRequest(o.stations, &owner.Spec, &o.request)
 	if err == nil {
-		var reply *feed.Reply
-		if !call.Request.RetryOf.IsZero() && !call.Request.IsLookup {
-			// A cancellation during the pings covers the retry.
-			call.IssuedAt, call.HasStationTime = c.dateRetry(pings, initiator.ID, call.Request.ReceivedAt, startedAt)
-		}
-		reply, err = c.callStation(ctx, writeTimeout, call, initiator.ID)
-		switch {
-		case errors.Is(err, errNoAnswer) || err == nil && reply.Entry == nil:
-			return nil, newIndeterminateError(fmt.Sprintf("member %q was asked to open the decision, and has not answered", initiator.Name))
-		case err == nil:
-			if reply.Entry.Own.Status == decision.StatusPending {
-				reply.Unreachable = pings.addUnreachable(reply.Unreachable)
-				isOther := func(id decision.ID) bool { return id != reply.Entry.ID }
-				isOnly := !slices.ContainsFunc(pings.namedAttempts, isOther) && decision.HasKeyQuorum(call.Members, 0, pings.isIntact)
-				if spec := reply.Entry.Spec; opening != nil && isOnly && !reply.IsRepeat && spec != nil && spec.IsFirstAtCentre() {
-					c.witnessed.completeOpening(opening, spec)
-				}
-			}
-			return reply, nil
-		}
-		err = attributeRefusal(err, initiator)
+		_, err = o.bindKey(o.request.IdempotencyKey, o.digest, owner.Spec.ID)
 	}
-	if code := decision.GetErrorCode(err); code != decision.CodeConflict && !pings.attempt.IsZero() {
-		return nil, newIndeterminateError(fmt.Sprintf("%v; that member holds decision %s with this key", err, pings.attempt))
-	}
-	if code := decision.GetErrorCode(err); code != "" && code != decision.CodeConflict && code != codeTimeout && !isFirstUse && len(pings.addUnreachable(nil)) > 0 {
-		return nil, newIndeterminateError(fmt.Sprintf("%v; a silent member may have taken an earlier request with this key", err))
-	}
-	return nil, err
+	o.view, o.isRepeat = *owner, true
+	return err
 }
 
-// waitForEarlierSend returns the member that holds the decision of a retry that is too old to open. It refuses the retry
-// only if no member can hold one. isNewKey rules out an earlier send.
-func waitForEarlierSend(pings *pingRound, age time.Duration, isNewKey bool) (*fleet.Station, error) {
-	pings.collectAnswers(unreachableTimeout, func() bool { return isNewKey || !pings.attempt.IsZero() })
-	cause := fmt.Sprintf("this retry was first sent %v ago, and its action may have been cancelled since", age.Round(time.Second))
-	switch isSilent := func(member fleet.StationID) bool { return !pings.isAvailable(member) }; {
-	case !pings.attempt.IsZero():
-		return pings.waitForInitiator()
-	case !isNewKey && slices.ContainsFunc(pings.members, isSilent):
-		return nil, newIndeterminateError(cause + "; a silent member may have taken an earlier request with this key")
+// confirmRefusal returns refusal, unless it would deny an attempt that the members hold or may hold.
+func (o *opening) confirmRefusal(ctx context.Context, refusal error) error {
+	if code := decision.GetErrorCode(refusal); code != decision.CodeInvalid && code != decision.CodeInfeasible && code != decision.CodeBusy {
+		return refusal
 	}
-	return nil, decision.NewError(decision.CodeConflict, "retry_of", "%s; check that, and request it again", cause)
-}
-
-func isKeyConflict(err error) bool {
-	refusal, isRefusal := errors.AsType[*decision.Error](err)
-	return isRefusal && refusal.Code == decision.CodeConflict && refusal.Field == "idempotency_key"
+	call, err := o.RunCall(ctx, func(now clock.Now, e *engine.Engine) *engine.Call {
+		return e.ConfirmRefusal(now, o.request, o.previous, refusal)
+	})
+	if err != nil {
+		return err
+	}
+	owner, err := o.Get(ctx, call.ID)
+	if err != nil || owner.Spec.Rounds == 0 {
+		return newIndeterminateError(fmt.Sprintf("this request has opened nothing (%v), but a member holds decision %s with its key", refusal, call.ID))
+	}
+	return o.returnRepeat(&owner)
 }
 
 func newIndeterminateError(cause string) error {
 	return decision.NewError(codeTimeout, "", "%s; the decision may be open, so repeat the request only with the same idempotency key", cause)
-}
-
-// claimKey binds the idempotency key to the request before any member sees it. No member could notice
-// that the key returns with a disjoint group.
-func (c *Centre) claimKey(call *feed.Call) (opening database.Opening, isFirstUse bool, err error) {
-	unnamed := *call
-	unnamed.MemberNames = feed.NamesDigest{} // A rename does not change the request.
-	hash := sha256.Sum256(feed.Encode(&unnamed))
-	digest := binary.BigEndian.Uint64(hash[:])
-	err = c.db.UpdateOpening(call.Request.IdempotencyKey, func(stored *database.Opening) *database.Opening {
-		if isFirstUse = stored == nil; isFirstUse {
-			stored = &database.Opening{Digest: digest, UsedAt: c.config.ReadClock()}
-		}
-		opening = *stored
-		return stored
-	})
-	if err == nil && opening.Digest != digest {
-		err = decision.NewError(decision.CodeConflict, "idempotency_key", "the key has been used for a different request")
-	}
-	return opening, isFirstUse, err
-}
-
-// releaseKey frees the key of a refused request, unless a concurrent request has opened with it.
-func (c *Centre) releaseKey(key string) {
-	err := c.db.UpdateOpening(key, func(stored *database.Opening) *database.Opening {
-		if stored != nil && stored.ID.IsZero() {
-			return nil
-		}
-		return stored
-	})
-	if err != nil {
-		c.config.Logger.Error("cannot free the idempotency key of a refused request", "error", err)
-	}
 }

@@ -66,7 +66,7 @@ func (w *overdueWatcher) askMembers(ctx context.Context, id decision.ID) {
 	for isLive, isClockAhead := true, false; isLive; {
 		summary, _ := w.db.FindSummary(id) // Without it only the initiator is asked.
 		attemptCtx, cancel := context.WithTimeout(ctx, overdueCheckTime)
-		reply, _ := w.sendCall(attemptCtx, overdueCheckTime, feed.Call{Operation: feed.OperationGet, Decision: id}, w.listPeers(id, summary), isNeverFinal)
+		reply, _ := w.callStations(attemptCtx, overdueCheckTime, feed.Call{Operation: feed.OperationGet, Decision: id}, w.listPeers(id, summary)...)
 		isAwaitingResults := reply != nil && reply.Entry != nil && reply.Entry.Confirmation == decision.ConfirmationPending
 		isClockAhead = reply != nil && reply.IsLive || isAwaitingResults && (isClockAhead || reply.Entry.Own.Execution == decision.ExecutionNone)
 		isLive = isClockAhead && ctx.Err() == nil

@@ -1,24 +1,24 @@
 package centre
 
 import (
+	"cmp"
 	"context"
-	"errors"
 	"slices"
 	"time"
 
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
 	"github.com/pelham-grid/gonogo/internal/domain/fleet"
-	"github.com/pelham-grid/gonogo/internal/domain/protocol"
+	"github.com/pelham-grid/gonogo/internal/overlay/rpc"
 	"github.com/pelham-grid/gonogo/internal/station/feed"
 )
 
 // Times from the start of a pingRound.
 const (
 	// preferenceTimeout is how long only the preferred member can become the initiator.
-	preferenceTimeout = repeatsPerPeer * repeatInterval
-	// unreachableTimeout allows 7 attempts before a silent member is named as unreachable.
-	unreachableTimeout = 7 * repeatInterval
-	// pingTimeout allows 12 attempts, and leaves feed.CallLifetime of the 10 s that the API gives a call.
+	preferenceTimeout = failoverInterval
+	// unreachableTimeout allows 7 transmissions before a silent member is named as unreachable.
+	unreachableTimeout = 2100 * time.Millisecond
+	// pingTimeout allows 11 transmissions, and leaves feed.CallLifetime of the 10 s that the API gives a call.
 	pingTimeout = 3500 * time.Millisecond
 )
 
@@ -29,64 +29,26 @@ type pingRound struct {
 	startedAt time.Time
 	// members is in order of preference.
 	members []fleet.StationID
-	results chan pingResult
-	// answers holds, for each member that has answered, its refusal or nil.
-	answers map[fleet.StationID]error
-	// attempt, unless zero, is the Reply.Attempt of holder. One that maySwitch takes precedence.
-	attempt   decision.ID
-	holder    fleet.StationID
-	maySwitch bool
-	// incomplete has the members that have answered with Reply.MayLackAttempts.
-	incomplete []fleet.StationID
-	// namedAttempts has the Reply.Attempt of every member.
-	namedAttempts []decision.ID
-	// addedMembers has the Reply.AddedMembers of every member. mayLackMembers means that one of those lists was full.
-	addedMembers   []fleet.StationID
-	mayLackMembers bool
-	// samples has each member that has given its time.
-	samples map[fleet.StationID]clockSample
+	// replies is nil once the call has ended.
+	replies replyQueue
+	answers map[fleet.StationID]*feed.Reply
 }
 
-type pingResult struct {
-	member  fleet.StationID
-	reply   *feed.Reply
-	refusal error
-	// receivedAt has the monotonic time.
-	receivedAt time.Time
-}
-
-// startPingRound pings the members of a plan or open call, and asks them for the decision of its key.
+// startPingRound pings the members of a plan or open call until ctx ends, and asks them for the decision of its key.
 func (c *Centre) startPingRound(ctx context.Context, stations *fleet.Fleet, call *feed.Call) *pingRound {
-	var ping feed.Call
-	if call.Request.IdempotencyKey != "" {
-		ping.KeyTags = listKeyTags(&call.Request, call.Members)
+	ping := feed.Call{Operation: feed.OperationPing}
+	if call.Request.IdempotencyKey != "" && call.Request.KeyUse != decision.KeyUseFirst {
+		ping.KeyTags = listKeyTags(&call.Request)
 	}
-	round := c.startPings(ctx, stations, c.rankInitiators(call), ping)
+	round := &pingRound{stations: stations, startedAt: time.Now(), members: c.rankInitiators(call), answers: map[fleet.StationID]*feed.Reply{}}
+	round.replies = c.startCall(ctx, ping, rpc.Call{Peers: round.members, Timeout: pingTimeout})
 	if ping.KeyTags != nil {
-		// The preferred member may have been down when the key opened its decision.
+		// The preferred member may have been down when the key opened its decision. If only the other half holds that,
+		// their votes end the new decision as a duplicate.
 		round.collectAnswers(preferenceTimeout, func() bool {
-			// If only the other half holds it, their votes end the new decision as a duplicate.
-			isDenied := round.attempt.IsZero() && 2*len(round.answers) >= len(round.members)
-			return isDenied || round.maySwitch && round.holder == round.attempt.Initiator()
+			holder := round.findKeyHolder()
+			return holder == 0 && 2*len(round.answers) >= len(round.members) || holder != 0 && round.answers[holder].KeyOwner.Initiator() == holder
 		})
-	}
-	return round
-}
-
-// startPings sends ping until each member has answered or ctx ends.
-func (c *Centre) startPings(ctx context.Context, stations *fleet.Fleet, members []fleet.StationID, ping feed.Call) *pingRound {
-	round := &pingRound{
-		stations: stations, startedAt: time.Now(), members: members,
-		results: make(chan pingResult, len(members)), answers: map[fleet.StationID]error{}, samples: map[fleet.StationID]clockSample{},
-	}
-	ping.Operation = feed.OperationPing
-	for _, member := range round.members {
-		go func() {
-			reply, err := c.callStation(ctx, pingTimeout, ping, member)
-			if !errors.Is(err, errNoAnswer) {
-				round.results <- pingResult{member, reply, err, time.Now()}
-			}
-		}()
 	}
 	return round
 }
@@ -108,71 +70,57 @@ func (c *Centre) rankInitiators(call *feed.Call) []fleet.StationID {
 	return ranked
 }
 
-// collectAnswers returns once isEnough, every member has answered, or timeout has passed since the start.
+// collectAnswers returns once isEnough, the call has ended, or timeout has passed since the start.
 func (r *pingRound) collectAnswers(timeout time.Duration, isEnough func() bool) {
 	expiry := time.After(time.Until(r.startedAt.Add(timeout)))
-	for isExpired := false; len(r.results) > 0 || !isExpired && !isEnough() && len(r.answers) < len(r.members); {
+	for isExpired := false; len(r.replies) > 0 || !isExpired && !isEnough() && r.replies != nil; {
 		select {
-		case result := <-r.results:
-			r.addResult(result)
+		case reply, isOpen := <-r.replies:
+			if !isOpen {
+				r.replies = nil
+			} else if reply.IsAvailable || reply.Refusal != nil {
+				r.answers[reply.from] = reply.Reply
+			}
 		case <-expiry:
 			isExpired = true
 		}
 	}
 }
 
-func (r *pingRound) addResult(result pingResult) {
-	r.answers[result.member] = result.refusal
-	reply := result.reply
-	if reply != nil && !reply.AnsweredAt.IsZero() {
-		r.samples[result.member] = clockSample{reply.AnsweredAt, result.receivedAt}
-	}
-	if reply != nil && reply.MayLackAttempts {
-		r.incomplete = append(r.incomplete, result.member)
-	}
-	if reply != nil {
-		r.addedMembers = append(r.addedMembers, reply.AddedMembers...)
-		r.mayLackMembers = r.mayLackMembers || len(reply.AddedMembers) == protocol.MaxMembers
-	}
-	if reply == nil || reply.Attempt.IsZero() {
-		return
-	}
-	r.namedAttempts = append(r.namedAttempts, reply.Attempt)
-	// Only the initiator can compare the whole request.
-	isInitiator := reply.Attempt == r.attempt && result.member == r.attempt.Initiator()
-	if r.attempt.IsZero() || reply.MaySwitch && !r.maySwitch || isInitiator {
-		r.attempt, r.holder, r.maySwitch = reply.Attempt, result.member, reply.MaySwitch
-	}
-}
-
-func (r *pingRound) hasAnswered(member fleet.StationID) bool {
-	_, hasAnswered := r.answers[member]
-	return hasAnswered
-}
+func (r *pingRound) hasAnswered(member fleet.StationID) bool { return r.answers[member] != nil }
 
 func (r *pingRound) isAvailable(member fleet.StationID) bool {
-	return r.hasAnswered(member) && r.answers[member] == nil
+	return r.hasAnswered(member) && r.answers[member].IsAvailable
 }
 
-// isIntact reports whether the answer of member counts in a quorum.
-func (r *pingRound) isIntact(member fleet.StationID) bool {
-	return r.isAvailable(member) && !slices.Contains(r.incomplete, member)
+// findKeyHolder returns a member that holds a decision of the key, or zero. It prefers an initiator, which has the whole request.
+func (r *pingRound) findKeyHolder() (holder fleet.StationID) {
+	for _, member := range slices.Backward(r.members) {
+		switch {
+		case !r.isAvailable(member) || r.answers[member].KeyOwner.IsZero():
+		case r.answers[member].KeyOwner.Initiator() == member:
+			return member
+		default:
+			holder = member
+		}
+	}
+	return holder
 }
 
 // waitForInitiator returns the holder of the key's decision, or else the first member that can take the call.
 func (r *pingRound) waitForInitiator() (*fleet.Station, error) {
-	if !r.attempt.IsZero() {
-		return r.stations.FindByID(r.holder), nil
+	if holder := r.findKeyHolder(); holder != 0 {
+		return r.stations.FindByID(holder), nil
 	}
 	r.collectAnswers(preferenceTimeout, func() bool { return r.hasAnswered(r.members[0]) })
 	r.collectAnswers(pingTimeout, func() bool { return slices.ContainsFunc(r.members, r.isAvailable) })
 	if index := slices.IndexFunc(r.members, r.isAvailable); index >= 0 {
-		return r.stations.FindByID(r.members[index]), nil
+		return r.stations.FindByID(cmp.Or(r.findKeyHolder(), r.members[index])), nil
 	}
 	var names []string
 	for _, member := range r.members {
 		if r.hasAnswered(member) {
-			return nil, attributeRefusal(r.answers[member], r.stations.FindByID(member))
+			return nil, attributeRefusal(r.answers[member].Refusal, r.stations.FindByID(member))
 		}
 		names = append(names, r.stations.FindByID(member).Name)
 	}

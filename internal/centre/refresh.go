@@ -6,8 +6,11 @@ import (
 	"sync"
 	"time"
 
+	"github.com/pelham-grid/gonogo/internal/base/clock"
 	"github.com/pelham-grid/gonogo/internal/centre/database"
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
+	"github.com/pelham-grid/gonogo/internal/domain/fleet"
+	"github.com/pelham-grid/gonogo/internal/overlay/rpc"
 	"github.com/pelham-grid/gonogo/internal/station/feed"
 )
 
@@ -61,7 +64,7 @@ func (c *Centre) refreshDecision(ctx context.Context, id decision.ID, summary *d
 		return
 	}
 	peers := c.listPeers(id, summary)
-	reply, err := c.sendCall(ctx, refreshTimeout, feed.Call{Operation: feed.OperationGet, Decision: id}, peers, isNeverFinal)
+	reply, err := c.callStations(ctx, refreshTimeout, feed.Call{Operation: feed.OperationGet, Decision: id}, peers...)
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if last := c.refreshes[id]; last != nil {
@@ -73,15 +76,21 @@ func (c *Centre) refreshDecision(ctx context.Context, id decision.ID, summary *d
 
 // requestReports asks the members whose state isMissing to send their queued entries now. It does not wait for them.
 func (c *Centre) requestReports(summary *database.Summary, isMissing func(decision.MemberState) bool) {
-	var calls []feed.Envelope
+	var members []fleet.StationID
 	for index, state := range summary.States {
 		if isMissing(state) {
-			calls = append(calls, feed.Envelope{Peer: summary.Stations[index], Payload: feed.Encode(&feed.Call{Operation: feed.OperationGet, Decision: summary.ID}), IsUrgent: true})
+			members = append(members, summary.Stations[index])
 		}
 	}
-	if len(calls) > 0 && c.beginRefresh(summary.ID) {
-		c.SendMessages(calls)
+	if len(members) == 0 || !c.beginRefresh(summary.ID) {
+		return
 	}
+	body := (&feed.Call{Operation: feed.OperationGet, Decision: summary.ID}).Encode()
+	c.UseRPC(func(now clock.Now, endpoint *rpc.Endpoint) {
+		for _, member := range members {
+			endpoint.Notify(now, member, rpc.KindCentreCall, body, rpc.PriorityNormal)
+		}
+	})
 }
 
 // fetchLackingSpecs asks members for the specs that initiators have not reported, as when one has lost its disk.

@@ -93,6 +93,6 @@ func (c *Centre) sendResolution(ctx context.Context, summary *database.Summary, 
 	if c.contacts.isSilent(member) {
 		return false
 	}
-	_, err := c.callStation(ctx, deliveryTimeout, feed.Call{Operation: feed.OperationResolve, Decision: summary.ID, Resolution: summary.Resolution}, member)
+	_, err := c.callStations(ctx, deliveryTimeout, feed.Call{Operation: feed.OperationResolve, Decision: summary.ID, Resolution: summary.Resolution}, member)
 	return decision.GetErrorCode(err) == decision.CodeNotFound
 }

@@ -7,7 +7,9 @@ import (
 
 // HandleEvent takes each of engine.Output.CentreEvents. It never blocks, and does not call the Node.
 func (c *Centre) HandleEvent(event rpc.Event) {
-	if event.Type == rpc.EventRequest {
+	if replies, isCall := event.Owner.(replyQueue); isCall {
+		replies.addEvent(&event)
+	} else if event.Type == rpc.EventRequest {
 		c.queueRequest(event)
 	}
 }

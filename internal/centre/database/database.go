@@ -28,7 +28,7 @@ import (
 )
 
 const (
-	formatVersion = 3
+	formatVersion = 4
 	lockName      = "LOCK"
 )
 
@@ -84,6 +84,8 @@ type header struct {
 	uptime   time.Duration
 	// unindexedBefore is where IndexMigratedSummaries continues, or zero.
 	unindexedBefore decision.ID
+	// format2Before is above the IDs of the summaries of format 2 that still lack their alarm history.
+	format2Before decision.ID
 }
 
 func (h *header) codeFields(c *codec.Coder) {
@@ -94,7 +96,9 @@ func (h *header) codeFields(c *codec.Coder) {
 	c.Time(&h.prunedBefore)
 	codec.Unsigned(c, &h.sequence, math.MaxUint64)
 	codec.Signed(c, &h.uptime)
-	c.Fixed(h.unindexedBefore[:])
+	if c.Fixed(h.unindexedBefore[:]); h.version > 3 {
+		c.Fixed(h.format2Before[:])
+	}
 }
 
 // Database is safe for concurrent use.
@@ -199,6 +203,9 @@ func (d *Database) prepareForWrites() (err error) {
 		err = d.migrateFormat2()
 	} else {
 		err = d.restoreOperations()
+	}
+	if err == nil && d.header.version == 3 {
+		err = d.migrateFormat3()
 	}
 	if err == nil {
 		err = d.tolerateDamage(d.backfillTagIndex())

@@ -1,7 +1,6 @@
 package database
 
 import (
-	"bytes"
 	"encoding/binary"
 	"errors"
 	"maps"
@@ -29,7 +28,7 @@ func (d *Database) migrateFormat2() error {
 		return err
 	}
 	days, next := slices.Compact(slices.Sorted(slices.Values(append(summaryDays, alarmDays...)))), d.header
-	next.version, next.unindexedBefore = formatVersion, decision.ID(bytes.Repeat([]byte{0xff}, len(decision.ID{})))
+	next.version, next.unindexedBefore = 3, highestID
 	return d.writeBatchWithHeader(&next, func(batch *pebble.Batch) error {
 		for index, day := range days {
 			ageDays := max(len(days)-1-index-2, 0)
@@ -100,8 +99,11 @@ func (d *Database) IndexMigratedSummaries(now time.Time) (isComplete bool, err e
 	next.unindexedBefore = span.From
 	err = d.writeBatchWithHeader(&next, func(batch *pebble.Batch) error {
 		for _, summary := range summaries {
-			if summary.Spec != nil {
-				addTagKeys(batch, summary.Spec)
+			if err := d.addMigratedTagKeys(batch, summary); err != nil {
+				return err
+			}
+			if decision.CompareIDs(summary.ID, next.format2Before) >= 0 {
+				continue
 			}
 			for _, prefix := range listIndexPrefixes(summary) {
 				_ = batch.Set(makeKey([]byte(prefix), summary.ID), nil, nil)

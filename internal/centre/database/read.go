@@ -90,7 +90,7 @@ func (d *Database) FindSummary(id decision.ID) (*Summary, error) {
 	if isFound, err := d.readValue(makeSummaryKey(id), summary); !isFound || err != nil {
 		return nil, err
 	}
-	return summary, nil
+	return summary, d.linkUpgradedRetry(summary)
 }
 
 // listByPrefix returns the summaries that load gives for the keys of prefix and an ID in span.

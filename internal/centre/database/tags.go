@@ -10,8 +10,8 @@ import (
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
 )
 
-// maxBackfilledDecisions is about a day's, and takes a few seconds to read. Older summaries from before the tag
-// index enter it only if they have an open alarm. The others are still found by their ID in retry_of.
+// maxBackfilledDecisions is about a day's, and takes a few seconds to read. Older summaries of an earlier format
+// enter the tag index at the start only if they have an open alarm, and otherwise with IndexMigratedSummaries.
 const maxBackfilledDecisions = 1 << 20
 
 func makeTagDayPrefix(day int64) []byte {
@@ -19,13 +19,18 @@ func makeTagDayPrefix(day int64) []byte {
 }
 
 func addTagKeys(batch *pebble.Batch, spec *decision.Spec) {
-	for _, tag := range spec.ListTags() {
+	tags := []decision.Tag{decision.Tag(spec.GetActionID())}
+	if spec.KeyScope == decision.KeyScopeCentres {
+		tags = append(tags, spec.GetOwnTag())
+	}
+	for _, tag := range tags {
 		prefix := append(makeTagDayPrefix(spec.ID.CreatedAt().UnixMilli()/dayMilliseconds), tag[:]...)
 		_ = batch.Set(makeKey(prefix, spec.ID), nil, nil)
 	}
 }
 
-// ListTagged returns the decisions with tag among their Spec.ListTags, oldest first. It seeks twice for each day of history.
+// ListTagged returns, oldest first, the attempts of the action whose ID is tag, or the centres' decisions whose own tag it is.
+// It seeks twice for each day of history.
 func (d *Database) ListTagged(tag decision.Tag) (summaries []*Summary, err error) {
 	err = d.useIterator(func(iterator *pebble.Iterator) error {
 		iterator.SetBounds([]byte{tagPrefix}, findUpperBound([]byte{tagPrefix}))
@@ -49,17 +54,17 @@ func (d *Database) ListTagged(tag decision.Tag) (summaries []*Summary, err error
 	return summaries, err
 }
 
-// backfillTagIndex runs once for each database, in one atomic write.
+// backfillTagIndex runs once after a migration, in one atomic write.
 func (d *Database) backfillTagIndex() error {
 	if isBuilt, err := d.readValue([]byte{tagIndexKey}, &header{}); isBuilt || err != nil {
 		return err
 	}
 	return d.writeBatch(func(batch *pebble.Batch) error {
 		addSummary := func(summary *Summary, err error) error {
-			if err == nil && summary != nil && summary.Spec != nil {
-				addTagKeys(batch, summary.Spec)
+			if err != nil || summary == nil {
+				return err
 			}
-			return err
+			return d.addMigratedTagKeys(batch, summary)
 		}
 		visitedCount := 0
 		visitSummary := func(key, value []byte) error {

@@ -1,8 +1,8 @@
 package api
 
 import (
+	"cmp"
 	"context"
-	"slices"
 
 	"github.com/pelham-grid/gonogo/client"
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
@@ -12,6 +12,11 @@ type actionInput struct {
 	ID string `path:"id"`
 }
 
+type cancelInput struct {
+	ID   string `path:"id"`
+	Body *client.CancelRequest
+}
+
 func (s *server) getActionState(ctx context.Context, input *actionInput) (*response[client.ActionState], error) {
 	id, err := parseID("id", input.ID)
 	if err != nil {
@@ -19,29 +24,52 @@ func (s *server) getActionState(ctx context.Context, input *actionInput) (*respo
 	}
 	ctx, cancel := context.WithTimeout(ctx, backendTimeout)
 	defer cancel()
-	attempt, err := s.Backend.FindSwitchingAttempt(ctx, id)
-	if attempt.IsZero() && err == nil {
-		attempt, err = s.findFailedAttempt(ctx, id)
-	}
-	state := client.ActionState{MaySwitch: !attempt.IsZero()}
-	if state.MaySwitch {
-		state.Attempt = attempt.String()
-	}
-	return &response[client.ActionState]{state}, err
+	status, err := s.Backend.ReadAction(ctx, id)
+	return &response[client.ActionState]{client.ActionState{
+		MaySwitch: status.MaySwitch, Attempt: formatOptionalID(status.Attempt), Cancellations: convertCancellations(status.Cancellations),
+	}}, err
 }
 
-// findFailedAttempt returns an attempt of the action of id in which a member may have taken execute, unless an operator has checked the equipment.
-// Its report of failed permits a retry, but some of its devices may have moved, or have arrived after the report.
-func (s *server) findFailedAttempt(ctx context.Context, id decision.ID) (decision.ID, error) {
-	attempts, err := s.Backend.ListActionAttempts(ctx, id)
-	// A test shares no equipment with the real attempts of its key.
-	if slices.ContainsFunc(attempts, func(view decision.View) bool { return view.Spec.ID == id && view.Spec.Test }) {
-		return decision.ID{}, nil
+func (s *server) cancelDecision(ctx context.Context, input *cancelInput) (*response[client.Decision], error) {
+	body := cmp.Or(input.Body, &client.CancelRequest{})
+	var result decision.CancelResult
+	cancelled, err := s.updateDecision(ctx, input.ID, func(ctx context.Context, id decision.ID) (view decision.View, err error) {
+		view, result, err = s.Backend.Cancel(ctx, id, body.Note, getCallerName(ctx))
+		return view, err
+	})
+	if err == nil {
+		cancelled.Body.CancellationID, cancelled.Body.Complete = result.ID.String(), &result.IsComplete
+		cancelled.Body.ConfirmedBy = s.getCurrentNames().formatStations(result.ConfirmedBy)
 	}
-	for _, view := range attempts {
-		if len(view.FailedBy) > len(view.MissedBy) && view.Resolution == nil && !view.Spec.Test {
-			return view.Spec.ID, nil
+	return cancelled, err
+}
+
+// parseAfterCancellations returns the IDs of the request field after_cancellations.
+func parseAfterCancellations(request *client.OpenRequest) (ids []decision.CancellationID, err error) {
+	if len(request.AfterCancellations) > 0 && request.RetryOf == "" {
+		return nil, decision.NewError(decision.CodeInvalid, "after_cancellations", "only a request with retry_of can override a cancellation")
+	}
+	for _, text := range request.AfterCancellations {
+		id, err := decision.ParseCancellationID(text)
+		if err != nil {
+			return nil, decision.NewError(decision.CodeInvalid, "after_cancellations", "%.200v", err)
 		}
+		ids = append(ids, id)
 	}
-	return decision.ID{}, err
+	return ids, nil
+}
+
+func convertCancellations(cancellations []decision.ActionCancellation) (converted []client.Cancellation) {
+	for _, cancellation := range cancellations {
+		converted = append(converted, client.Cancellation{ID: cancellation.ID.String(), CancelledBy: cancellation.Caller, CancelledAt: cancellation.At, Note: cancellation.Note})
+	}
+	return converted
+}
+
+// formatOptionalID returns the empty string for the zero ID.
+func formatOptionalID(id decision.ID) string {
+	if id.IsZero() {
+		return ""
+	}
+	return id.String()
 }

@@ -1,6 +1,8 @@
 package api_test
 
 import (
+	"errors"
+	"strings"
 	"testing"
 	"time"
 
@@ -8,47 +10,46 @@ import (
 
 	"github.com/pelham-grid/gonogo/client"
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
-	"github.com/pelham-grid/gonogo/internal/domain/protocol"
 	"github.com/pelham-grid/gonogo/internal/server/api/apitest"
 )
 
-// newFailedView returns a GO at which every member has reported failed.
-func newFailedView(t *testing.T, serial uint16, edit func(*decision.Record)) decision.View {
-	record := decision.Record{
-		Spec: apitest.NewView(time.Now(), serial, decision.StatusGo).Spec, Durable: protocol.Durable{Outcome: protocol.OutcomeGo},
-		Group: protocol.GroupAllGo, Confirmation: decision.ConfirmationFailed,
+func TestCancellationIsNamedInItsResponseAndInTheActionState(t *testing.T) {
+	station, view := apitest.Start(t), apitest.NewView(time.Now(), 1, decision.StatusPending)
+	station.Store(view)
+	id := view.Spec.ID.String()
+	for isCutOff, confirmedBy := range map[bool][]string{false: {"north", "east", "west"}, true: {"north"}} {
+		station.Update(func(script *apitest.Script) { script.IsCutOff = isCutOff })
+		cancelled, err := station.Client.Cancel(t.Context(), id, "crew")
+		require.NoError(t, err)
+		require.Equal(t, []any{apitest.CancellationID.String(), new(!isCutOff), confirmedBy}, []any{cancelled.CancellationID, cancelled.Complete, cancelled.ConfirmedBy})
 	}
-	record.Failed = protocol.AllMembers(len(record.Spec.Members))
-	edit(&record)
-	view := decision.NewView(&record, 1)
-	require.False(t, view.MaySwitch(), "the attempt forbids a retry")
-	return view
+	shown, err := station.Client.Get(t.Context(), id, 0)
+	require.NoError(t, err)
+	require.Nil(t, shown.Complete, "complete outside the response to a cancellation")
+	state, err := station.Client.GetActionState(t.Context(), id)
+	require.NoError(t, err)
+	require.Equal(t, client.ActionState{Cancellations: []client.Cancellation{{ID: apitest.CancellationID.String(), CancelledBy: shown.CancelledBy, Note: "crew"}}}, state)
 }
 
-func TestAttemptThatFailedEverywhereMayHaveMovedEquipment(t *testing.T) {
-	for name, test := range map[string]struct {
-		edit     func(*decision.Record)
-		expected bool
-	}{
-		"took execute":   {func(*decision.Record) {}, true},
-		"missed execute": {func(record *decision.Record) { record.Missed = record.Failed }, false},
-		"resolved":       {func(record *decision.Record) { record.Resolution = &decision.Resolution{Failed: record.Failed} }, false},
+func TestAfterCancellationsIsValidatedAndReachesTheBackend(t *testing.T) {
+	station, previous, id := apitest.Start(t), decision.ID{1}.String(), apitest.CancellationID.String()
+	for expected, request := range map[string]client.OpenRequest{
+		"only a request with retry_of": {AfterCancellations: []string{id}},
+		"base-32 characters":           {RetryOf: previous, AfterCancellations: []string{id, previous}},
+		"array length <= 16":           {RetryOf: previous, AfterCancellations: strings.Fields(strings.Repeat(id+" ", 17))},
 	} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			station, failed, retry := apitest.Start(t), newFailedView(t, 1, test.edit), apitest.NewView(time.Now(), 2, decision.StatusNoGo)
-			retry.Spec.RetryOf = failed.Spec.ID
-			station.Store(failed)
-			station.Store(retry)
-			expected := client.ActionState{MaySwitch: test.expected}
-			if test.expected {
-				expected.Attempt = failed.Spec.ID.String()
-			}
-			for _, id := range []decision.ID{failed.Spec.ID, retry.Spec.ID} {
-				state, err := station.Client.GetActionState(t.Context(), id.String())
-				require.NoError(t, err)
-				require.Equal(t, expected, state, "action state")
-			}
-		})
+		request.Members, request.Action = []string{"east"}, "a"
+		_, err := station.Client.Open(t.Context(), request)
+		require.ErrorContains(t, err, "invalid: after_cancellations: ")
+		require.ErrorContains(t, err, expected)
 	}
+	conflict := &decision.Error{Code: decision.CodeConflict, Attempt: decision.ID{1}, Cancellations: []decision.ActionCancellation{{Caller: "crew", Note: "on the line"}}}
+	station.Update(func(script *apitest.Script) { script.Err = conflict })
+	_, err := station.Client.Open(t.Context(), client.OpenRequest{Members: []string{"east"}, Action: "a", RetryOf: previous, AfterCancellations: []string{strings.ToUpper(id)}})
+	refusal, _ := errors.AsType[*client.Error](err)
+	require.Equal(t, &client.Error{Code: client.CodeConflict, Attempt: previous, Cancellations: []client.Cancellation{{ID: "c00000000", CancelledBy: "crew", Note: "on the line"}}}, refusal)
+	station.Update(func(script *apitest.Script) {
+		require.Len(t, script.Requests, 1)
+		require.Equal(t, []decision.CancellationID{apitest.CancellationID}, script.Requests[0].AfterCancellations)
+	})
 }

@@ -16,20 +16,18 @@ import (
 )
 
 // Backend is the station behind the API. Its methods are called concurrently and return when ctx ends.
-// A *decision.Error means that the request had no effect, unless its code is decision.CodeTimeout.
+// A *decision.Error means that the request had no effect, unless its code is decision.CodeTimeout or it is from Cancel.
 // Any other error, including ctx.Err(), tells the client that a write may still take effect.
 type Backend interface {
 	// Open, Vote, Cancel and ReportResult return the decision once the change is on disk. isRepeat means
 	// that an earlier request with the same idempotency key opened it.
 	Open(ctx context.Context, request decision.Request) (view decision.View, isRepeat bool, err error)
 	Vote(ctx context.Context, id decision.ID, vote protocol.Vote, note string) (decision.View, error)
-	Cancel(ctx context.Context, id decision.ID, note, caller string) (decision.View, error)
+	Cancel(ctx context.Context, id decision.ID, note, caller string) (decision.View, decision.CancelResult, error)
 	ReportResult(ctx context.Context, id decision.ID, result decision.Result) (decision.View, error)
 	Get(ctx context.Context, id decision.ID) (decision.View, error)
-	// FindSwitchingAttempt returns an attempt of the decision's action, possibly id itself, that has switched equipment or still may, or zero.
-	FindSwitchingAttempt(ctx context.Context, id decision.ID) (decision.ID, error)
-	// ListActionAttempts returns the attempts of the decision's action that this node holds, id included.
-	ListActionAttempts(ctx context.Context, id decision.ID) ([]decision.View, error)
+	// ReadAction says whether any attempt of the decision's action, possibly id itself, has switched equipment or still may.
+	ReadAction(ctx context.Context, id decision.ID) (decision.ActionStatus, error)
 	// List returns Engine.Describe of the first limit stored records with IDs at or above from, in
 	// order. If isDescending, it takes the IDs below from, or all if from is zero, highest first. It
 	// returns fewer only at the end of the store. limit is at most 256. With an error it may return the views that precede it.

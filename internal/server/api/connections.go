@@ -8,7 +8,6 @@ import (
 	"net/http"
 	"sync"
 	"syscall"
-	"time"
 )
 
 type connectionKey struct{}
@@ -28,8 +27,6 @@ type trackedConnection struct {
 	net.Conn
 	table       *connectionTable
 	idleElement *list.Element
-	// requestArrivalAt is that of the request in progress, or zero without NewArrivalListener.
-	requestArrivalAt time.Time
 }
 
 // addConnection is an http.Server.ConnContext.
@@ -48,9 +45,6 @@ func (t *connectionTable) addConnection(ctx context.Context, connection net.Conn
 
 // handleStateChange is an http.Server.ConnState.
 func (t *connectionTable) handleStateChange(connection net.Conn, state http.ConnState) {
-	if socket, hasArrivals := getSocket(connection).(*arrivalConnection); hasArrivals && state == http.StateIdle {
-		socket.markIdle()
-	}
 	if state == http.StateClosed || state == http.StateHijacked {
 		t.mutex.Lock()
 		defer t.mutex.Unlock()
@@ -103,9 +97,6 @@ func findRawSocket(ctx context.Context) (raw syscall.RawConn) {
 func trackConnectionUse(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		if connection := findConnection(request.Context()); connection != nil && !publicPaths[request.URL.Path] {
-			if socket, hasArrivals := getSocket(connection.Conn).(*arrivalConnection); hasArrivals {
-				connection.requestArrivalAt = socket.getRequestArrival() // A wait for the body does not move it.
-			}
 			connection.setInUse(true)
 			defer connection.setInUse(false)
 		}

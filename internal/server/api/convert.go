@@ -58,10 +58,8 @@ func (n stationNames) convertView(view *decision.View) client.Decision {
 	if spec.CutoffSpan > 0 {
 		result.ExecutionMode = client.ExecutionEarliest
 	}
-	result.ActionID = spec.GetActionTag().String()
-	if !spec.RetryOf.IsZero() {
-		result.RetryOf = spec.RetryOf.String()
-	}
+	result.ActionID = spec.FormatActionID()
+	result.RetryOf = formatOptionalID(spec.RetryOf)
 	return result
 }
 
@@ -76,7 +74,7 @@ func (n stationNames) convertEvent(event *decision.Event) client.Event {
 func (n stationNames) convertError(refusal *decision.Error) *client.Error {
 	result := &client.Error{
 		Code: client.ErrorCode(refusal.Code), Field: refusal.Field, Message: refusal.Message,
-		RetryAfter: client.Duration(refusal.RetryAfter),
+		RetryAfter: client.Duration(refusal.RetryAfter), Attempt: formatOptionalID(refusal.Attempt), Cancellations: convertCancellations(refusal.Cancellations),
 	}
 	for _, plan := range refusal.Alternatives {
 		result.Alternatives = append(result.Alternatives, n.convertPlan(plan))

@@ -1,7 +1,6 @@
 package api
 
 import (
-	"cmp"
 	"context"
 	"time"
 
@@ -18,8 +17,7 @@ const (
 )
 
 type openInput struct {
-	KeyUse string `header:"Gonogo-Key-Use" enum:"first,repeat" doc:"With first, the idempotency key is new, and every refusal comes at once. With repeat, busy too needs the members' answer that the key has no earlier decision."`
-	Age    string `header:"Gonogo-Request-Age" doc:"In a resend: the time since the first send, such as 1.5s. A cancellation in that time covers a retry."`
+	KeyUse string `header:"Gonogo-Key-Use" enum:"first,repeat" doc:"With first, the idempotency key is new, and every refusal comes at once. With repeat, an overloaded node answers timeout in place of busy, which says nothing of an earlier request."`
 	Body   client.OpenRequest
 }
 
@@ -30,11 +28,6 @@ type voteInput struct {
 	CheckedAt string `header:"Gonogo-Checked-At" doc:"With Gonogo-Recheck: process and uptime of /v1/clock before the check, separated by a space. A yes from before the controller's last return is saved, but approves nothing."`
 	ID        string `path:"id"`
 	Body      client.VoteRequest
-}
-
-type cancelInput struct {
-	ID   string `path:"id"`
-	Body *client.CancelRequest
 }
 
 type resultInput struct {
@@ -69,39 +62,18 @@ func (s *server) openDecision(ctx context.Context, input *openInput) (*response[
 	}
 	request := ConvertOpenRequest(input.Body)
 	request.OpenedBy, request.KeyUse = getCallerName(ctx), decision.KeyUse(input.KeyUse)
-	arrivedAt, err := dateRequest(ctx, input.Age)
-	if err != nil {
+	var err error
+	if request.AfterCancellations, err = parseAfterCancellations(&input.Body); err != nil {
 		return nil, err
-	}
-	open := s.Backend.Open
-	// Only the effect of a caller's retry depends on the time of its request.
-	if !request.RetryOf.IsZero() && request.IdempotencyKey != decision.FormatAutomaticRetryKey(request.RetryOf.String()) {
-		request.ArrivedAt, open = arrivedAt, s.openRetry
 	}
 	ctx, cancel := context.WithTimeout(ctx, backendTimeout)
 	defer cancel()
-	view, isRepeat, err := open(ctx, request)
-	opened, err := s.respondWithView(view, s.preferFailedAttempt(ctx, &request, err))
+	view, isRepeat, err := s.Backend.Open(ctx, request)
+	opened, err := s.respondWithView(view, err)
 	if err == nil {
 		opened.Body.Repeated = isRepeat
 	}
 	return opened, err
-}
-
-// preferFailedAttempt returns err, unless that says that nothing has switched and request retries an action with a findFailedAttempt.
-func (s *server) preferFailedAttempt(ctx context.Context, request *decision.Request, err error) error {
-	code := decision.GetErrorCode(err)
-	if request.RetryOf.IsZero() || request.Test || code != decision.CodeInvalid && code != decision.CodeInfeasible && code != decision.CodeBusy {
-		return err
-	}
-	switch failed, searchErr := s.findFailedAttempt(ctx, request.RetryOf); {
-	case !failed.IsZero():
-		return decision.NewError(decision.CodeConflict, "retry_of", "this request has opened nothing (%v), but decision %s is an attempt of the same action, and may have moved equipment", err, failed)
-	case searchErr != nil && decision.GetErrorCode(searchErr) != decision.CodeNotFound:
-		return decision.NewError(decision.CodeTimeout, "", "this request has opened nothing (%v), but the other attempts of its action cannot be read: %v", err, searchErr)
-	default:
-		return err
-	}
 }
 
 func (s *server) castVote(ctx context.Context, input *voteInput) (*response[client.Decision], error) {
@@ -112,13 +84,6 @@ func (s *server) castVote(ctx context.Context, input *voteInput) (*response[clie
 			}
 		}
 		return s.Backend.Vote(ctx, id, protocol.Vote(input.Body.Vote), input.Body.Note)
-	})
-}
-
-func (s *server) cancelDecision(ctx context.Context, input *cancelInput) (*response[client.Decision], error) {
-	body := cmp.Or(input.Body, &client.CancelRequest{})
-	return s.updateDecision(ctx, input.ID, func(ctx context.Context, id decision.ID) (decision.View, error) {
-		return s.Backend.Cancel(ctx, id, body.Note, getCallerName(ctx))
 	})
 }
 

@@ -94,7 +94,7 @@ func (s *server) registerOperations(router huma.API) {
 	})
 	register(s, router, s.cancelDecision, huma.Operation{
 		OperationID: cancelOperation, Method: http.MethodPost, Path: "/v1/decisions/{id}/cancel",
-		Summary: "Cancel a decision before its commit_at", Description: "Answers once the cancellation is on disk. No member then executes the decision, a repeat or an automatic retry. After commit_at it succeeds only if this station has not started the levels.",
+		Summary: "Cancel a decision's action", Description: "Answers once the cancellation is on disk. Only a retry that names it in after_cancellations can then switch, with the exception that the field complete describes. After commit_at it may be too_late. A call that fails still adds its cancellation.",
 	})
 	register(s, router, s.reportResult, huma.Operation{
 		OperationID: "result", Method: http.MethodPost, Path: "/v1/decisions/{id}/result",

@@ -57,7 +57,6 @@ type Config struct {
 type server struct {
 	Config
 	waiters, exports *semaphore.Weighted
-	unanswered       unansweredRetries
 }
 
 // NewServer returns a server with its handler, limits and timeouts set. The caller may set TLSConfig,

@@ -40,17 +40,3 @@ func isClosedByPeer(socket syscall.RawConn) bool {
 	})
 	return err != nil || polled.Revents != 0
 }
-
-// getLastArrival returns when the kernel last received data on socket, and whether the peer has closed it since.
-func getLastArrival(socket syscall.RawConn) (arrivalAt time.Time, isClosed bool) {
-	// The kernel counts in ticks, which can be late. Their error must not date a retry before a cancellation that it follows.
-	const tickTolerance = 50 * time.Millisecond
-	arrivalAt = time.Now()
-	_ = socket.Control(func(descriptor uintptr) { // A closed connection serves no further request.
-		if info, err := unix.GetsockoptTCPInfo(int(descriptor), unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
-			arrivalAt = arrivalAt.Add(-max(time.Duration(info.Last_data_recv)*time.Millisecond-tickTolerance, 0))
-			isClosed = info.State != unix.BPF_TCP_ESTABLISHED
-		}
-	})
-	return arrivalAt, isClosed
-}

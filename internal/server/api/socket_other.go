@@ -14,6 +14,3 @@ func setUserTimeout(syscall.RawConn, time.Duration) error { return nil }
 func isClosedByPeer(syscall.RawConn) bool { return false }
 
 func getConnectionLimit() int { return maxConnections }
-
-// getLastArrival returns the time of the read: TCP_INFO is specific to Linux.
-func getLastArrival(syscall.RawConn) (arrivalAt time.Time, isClosed bool) { return time.Now(), false }

@@ -46,7 +46,7 @@ func listenHTTP(config *Config, certificate *apiCertificate, apiConfig api.Confi
 	if s.listener, err = net.Listen("tcp", config.API.ListenAddress); err != nil {
 		return nil, &fieldError{field: "api.listen_address", cause: err}
 	}
-	if s.listener = api.NewArrivalListener(s.listener); certificate.served.Load() != nil {
+	if certificate.served.Load() != nil {
 		s.listener = tls.NewListener(s.listener, &tls.Config{
 			GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return certificate.served.Load(), nil },
 		})

@@ -1,6 +1,7 @@
 package feed
 
 import (
+	"cmp"
 	"math"
 	"time"
 	"unicode/utf8"
@@ -36,11 +37,12 @@ const (
 	boundSteps       = 1_000_000
 )
 
-// CodeSpec codes what a centre shows of the spec of the decision id.
+// CodeSpec codes what a centre shows of the spec of the decision id. It also decodes the specs of centre database formats 1 to 3.
+// A later version appends its fields to the extension.
 func CodeSpec(c *codec.Coder, spec *decision.Spec, id decision.ID) {
-	isRetry := !spec.RetryOf.IsZero()
-	isEarliest, hasTagFields := spec.CutoffSpan != 0, spec.HasTagFields()
-	if c.Flags(&spec.Test, &isRetry, &isEarliest, &hasTagFields); isEarliest {
+	isRetry, isEarliest, hasScope := !spec.RetryOf.IsZero(), spec.CutoffSpan != 0, spec.KeyScope != decision.KeyScopeInitiator
+	isFormat4, hasExtension := true, !spec.Lineage.IsZero()
+	if c.Flags(&spec.Test, &isRetry, &isEarliest, &hasScope, &isFormat4, &hasExtension); isEarliest {
 		c.Milliseconds(&spec.CutoffSpan, decision.MaxDeadline)
 	}
 	codec.Unsigned(c, &spec.Rounds, protocol.MaxRounds)
@@ -52,16 +54,43 @@ func CodeSpec(c *codec.Coder, spec *decision.Spec, id decision.ID) {
 		c.Fixed(spec.RetryOf[:])
 		codeFraction(c, &spec.PriorBound, boundSteps)
 	}
-	if hasTagFields {
-		spec.CodeTagFields(c)
+	var inheritedTag decision.Tag
+	hasInheritedTag := false
+	if hasScope && !isFormat4 {
+		c.Flags(&hasScope, &hasInheritedTag)
+	}
+	if hasScope {
+		codec.Unsigned(c, &spec.KeyScope, uint64(decision.KeyScopeBoth))
+	}
+	if hasInheritedTag {
+		c.Fixed(inheritedTag[:])
 	}
 	codeStations(c, &spec.Members)
 	c.Text(&spec.Action, decision.MaxActionBytes)
+	if hasExtension {
+		c.Delimited(func(c *codec.Coder) {
+			hasLineage := !spec.Lineage.IsZero()
+			if c.Flags(&hasLineage); hasLineage {
+				spec.Lineage.Code(c)
+			}
+		})
+	}
 	if c.IsDecoding() {
 		spec.ID = id
 		_, hasInitiator := spec.FindMember(id.Initiator())
 		c.Require(spec.Rounds > 0 && hasInitiator && utf8.ValidString(spec.Action))
 	}
+	if !isFormat4 {
+		spec.UpgradeLineage(inferFormat3ActionTag(spec, inheritedTag), nil)
+	}
+}
+
+// inferFormat3ActionTag returns the action_id that spec had in a centre database before format 4. inheritedTag may be zero.
+func inferFormat3ActionTag(spec *decision.Spec, inheritedTag decision.Tag) decision.Tag {
+	if spec.RetryOf.IsZero() {
+		return spec.GetOwnTag()
+	}
+	return cmp.Or(inheritedTag, (&decision.Spec{ID: spec.RetryOf}).GetOwnTag())
 }
 
 func codeFraction(c *codec.Coder, fraction *float64, steps uint64) {

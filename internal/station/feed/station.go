@@ -10,41 +10,21 @@ import (
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
 	"github.com/pelham-grid/gonogo/internal/domain/fleet"
 	"github.com/pelham-grid/gonogo/internal/domain/protocol"
+	"github.com/pelham-grid/gonogo/internal/overlay/rpc"
 )
 
 // Host is the engine, as a Station sees it. Only Station.Advance calls it. After
 // decision.ErrPending, Station.RetryCalls must follow.
 type Host interface {
-	Open(now clock.Now, request decision.Request) (decision.ID, error)
+	// Open returns a comparable handle, which Station.CompleteOpen must get later.
+	Open(now clock.Now, request decision.Request) (handle any)
 	Plan(now clock.Now, request decision.Request) (decision.PlanTable, error)
-	// Cancel leaves the retries that were requested after identity.
-	Cancel(now clock.Now, id decision.ID, note, caller string, identity decision.Cancellation) error
-	// LearnCancellation saves that the action of spec, a NO-GO, was cancelled. It must be repeated until isSaved.
-	LearnCancellation(now clock.Now, spec *decision.Spec, identity decision.Cancellation) (isSaved bool, err error)
-	// GetCorrectedTime returns now.Wall without the error that the peers prove. isConfirmed means that they agree with now.Wall.
-	GetCorrectedTime(now clock.Now) (corrected time.Time, isConfirmed bool)
-	// HasCancelledAlone reports whether a recent Cancel ended id before its commit_at, and knew of every member's YES.
-	HasCancelledAlone(id decision.ID) bool
 	Resolve(now clock.Now, id decision.ID, resolution *decision.Resolution) error
 	Get(now clock.Now, id decision.ID) (decision.View, error)
 	IsSaved(id decision.ID) bool
-	// WasJustOpened reports whether the last call of Open created the decision.
-	WasJustOpened(id decision.ID) bool
-	// FindKeyOwner returns the decision, other than a duplicate, that the station holds for the key with the given
-	// Spec.ListOwnTags, or zero. maySwitch is false if that is NO-GO for the whole group. With zero it means that the
-	// station holds a retry of such a decision.
+	// FindKeyOwner returns a decision, other than a duplicate, that the station holds under one of tags, or zero.
+	// maySwitch is false if that is NO-GO for the whole group.
 	FindKeyOwner(tags []decision.Tag) (id decision.ID, maySwitch bool, err error)
-	// FindLocalSwitchingAttempt returns an attempt of the action of spec, a NO-GO, that has switched or still may, or zero.
-	// Unless isHeld, that attempt leaves the station out, and its outcome is unknown here. spec itself stands for a retry that is being opened.
-	FindLocalSwitchingAttempt(spec *decision.Spec) (id decision.ID, isHeld bool, err error)
-	// ListAddedMembers returns the stations outside spec that a known attempt of its action includes, in order of ID.
-	ListAddedMembers(spec *decision.Spec) ([]fleet.StationID, error)
-	// DenyRetries withdraws the station from each retry of the action of spec that a station outside responders has opened, and that has yet to arrive.
-	DenyRetries(now clock.Now, spec *decision.Spec, responders []fleet.StationID)
-	// LogActionAnswer makes the station refuse each retry of the action of spec that a caller has requested, and that it has yet to open.
-	LogActionAnswer(now clock.Now, spec *decision.Spec)
-	// MayLackAttempts reports whether a known disk loss may have erased an attempt of the action of spec, or with nil any record.
-	MayLackAttempts(now clock.Now, spec *decision.Spec) bool
 	// LoadRecords returns the first limit stored records with IDs at or above from.
 	LoadRecords(from decision.ID, limit int) ([]decision.Record, error)
 	// GetHealth may leave Revision zero.
@@ -58,6 +38,7 @@ type Config struct {
 	// StartedAt is the start of the process, on the monotonic clock.
 	StartedAt time.Duration
 	Random    *rand.Rand
+	RPC       *rpc.Endpoint
 }
 
 // unfinished is a decision whose record will change again.
@@ -77,7 +58,7 @@ type Station struct {
 	fleet   *fleet.Fleet
 	timers  clock.Timers
 	senders []*sender
-	calls   callLog
+	calls   callQueues
 
 	unfinished  map[decision.ID]*unfinished
 	health      Health
@@ -85,14 +66,14 @@ type Station struct {
 	// isHealthStale means that health is from before the current fleet, or has never been read.
 	isHealthStale bool
 	isDraining    bool
-	// held has the calls that wait for a read of the disk.
-	unread, held []Envelope
-	output       []Envelope
+	unread        []Envelope
+	output        []Envelope
 }
 
 // NewStation returns a Station that reports to the centres of stations.
 func NewStation(now clock.Now, config Config, host Host, stations *fleet.Fleet) *Station {
-	s := &Station{config: config, host: host, unfinished: map[decision.ID]*unfinished{}, calls: newCallLog()}
+	s := &Station{config: config, host: host, unfinished: map[decision.ID]*unfinished{}}
+	s.calls = callQueues{openings: map[any]opening{}, unsaved: map[decision.ID][]rpc.Request{}}
 	s.healthTimer.Fire = s.pollHealth
 	s.SetFleet(now, stations)
 	return s
@@ -172,31 +153,17 @@ func (s *Station) Advance(now clock.Now) []Envelope {
 		case *NameRequest:
 			sender.isNameRequested, sender.isRetryDue = true, true
 			sender.wake(now)
-		case *Call:
-			firstReply := len(s.output)
-			if !s.serveCall(now, sender, message) && len(s.held) < maxUnreadMessages {
-				s.held = append(s.held, received)
-			}
-			for index := firstReply; index < len(s.output); index++ {
-				s.output[index].NeedsProbe = message.NeedsProbe
-			}
 		}
 	}
 	s.unread = nil
-	s.replyToAnswered(now)
+	s.advanceCalls(now)
 	s.timers.FireDue(now)
 	return s.output
 }
 
-// RetryCalls repeats, in the next Advance, the calls of Host that returned decision.ErrPending.
-func (s *Station) RetryCalls() {
-	s.unread, s.held = append(s.unread, s.held...), nil
-	s.calls.answered, s.calls.held = append(s.calls.answered, s.calls.held...), nil
-}
-
 // GetWakeAt returns when Advance has to be called next.
 func (s *Station) GetWakeAt(now clock.Now) time.Duration {
-	if len(s.unread)+len(s.calls.answered) > 0 {
+	if len(s.unread)+len(s.calls.unread)+len(s.calls.finished) > 0 {
 		return now.Mono
 	}
 	return s.timers.GetNext()

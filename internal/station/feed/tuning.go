@@ -19,8 +19,6 @@ const (
 	maxOutstandingReports = 32
 	// scanRecordCount bounds one read of the disk, and lets a scan pass an hour of a storm in 5 s.
 	scanRecordCount = 512
-	// maxRememberedCalls covers 300 calls a second for replyRetention.
-	maxRememberedCalls = 1 << 14
 	// maxUnreadMessages bounds the messages between two calls of Advance.
 	maxUnreadMessages = 1024
 )
@@ -75,8 +73,6 @@ const (
 	recentMargin = time.Minute
 	// maxUnfinishedAge is twice the time for which members keep asking each other.
 	maxUnfinishedAge = 48 * time.Hour
-	// CallLifetime is the age at which a call no longer opens a decision.
+	// CallLifetime is the age at which a call no longer opens a decision. It is well below rpc.ReplyRetention.
 	CallLifetime = 6 * time.Second
-	// replyRetention exceeds CallLifetime by more than any clock error with which a station opens decisions.
-	replyRetention = CallLifetime + 30*time.Second
 )

@@ -31,5 +31,5 @@ export function renderRetry() {
 // fetchCancellations must precede a retry, because the centre lets one override the cancellation that ended its predecessor.
 export const fetchCancellations = async (id) => (await sendRequest(`v1/decisions/${id}/action`, undefined, "may_switch")).cancellations ?? [];
 
-export const describeCancellations = (cancellations) => cancellations.map(({ id, cancelled_by, note }) =>
-  describe("span", { key: id, class: "line" }, `${cancelled_by || "An unnamed caller"}: ${note ? `“${note}”` : "no reason given"}`));
+export const describeCancellations = (cancellations) => cancellations.map(({ id, cancelled_by, cancelled_at, note }) =>
+  describe("span", { key: id, class: "line" }, `${cancelled_by || "An unnamed caller"}${cancelled_at ? ` at ${formatTime(cancelled_at)}` : ""}: ${note ? `“${note}”` : "no reason given"}`));

@@ -32,6 +32,9 @@ import (
 // Token is the API token of every Station.
 const Token = "test-token"
 
+// CancellationID is that of every cancellation.
+var CancellationID = decision.CancellationID{1, 2, 3, 4, 5}
+
 // Script is the state that a test controls.
 type Script struct {
 	// Err, if set, is returned by every write, and by Plan and List.
@@ -42,6 +45,8 @@ type Script struct {
 	OpenedStatus decision.Status
 	// IsRepeat is returned by Open.
 	IsRepeat bool
+	// IsCutOff makes a cancellation incomplete.
+	IsCutOff bool
 	Status   engine.Status
 	Plans    decision.PlanTable
 	Reports  []decision.MemberReport
@@ -201,11 +206,18 @@ func (s *Station) Vote(ctx context.Context, id decision.ID, vote protocol.Vote, 
 }
 
 // Cancel implements api.Backend.
-func (s *Station) Cancel(ctx context.Context, id decision.ID, note, caller string) (decision.View, error) {
-	return s.updateView(ctx, id, func(view *decision.View) {
+func (s *Station) Cancel(ctx context.Context, id decision.ID, note, caller string) (_ decision.View, result decision.CancelResult, _ error) {
+	view, err := s.updateView(ctx, id, func(view *decision.View) {
 		view.Status, view.Reason, view.Group = decision.StatusNoGo, decision.ReasonCancelled, protocol.GroupAllNoGo
 		view.Note, view.CancelledBy = note, caller
 	})
+	s.Update(func(script *Script) {
+		result = decision.CancelResult{ID: CancellationID, IsComplete: true, ConfirmedBy: view.Spec.Members}
+		if script.IsCutOff {
+			result.IsComplete, result.ConfirmedBy = false, []fleet.StationID{1}
+		}
+	})
+	return view, result, err
 }
 
 // ReportResult implements api.Backend.
@@ -253,26 +265,19 @@ func (s *Station) List(_ context.Context, from decision.ID, limit int, isDescend
 	return slices.Clone(s.views[index:min(index+limit, len(s.views))]), nil
 }
 
-// FindSwitchingAttempt implements api.Backend. It considers only the stored retries of id.
-func (s *Station) FindSwitchingAttempt(_ context.Context, id decision.ID) (decision.ID, error) {
+// ReadAction implements api.Backend. It considers only id and its stored retries.
+func (s *Station) ReadAction(_ context.Context, id decision.ID) (status decision.ActionStatus, _ error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	for index := range s.views {
-		if view := &s.views[index]; view.Spec.RetryOf == id && view.MaySwitch() {
-			return view.Spec.ID, nil
+	for _, view := range s.views {
+		if view.Spec.RetryOf == id && view.Group != protocol.GroupAllNoGo {
+			status.MaySwitch, status.Attempt = true, view.Spec.ID
+		}
+		if view.Spec.ID == id && view.CancelledBy != "" {
+			status.Cancellations = []decision.ActionCancellation{{ID: CancellationID, Caller: view.CancelledBy, Note: view.Note}}
 		}
 	}
-	return decision.ID{}, nil
-}
-
-// ListActionAttempts implements api.Backend. It considers only id, its predecessor and its retries.
-func (s *Station) ListActionAttempts(ctx context.Context, id decision.ID) ([]decision.View, error) {
-	own, _ := s.Get(ctx, id) // An unknown decision has no predecessor.
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	return slices.DeleteFunc(slices.Clone(s.views), func(view decision.View) bool {
-		return view.Spec.ID != id && view.Spec.ID != own.Spec.RetryOf && view.Spec.RetryOf != id
-	}), nil
+	return status, nil
 }
 
 // Inspect implements api.Backend, with a threshold of 7.

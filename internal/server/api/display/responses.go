@@ -7,6 +7,7 @@ import (
 	"reflect"
 	"slices"
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/pelham-grid/gonogo/client"
@@ -247,7 +248,7 @@ func formatAlarms(alarms client.AlarmCounts) string {
 
 // FormatError returns err's message, with what the caller can do about a refusal.
 func FormatError(err error) string {
-	message := err.Error()
+	message, advice := err.Error(), ""
 	if refusal, ok := errors.AsType[*client.Error](err); ok {
 		if refusal.RetryAfter > 0 {
 			message += "; retry after " + formatDuration(refusal.RetryAfter)
@@ -256,8 +257,8 @@ func FormatError(err error) string {
 			message += fmt.Sprintf("; nearest possible: --deadline %s --rounds %d (predicted GO %s)", plan.Deadline, plan.Rounds, FormatPercent(plan.PredictedGo))
 		}
 		for _, cancellation := range refusal.Cancellations {
-			message += fmt.Sprintf("; --after-cancellation %s overrides the one by %q with the note %q", cancellation.ID, cancellation.CancelledBy, cancellation.Note)
+			advice += Escape(fmt.Sprintf("  --after-cancellation %s overrides the one by %s: %q", cancellation.ID, cmp.Or(cancellation.CancelledBy, "an unnamed caller"), cancellation.Note)) + "\n"
 		}
 	}
-	return Escape(message)
+	return strings.TrimSuffix(Escape(message)+"\n"+advice, "\n")
 }
