@@ -94,7 +94,7 @@ func (e *Engine) updateCentres(now clock.Now) {
 		c.station.SetFleet(now, e.fleet)
 	default:
 		c.station = feed.NewStation(now, feed.Config{
-			Self: e.self.ID, MaxClockError: e.settings.MaxClockError, StartedAt: e.startedAt,
+			Self: e.self.ID, MaxClockError: e.settings.MaxClockError, StartedAt: e.startedAt, RPC: e.RPC(),
 			// A source of its own keeps the feed from changing any other random draw.
 			Random: rand.New(rand.NewPCG(uint64(e.self.ID), uint64(now.Wall.UnixNano()))),
 		}, centreHost{e}, e.fleet)

@@ -18,6 +18,8 @@ func (e *Engine) pollRPC(now clock.Now) {
 			e.handleSpecEvent(now, event)
 		case event.Kind == rpc.KindVetoNotice:
 			e.handleVetoNotice(now, event)
+		case event.Kind == rpc.KindCentreCall && e.centre.station != nil:
+			e.centre.station.HandleCall(event)
 		case e.self.IsCentre:
 			e.centre.events = append(e.centre.events, event)
 		case event.Type == rpc.EventRequest:
