@@ -53,8 +53,8 @@ func (e *Engine) reviewAction(now clock.Now, a *actionsync.Action) (pending erro
 			pending = err
 		} else {
 			for _, record := range stored.Records {
-				// The table gets a live decision's record after each sync.
-				if e.live[record.Spec.ID] == nil {
+				// The table gets the record of a live attempt after each sync.
+				if m := e.live[record.Spec.ID]; m == nil || m.action.Action != a {
 					stored.State.Merge(action.FromRecord(record, e.self.ID))
 				}
 			}

@@ -180,15 +180,25 @@ func (f *testFleet) buildRequest(members ...int) decision.Request {
 	return decision.Request{Members: f.world.GetStationNames(members), Action: "close Q1", Vote: protocol.VoteYes, Rounds: 10, Deadline: testDeadline, Timing: f.timing}
 }
 
-func (f *testFleet) tryOpen(initiator int, request decision.Request) (id decision.ID, err error) {
+// tryOpen returns once the decision has an ID, or the call has failed.
+func (f *testFleet) tryOpen(initiator int, request decision.Request) (decision.ID, error) {
 	f.t.Helper()
-	for {
-		f.callEngine(initiator, func(now clock.Now, e *engine.Engine) { id, err = e.Open(now, request) })
-		if !errors.Is(err, decision.ErrPending) {
-			return id, err
-		}
+	var call *engine.Call
+	f.callEngine(initiator, func(now clock.Now, e *engine.Engine) { call = e.Open(now, request) })
+	for call.ID.IsZero() && !call.IsDone {
 		f.advance(time.Millisecond)
 	}
+	return call.ID, call.Err
+}
+
+// runCall returns the call that start makes, once that has ended.
+func (f *testFleet) runCall(station int, start func(now clock.Now, e *engine.Engine) *engine.Call) (call *engine.Call) {
+	f.t.Helper()
+	f.callEngine(station, func(now clock.Now, e *engine.Engine) { call = start(now, e) })
+	for timeoutAt := f.Now() + time.Minute; !call.IsDone; f.advance(time.Millisecond) {
+		require.Less(f.t, f.Now(), timeoutAt, "the call has not ended")
+	}
+	return call
 }
 
 // open returns once the initiator has saved the decision.
@@ -215,7 +225,7 @@ func (f *testFleet) scheduleTraffic(duration, interval time.Duration, members ..
 	for at := f.Now(); interval > 0 && at < f.Now()+duration; at += interval {
 		f.Call(at, members[0], func(now clock.Now, e sim.Engine) {
 			if e != nil {
-				_, _ = e.Open(now, request) // A station under a fault may refuse.
+				e.Open(now, request) // A station under a fault may refuse.
 			}
 		})
 	}

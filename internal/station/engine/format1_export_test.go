@@ -7,9 +7,5 @@ import (
 
 // DigestFormat1Request returns the Record.RequestDigest that disk format 1 stored.
 func DigestFormat1Request(request *decision.Request, members []fleet.StationID) uint64 {
-	var stations []*fleet.Station
-	for _, id := range members {
-		stations = append(stations, &fleet.Station{ID: id})
-	}
-	return digestRequest(request, stations)
+	return digestRequest(request, members)
 }

@@ -3,6 +3,7 @@ package recovery_test
 import (
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -11,6 +12,7 @@ import (
 	"github.com/pelham-grid/gonogo/internal/base/clock"
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
 	"github.com/pelham-grid/gonogo/internal/domain/protocol"
+	"github.com/pelham-grid/gonogo/internal/station/engine"
 	"github.com/pelham-grid/gonogo/internal/station/recovery"
 )
 
@@ -22,7 +24,7 @@ func (p *process) tryAttempt(request decision.Request, members ...*process) (dec
 	for _, member := range members {
 		request.Members = append(request.Members, member.station.Name)
 	}
-	return finishCall(p, func(now clock.Now) (decision.ID, error) { return p.Open(now, request) })
+	return p.runOpen(request)
 }
 
 func (p *process) openAttempt(request decision.Request, members ...*process) decision.ID {
@@ -46,42 +48,6 @@ func (p *process) runVetoedAttempt(request decision.Request, members ...*process
 	return p.runAttempt(request, members...)
 }
 
-func (p *process) requireDuplicate(id, other decision.ID) {
-	p.network.t.Helper()
-	view := p.getView(id)
-	require.Equal(p.network.t, []any{decision.StatusNoGo, decision.ReasonDuplicate, other.String()}, []any{view.Status, view.Reason, view.Note}, "status, reason and note")
-}
-
-// editStoredSpecs changes the disks of idle stations.
-func (n *network) editStoredSpecs(edit func(*decision.Spec)) {
-	for _, p := range n.processes {
-		require.NoError(n.t, p.disk.ScanRecords(decision.ID{}, func(record decision.Record) bool {
-			edit(&record.Spec)
-			p.disk.WriteBatch(&decision.Batch{Records: []decision.Record{record}})
-			return true
-		}))
-	}
-}
-
-func TestSecondRetryOfAnAttemptNeverSwitches(t *testing.T) {
-	for name, first := range map[string]decision.Request{"no key": {}, "station key": {IdempotencyKey: "key"}, "centre key": centreRequest} {
-		t.Run(name, func(t *testing.T) {
-			n := startNetwork(t, 3)
-			a, b, shared := n.processes[0], n.processes[1], n.processes[2]
-			retry := decision.Request{RetryOf: a.runVetoedAttempt(first, b, shared)}
-			// The shared member is left out of the attempt between the first and the one that switches.
-			between := a.runVetoedAttempt(retry, b)
-			switched := a.runAttempt(decision.Request{RetryOf: between}, shared)
-			_, err := shared.tryAttempt(retry, b)
-			require.ErrorContains(t, err, "retry_of: decision "+switched.String()+" is an attempt of the same action")
-			// This station has no record of the attempt that switched.
-			b.requireRefusedRetry(retry.RetryOf, switched, shared)
-			b.requireRefusedRetry(between, switched, shared)
-			n.assertEventCounts(decision.EventExecute, 1, a, shared)
-		})
-	}
-}
-
 func TestExactlyOneOfSimultaneousAttemptsSwitches(t *testing.T) {
 	for gap := time.Duration(0); gap < 8*linkDelay; gap += 3 * time.Millisecond {
 		for _, isRetry := range []bool{false, true} {
@@ -97,120 +63,6 @@ func TestExactlyOneOfSimultaneousAttemptsSwitches(t *testing.T) {
 			}
 			n.runFor(decisionDeadline + settleTime)
 			n.assertEventCounts(decision.EventExecute, 1, n.processes...)
-		}
-	}
-}
-
-func TestRetryOfADuplicateAfterDiskLossNeverSwitches(t *testing.T) {
-	n := startNetwork(t, 24)
-	initiator, members := n.processes[1], n.processes[21:24]
-	keyed := decision.Request{IdempotencyKey: "key"}
-	first := initiator.runAttempt(keyed, members...)
-	initiator = initiator.restartOn(recovery.NewEmptyDisk())
-	// The members miss the whole catch-up, which would find the first decision.
-	for _, isDark := range []bool{true, false} {
-		for _, member := range members {
-			member.isDark = isDark
-		}
-		n.runFor(11 * time.Minute)
-	}
-	initiator.isDark = true
-	initiator.schedule(1200*time.Millisecond, func(clock.Now) { initiator.isDark = false })
-	_, err := initiator.tryAttempt(keyed, members...)
-	assertCode(t, err, decision.CodeTimeout)
-	// A day after the loss, the initiator opens without an answer.
-	n.wallOffset = 25 * time.Hour
-	n.runFor(time.Minute)
-	initiator.isDark = true
-	initiator.schedule(1200*time.Millisecond, func(clock.Now) { initiator.isDark = false })
-	repeat := initiator.openAttempt(keyed, members...)
-	n.runFor(3 * time.Second)
-	initiator.requireDuplicate(repeat, first)
-	require.Equal(t, first, initiator.openAttempt(keyed, members...), "next repeat")
-	n.runFor(3 * time.Second)
-	for _, p := range []*process{initiator, members[0]} {
-		_, err := p.tryAttempt(decision.Request{RetryOf: repeat, IdempotencyKey: "new key"}, members...)
-		require.ErrorContains(t, err, "decision "+first.String()+" is an attempt of the same action")
-	}
-}
-
-func TestCentreKeyHoldsAtEveryMember(t *testing.T) {
-	for name, storedScope := range map[string]decision.KeyScope{"current format": decision.KeyScopeCentres, "format 2": decision.KeyScopeBoth} {
-		t.Run(name, func(t *testing.T) {
-			n := startNetwork(t, 4)
-			added, initiator, member, shared := n.processes[0], n.processes[1], n.processes[2], n.processes[3]
-			first := initiator.runAttempt(centreRequest, member, shared)
-			n.editStoredSpecs(func(spec *decision.Spec) { spec.KeyScope = storedScope })
-			initiator.isStopped = true
-			require.Equal(t, first, member.openAttempt(centreRequest, initiator, shared), "repeat at another member")
-			_, err := member.tryAttempt(centreRequest, shared)
-			require.ErrorContains(t, err, "the key opened decision "+first.String())
-			added.requireDuplicate(added.runAttempt(centreRequest, shared), first)
-			n.assertEventCounts(decision.EventExecute, 1, member, shared)
-		})
-	}
-}
-
-func TestEqualKeysOfDifferentRequestsAtDifferentNodesAreDistinct(t *testing.T) {
-	n, keyed := startNetwork(t, 3), decision.Request{IdempotencyKey: centreRequest.IdempotencyKey}
-	runAttempts := func() []decision.ID {
-		a, b, shared := n.processes[0], n.processes[1], n.processes[2]
-		return []decision.ID{a.runAttempt(keyed, shared), b.runAttempt(keyed, shared), a.runAttempt(centreRequest, b, shared)}
-	}
-	first := runAttempts()
-	require.Equal(t, first, runAttempts(), "repeats")
-	n.assertEventCounts(decision.EventExecute, 3, n.processes[2])
-}
-
-func TestRetriesOfFormat2AreLinkedInBothDirections(t *testing.T) {
-	n := startNetwork(t, 3)
-	p := n.processes[0]
-	runChain := func(id decision.ID) decision.ID {
-		for range 3 {
-			id = p.runVetoedAttempt(decision.Request{RetryOf: id}, n.processes...)
-		}
-		return id
-	}
-	root := runChain(decision.ID{})
-	otherBranch := runChain(root)
-	switched := p.runAttempt(decision.Request{RetryOf: runChain(root)}, n.processes...)
-	n.editStoredSpecs(func(spec *decision.Spec) { spec.InheritedTag = decision.Tag{} })
-	_, err := p.tryAttempt(decision.Request{RetryOf: otherBranch}, n.processes...)
-	require.ErrorContains(t, err, switched.String())
-}
-
-func TestKeyOfARetryBelongsToItsAction(t *testing.T) {
-	n := startNetwork(t, 3)
-	a, b, shared := n.processes[0], n.processes[1], n.processes[2]
-	retry := centreRequest
-	retry.RetryOf = a.runVetoedAttempt(decision.Request{}, shared)
-	switched := b.runAttempt(centreRequest, shared)
-	a.runVetoedAttempt(retry, shared)
-	a.requireDuplicate(a.runAttempt(decision.Request{RetryOf: retry.RetryOf}, shared), switched)
-}
-
-func TestYesWaitsForTheProofOfAnUncertainAttempt(t *testing.T) {
-	for _, isProofReachable := range []bool{true, false} {
-		n := startNetwork(t, 4)
-		witness, shared, initiator := n.processes[1], n.processes[2], n.processes[3]
-		request := decision.Request{RetryOf: witness.runVetoedAttempt(decision.Request{}, shared, initiator)}
-		first := witness.runVetoedAttempt(request, shared)
-		// The member has voted YES, has never heard of the NO, and has stopped asking.
-		record, _, _ := shared.disk.FindRecord(first)
-		record.Vote, record.Group, record.Reports = protocol.VoteYes, protocol.GroupUncertain, nil
-		shared.disk.WriteBatch(&decision.Batch{Records: []decision.Record{record}})
-		witness.isDark, n.deadline = true, time.Minute
-		request.VoteTime = 20 * time.Second
-		second := initiator.openAttempt(request, shared)
-		n.runFor(3 * time.Second)
-		view := shared.getView(second)
-		require.Equal(t, []any{decision.StatusPending, protocol.VoteNone}, []any{view.Status, view.Vote}, "status and vote without the proof")
-		witness.isDark = !isProofReachable
-		n.runFor(n.deadline + settleTime)
-		if isProofReachable {
-			n.assertEventCounts(decision.EventExecute, 1, initiator, shared)
-		} else {
-			initiator.requireDuplicate(second, first)
 		}
 	}
 }
@@ -280,7 +132,8 @@ func TestMemberThatSwitchedRefusesARetryWithAFalseProof(t *testing.T) {
 			record.Outcome = protocol.OutcomeNoGo
 			initiator.disk.WriteBatch(&decision.Batch{Records: []decision.Record{record}})
 			n.runFor(time.Minute)
-			initiator.requireDuplicate(initiator.runAttempt(decision.Request{RetryOf: first}, member), first)
+			_, err := initiator.tryAttempt(decision.Request{RetryOf: first}, member)
+			require.ErrorContains(t, err, "attempt "+first.String()+" of this action has switched")
 		})
 	}
 }
@@ -301,22 +154,157 @@ func TestRepeatAfterDiskLossWithSlowClocksRecoversGo(t *testing.T) {
 	require.Equal(t, decision.StatusGo, initiator.getView(first).Status, "status")
 }
 
-func TestConflictingResultStopsARetryOfAnUnknownRetry(t *testing.T) {
-	for name, request := range map[string]decision.Request{"no key": {}, "centre key": centreRequest} {
+// startMembers returns memberCount stations, none of which relays for the others.
+func startMembers(t *testing.T, memberCount int) (*network, []*process) {
+	n := startNetwork(t, memberCount+1)
+	members := slices.DeleteFunc(slices.Clone(n.processes), func(p *process) bool { return p.getStatus().IsRelay })
+	return n, members[:memberCount]
+}
+
+// runFailedAttempt runs a decision in which every member has GO and reports that it failed.
+func (p *process) runFailedAttempt(members ...*process) decision.ID {
+	for _, member := range members {
+		member.result = decision.ResultFailed
+	}
+	id := p.runAttempt(decision.Request{}, members...)
+	require.Equal(p.network.t, len(members), len(p.getView(id).FailedBy), "members that failed")
+	for _, member := range members {
+		member.result, member.events = decision.ResultNone, nil
+	}
+	return id
+}
+
+func (p *process) reportConflictingSwitch(id decision.ID) {
+	p.network.t.Helper()
+	_, err := finishCall(p, func(now clock.Now) (bool, error) { return false, p.ReportResult(now, id, decision.ResultSwitched) })
+	assertCode(p.network.t, err, decision.CodeConflict)
+}
+
+func TestConflictingResultAfterCommitStopsTheLevelsOrRaisesAnAlarm(t *testing.T) {
+	// A left-out station tells the initiator, and levels go on while its message is in transit.
+	for name, test := range map[string]struct {
+		memberCount, informedIndex int
+		maxFurtherLevels           protocol.Level
+	}{"at a member": {3, 2, 1}, "at a left-out station": {2, 0, 4}} {
 		t.Run(name, func(t *testing.T) {
-			n := startNetwork(t, 3)
-			other, initiator, member := n.processes[0], n.processes[1], n.processes[2]
-			first := initiator.runVetoedAttempt(request, member)
-			second := initiator.runVetoedAttempt(decision.Request{RetryOf: first}, other)
-			member.isDark = true
-			_, err := finishCall(member, func(now clock.Now) (bool, error) {
-				return false, member.ReportResult(now, first, decision.ResultSwitched)
-			})
-			assertCode(t, err, decision.CodeConflict)
-			third := initiator.openAttempt(decision.Request{RetryOf: second}, member)
-			member.isDark = false
-			n.runFor(decisionDeadline)
-			initiator.requireDuplicate(third, first)
+			n, members := startMembers(t, 3)
+			outcomeCounts := map[decision.Status]int{}
+			for trial := range 12 {
+				first := members[0].runFailedAttempt(members...)
+				retry := members[0].openAttempt(decision.Request{RetryOf: first}, members[:test.memberCount]...)
+				var record decision.Record
+				for hasGo := trial%2 == 0; record.Level == 0 || hasGo && record.Outcome != protocol.OutcomeGo; {
+					n.runFor(diskDelay)
+					record, _, _ = members[0].disk.FindRecord(retry)
+					require.False(t, record.Outcome == protocol.OutcomeNoGo, "the retry has ended without GO")
+				}
+				members[2].reportConflictingSwitch(first)
+				n.runFor(decisionDeadline + settleTime)
+				view := members[test.informedIndex].getView(retry)
+				outcomeCounts[view.Status]++
+				if view.Status != decision.StatusGo {
+					require.Equal(t, []any{decision.ReasonDuplicate, first.String()}, []any{view.Reason, view.Note}, "reason and note")
+				} else if record.Threshold > record.Level+test.maxFurtherLevels || len(view.ConflictingResultBy) == 0 {
+					t.Errorf("GO with threshold %d after a conflicting result at level %d, and conflicting_result_by %v", record.Threshold, record.Level, view.ConflictingResultBy)
+				}
+			}
+			require.True(t, outcomeCounts[decision.StatusGo] > 0 && outcomeCounts[decision.StatusNoGo] > 0, "both outcomes occur")
 		})
 	}
+}
+
+func TestUnsavedConflictingResultStopsARetry(t *testing.T) {
+	_, members := startMembers(t, 2)
+	p := members[0]
+	first := p.runFailedAttempt(members...)
+	request := decision.Request{Action: "close Q1", Members: []string{members[1].station.Name}, Vote: protocol.VoteYes, Rounds: 10, RetryOf: first}
+	// The report and the retry are in one step.
+	call, err := finishCall(p, func(now clock.Now) (*engine.Call, error) {
+		if err := p.ReportResult(now, first, decision.ResultSwitched); decision.GetErrorCode(err) != decision.CodeConflict {
+			return nil, err
+		}
+		return p.Open(now, request), nil
+	})
+	require.NoError(t, err)
+	p.network.runFor(time.Second)
+	require.ErrorContains(t, call.Err, "attempt "+first.String()+" of this action has switched")
+}
+
+func TestOneOfTwoRetriesWithDisjointGroupsSwitches(t *testing.T) {
+	for gap := time.Duration(0); gap < 20*linkDelay; gap += 7 * time.Millisecond {
+		n, members := startMembers(t, 4)
+		request := decision.Request{Action: "close Q1", Rounds: 10, Deadline: decisionDeadline, RetryOf: members[0].runVetoedAttempt(decision.Request{}, members...)}
+		for _, group := range [][]*process{members[:2], members[2:]} {
+			request := request
+			request.Members = []string{group[1].station.Name}
+			group[0].schedule(0, func(now clock.Now) { group[0].Open(now, request) })
+			n.runFor(gap)
+		}
+		n.runFor(decisionDeadline + settleTime)
+		require.Equal(t, 1, members[0].countEvents(decision.EventExecute)+members[2].countEvents(decision.EventExecute), fmt.Sprint("retries that executed with a gap of ", gap))
+	}
+}
+
+// Groups are arbitrary, so most pairs of attempts share no member. One disk is lost in each run.
+func TestRandomRetriesWithChangedGroupsSwitchAtMostOnce(t *testing.T) {
+	const seedCount = 80
+	switchedCount := 0
+	for seed := range uint64(seedCount) {
+		n, random := startNetwork(t, 8), rand.New(rand.NewPCG(seed, 26))
+		running, hasLostDisk := slices.Clone(n.processes), false
+		ids := []decision.ID{running[1].runVetoedAttempt(decision.Request{}, running[1:4+random.IntN(4)]...)}
+		for range 30 {
+			index := random.IntN(len(running))
+			switch p := running[index]; random.IntN(10) {
+			case 0:
+				running[index] = p.restartOn(p.disk)
+			case 1:
+				if !hasLostDisk {
+					running[index], hasLostDisk = p.restartOn(recovery.NewEmptyDisk()), true
+				}
+			case 2:
+				partitionCount := 1 + random.IntN(2)
+				for _, p := range running {
+					p.partition = random.IntN(partitionCount)
+				}
+			default:
+				request := decision.Request{RetryOf: ids[random.IntN(len(ids))], Vote: []protocol.Vote{protocol.VoteYes, protocol.VoteNo}[random.IntN(2)]}
+				if id, err := p.tryAttempt(request, running[random.IntN(len(running))]); err == nil {
+					ids = append(ids, id)
+				}
+			}
+			n.runFor([]time.Duration{0, linkDelay, time.Second, decisionDeadline}[random.IntN(4)])
+		}
+		n.runFor(decisionDeadline + settleTime)
+		hasGo := map[decision.ID]bool{}
+		for _, p := range n.processes {
+			for _, event := range p.events {
+				if event.View.Status == decision.StatusGo {
+					hasGo[event.View.Spec.ID] = true
+				}
+			}
+		}
+		if len(hasGo) > 1 {
+			t.Errorf("seed %d: %d attempts have GO, expected at most 1", seed, len(hasGo))
+		}
+		switchedCount += len(hasGo)
+	}
+	if switchedCount < seedCount/2 {
+		t.Errorf("the action switched with %d of %d seeds, expected at least half", switchedCount, seedCount)
+	}
+}
+
+// A pause of the process makes the timeouts for the votes and for the check due at once.
+func TestUnclearedRetryWithMissingVotesEnds(t *testing.T) {
+	n, members := startMembers(t, 5)
+	first := members[0].runVetoedAttempt(decision.Request{}, members...)
+	n.deadline = time.Minute
+	retry := members[0].openAttempt(decision.Request{RetryOf: first}, members[1])
+	for _, p := range members[1:] {
+		p.isDark = true
+	}
+	n.runFor(time.Second)
+	n.mono += members[0].getView(retry).Spec.SettleAt - time.Second
+	n.runFor(n.deadline)
+	require.Equal(t, protocol.GroupAllNoGo, members[0].getView(retry).Group, "group")
 }

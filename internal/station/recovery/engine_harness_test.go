@@ -224,7 +224,17 @@ func (p *process) tryOpen(key, action string, members ...*process) (decision.ID,
 	for _, member := range members {
 		request.Members = append(request.Members, member.station.Name)
 	}
-	return finishCall(p, func(now clock.Now) (decision.ID, error) { return p.Open(now, request) })
+	return p.runOpen(request)
+}
+
+// runOpen returns once the decision has an ID, or the call has failed.
+func (p *process) runOpen(request decision.Request) (decision.ID, error) {
+	call := &engine.Call{Err: errors.New("the process has stopped")}
+	p.schedule(0, func(now clock.Now) { call = p.Open(now, request) })
+	for p.network.runFor(diskDelay); call.Err == nil && call.ID.IsZero(); {
+		p.network.runFor(diskDelay)
+	}
+	return call.ID, call.Err
 }
 
 func (p *process) openDecision(key string, members ...*process) decision.ID {

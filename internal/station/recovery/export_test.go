@@ -17,12 +17,20 @@ func NewEmptyDisk() *MemoryDisk {
 
 // CopyImage returns a block-level copy, which a station cannot tell from its own disk.
 func (d *testDisk) CopyImage() *MemoryDisk {
-	return &testDisk{records: maps.Clone(d.records), lostBefore: d.lostBefore, isLost: d.isLost}
+	return &testDisk{records: maps.Clone(d.records), actions: maps.Clone(d.actions), keys: maps.Clone(d.keys), lostBefore: d.lostBefore, isLost: d.isLost}
 }
 
 func (d *testDisk) WriteBatch(batch *decision.Batch) {
 	for _, record := range batch.Records {
-		d.records[record.Spec.ID] = record
+		if d.records[record.Spec.ID] = record; record.IdempotencyKey != "" {
+			d.keys[record.IdempotencyKey] = record.Spec.ID
+		}
+	}
+	for _, binding := range batch.Keys {
+		d.keys[binding.Key] = binding.ID
+	}
+	for _, saved := range batch.Actions {
+		d.actions[saved.ID] = saved.State
 	}
 	for _, update := range batch.Levels {
 		record := d.records[update.ID]

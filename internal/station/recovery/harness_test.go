@@ -15,6 +15,7 @@ import (
 	"github.com/pelham-grid/gonogo/internal/domain/fleet"
 	"github.com/pelham-grid/gonogo/internal/domain/protocol"
 	"github.com/pelham-grid/gonogo/internal/link/scheduler"
+	"github.com/pelham-grid/gonogo/internal/storage/store"
 )
 
 const (
@@ -37,13 +38,17 @@ var (
 // testDisk is a decision.Archive that holds synced writes only.
 type testDisk struct {
 	records    map[decision.ID]decision.Record
+	actions    map[decision.ActionID][]byte
+	keys       map[string]decision.ID
 	lostBefore time.Time
 	isLost     bool
 	// historyGap is nil unless the test covers the history check.
 	historyGap *decision.HistoryGap
 }
 
-func newTestDisk() *testDisk { return &testDisk{records: map[decision.ID]decision.Record{}} }
+func newTestDisk() *testDisk {
+	return &testDisk{records: map[decision.ID]decision.Record{}, actions: map[decision.ActionID][]byte{}, keys: map[string]decision.ID{}}
+}
 
 func (d *testDisk) FindRecord(id decision.ID) (decision.Record, bool, error) {
 	record, found := d.records[id]
@@ -51,17 +56,18 @@ func (d *testDisk) FindRecord(id decision.ID) (decision.Record, bool, error) {
 }
 
 func (d *testDisk) FindIdempotencyKey(key string) (decision.ID, bool, error) {
-	for id, record := range d.records {
-		if record.IdempotencyKey == key {
-			return id, true, nil
-		}
-	}
-	return decision.ID{}, false, nil
+	id, found := d.keys[key]
+	return id, found, nil
+}
+
+func (d *testDisk) FindAction(id decision.ActionID) ([]byte, []decision.ID, error) {
+	records, err := d.ListTagged(decision.Tag(id))
+	return d.actions[id], records, err
 }
 
 func (d *testDisk) ListTagged(tag decision.Tag) ([]decision.ID, error) {
 	return slices.DeleteFunc(slices.SortedFunc(maps.Keys(d.records), decision.CompareIDs), func(id decision.ID) bool {
-		return !slices.Contains(new(d.records[id].Spec).ListTags(), tag)
+		return !slices.Contains(store.ListIndexTags(new(d.records[id])), tag)
 	}), nil
 }
 
@@ -360,19 +366,6 @@ func (s *testStation) SendRequests(peer fleet.StationID, message []byte, answerB
 	s.transmitMessage(peer, message)
 }
 
-func (*testStation) LearnLiveCancellation(decision.ID, decision.Cancellation) bool { return false }
-
-func (*testStation) BoundRoundTrip([]fleet.StationID) time.Duration { return 0 }
-
-func (*testStation) CanJoin(*decision.Spec) bool { return false }
-
-func (*testStation) ListPossibleOwnTags(*decision.Spec) []decision.Tag { return nil }
-
-func (s *testStation) SendUrgent(peer fleet.StationID, message []byte) {
-	s.budget.Spend(s.cluster.getNow(), len(message))
-	s.transmitMessage(peer, message)
-}
-
 func (s *testStation) transmitMessage(peer fleet.StationID, message []byte) {
 	c := s.cluster
 	if len(message) > MaxMessageBytes {
@@ -455,19 +448,11 @@ func (s *testStation) isOnDisk(event *decision.Event) bool {
 	}
 }
 
-func (*testStation) ListLiveTagged(decision.Tag) []*decision.Record { return nil }
-
 func (s *testStation) RequestAge(fleet.StationID, decision.ID) {}
 
 func (s *testStation) EstimateCreationTime(now clock.Now, spec *decision.Spec) time.Duration {
 	return now.ToMono(spec.ID.CreatedAt())
 }
-
-func (*testStation) LogActionAnswer(clock.Now, *decision.Spec) {}
-
-func (*testStation) HasRetryDraft(*decision.Spec) bool { return false }
-
-func (*testStation) DenyRetries(clock.Now, *decision.Spec, []fleet.StationID) {}
 
 func (s *testStation) IsLive(id decision.ID) bool { return s.live[id] }
 

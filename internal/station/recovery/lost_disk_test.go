@@ -5,9 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/pelham-grid/gonogo/internal/base/clock"
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
-	"github.com/pelham-grid/gonogo/internal/domain/fleet"
 	"github.com/pelham-grid/gonogo/internal/domain/protocol"
 )
 
@@ -30,38 +28,6 @@ func (c *testCluster) saveKeyedDecision(level protocol.Level, members ...*testSt
 
 func (c *testCluster) newKeyedID(initiator *testStation) decision.ID {
 	return decision.NewID(c.getNow().Wall, initiator.id, decision.DeriveIDSuffix(testKey, [decision.IDRandomBytes]byte{}))
-}
-
-func (s *testStation) findRepeat(key string, members []fleet.StationID) (*decision.Record, error) {
-	id := decision.NewID(s.cluster.getNow().Wall, s.id, decision.DeriveIDSuffix(key, [decision.IDRandomBytes]byte{}))
-	draft := decision.Record{Spec: decision.Spec{ID: id, Members: members}, IdempotencyKey: key}
-	return repeatCall(s, func(now clock.Now) (*decision.Record, error) { return s.reconciler.FindRepeat(now, &draft) })
-}
-
-func (s *testStation) assertRepeat(key string, members []fleet.StationID, expected decision.ID) {
-	s.cluster.t.Helper()
-	var actual decision.ID
-	first, err := s.findRepeat(key, members)
-	if first != nil {
-		actual = first.Spec.ID
-	}
-	if err != nil || actual != expected {
-		s.cluster.t.Errorf("station %d: FindRepeat(%q) = %s, %v; expected %s", s.id, key, actual, err, expected)
-	}
-}
-
-func (s *testStation) assertDuplicates(id decision.ID, expected ...decision.ID) {
-	s.cluster.t.Helper()
-	conflicts, err := repeatCall(s, func(clock.Now) ([]*decision.Record, error) {
-		return s.reconciler.ListConflicts(&decision.Spec{ID: id})
-	})
-	var actual []decision.ID
-	for _, conflict := range conflicts {
-		actual = append(actual, conflict.Spec.ID)
-	}
-	if err != nil || !slices.Equal(actual, expected) {
-		s.cluster.t.Errorf("station %d: ListConflicts(%s) = %v, %v; expected %v", s.id, id, actual, err, expected)
-	}
 }
 
 func TestLostDiskFindsMembersAnywhereInTheFleet(t *testing.T) {
@@ -141,86 +107,6 @@ func TestSlowClockDoesNotTurnALostDecisionIntoNoGo(t *testing.T) {
 	c.runFor(alarmTime)
 	if view, err := s.getView(id); err != nil || view.Status != decision.StatusGo || view.Group != protocol.GroupAllGo {
 		t.Errorf("Get = %s with %s, error %v; expected go with all_go", view.Status, view.Group, err)
-	}
-}
-
-func TestRepeatedKeyReturnsTheLostDecision(t *testing.T) {
-	for name, age := range map[string]time.Duration{"live": 0, "finished": 30 * 24 * time.Hour} {
-		t.Run(name, func(t *testing.T) {
-			c := newTestCluster(t, 30, 1)
-			s, holder := c.stations[0], c.stations[29]
-			spec := c.saveKeyedDecision(k+1, append([]*testStation{s}, c.stations[25:]...)...)
-			s.assertRepeat(testKey, spec.Members, spec.ID)
-			holder.live[spec.ID] = age == 0
-			c.runFor(age)
-			for _, lost := range []*testStation{s, c.stations[25], c.stations[26]} {
-				lost.startOnLostDisk()
-			}
-			c.runFor(time.Second)
-			s.assertRepeat(testKey, spec.Members, spec.ID)
-			s.assertRepeat("another key", spec.Members, decision.ID{})
-			c.runFor(alarmTime)
-			s.assertAnswer(spec.ID, "go/all_go/unknown")
-
-			s.isDark = true
-			s.start()
-			s.assertRepeat(testKey, spec.Members, spec.ID)
-			startedAt := c.mono
-			if _, err := s.findRepeat("a third key", spec.Members); decision.GetErrorCode(err) != decision.CodeTimeout {
-				t.Errorf("with silent members FindRepeat returned %v, expected the code timeout", err)
-			}
-			if c.mono-startedAt > inquiryTimeout+100*time.Millisecond {
-				t.Errorf("silent members held the call for %v", c.mono-startedAt)
-			}
-		})
-	}
-}
-
-func TestOnlyASecondDiskAsksForKeys(t *testing.T) {
-	c := newTestCluster(t, 30, 1)
-	for _, s := range c.stations {
-		s.startOnLostDisk()
-	}
-	c.runFor(2 * time.Second)
-	s, sentCount := c.stations[0], len(c.sent)
-	if s.assertRepeat(testKey, []fleet.StationID{1, 30}, decision.ID{}); len(c.sent) != sentCount {
-		t.Errorf("%d messages for a key on a first disk", len(c.sent)-sentCount)
-	}
-	spec := c.saveKeyedDecision(k+1, s, c.stations[29])
-	s.startOnLostDisk()
-	c.runFor(time.Second)
-	s.assertRepeat(testKey, spec.Members, spec.ID)
-}
-
-func TestMemberRefusesAKeyThatMayHaveExecuted(t *testing.T) {
-	for name, test := range map[string]struct {
-		edit        func(*decision.Record)
-		isDuplicate bool
-	}{
-		"all_go":    {func(*decision.Record) {}, true},
-		"open":      {func(r *decision.Record) { *r = newOpenRecord(r.Spec, 0) }, true},
-		"uncertain": {func(r *decision.Record) { *r = closeRecord(newOpenRecord(r.Spec, k-1)) }, true},
-		"all_no_go": {func(r *decision.Record) { *r = closeRecord(newOpenRecord(r.Spec, 0)) }, false},
-	} {
-		t.Run(name, func(t *testing.T) {
-			c := newTestCluster(t, 3, 1)
-			initiator, s := c.stations[0], c.stations[1]
-			first := s.disk.records[c.saveKeyedDecision(k+1, initiator, s).ID]
-			test.edit(&first)
-			s.applyEngineWrite(first)
-			// A later attempt that a member refused must not hide the first.
-			c.saveKeyedDecision(0, initiator, s)
-			var expected []decision.ID
-			if test.isDuplicate {
-				expected = append(expected, first.Spec.ID)
-			}
-			s.assertDuplicates(c.newKeyedID(initiator), expected...)
-			s.assertDuplicates(first.Spec.ID)
-			s.assertDuplicates(c.newKeyedID(c.stations[2]))
-			c.runFor(testRetention)
-			// A step of the clocks looks the same, so only the deletion of the record frees its key.
-			s.assertDuplicates(c.newKeyedID(initiator), expected...)
-		})
 	}
 }
 

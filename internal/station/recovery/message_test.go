@@ -16,8 +16,6 @@ func encodeMessage(m message) []byte {
 	switch m.kind {
 	case messageListRequest:
 		return encodeListRequest(m.list)
-	case messageKeyRequest, messageKeyAnswer:
-		return encodeKeyMessage(m.kind, m.key)
 	case messageListPage:
 		return encodeListPage(m.list)
 	}
@@ -53,9 +51,6 @@ func buildSampleMessages(id decision.ID) []message {
 		{kind: messageAnswers, items: []item{{id: id, needsTimes: true, state: fullest}}},
 		{kind: messageListRequest, list: listing{from: id, createdUntil: testEpoch}},
 		{kind: messageListPage, list: listing{from: id, idPage: idPage{next: id, ids: slices.Repeat([]decision.ID{id}, maxListedIDs)}, hasEarlierDisk: true}},
-		{kind: messageKeyRequest, key: keyMessage{tag: spec.GetOwnTag(), id: spec.ID, isForAction: true, needsDetails: true, isUrgent: true}},
-		{kind: messageKeyAnswer, key: keyMessage{tag: spec.GetOwnTag(), first: new(decision.NewAttempt(&spec)), lastAttempts: []decision.Attempt{decision.NewAttempt(&spec)}}},
-		{kind: messageKeyAnswer, key: keyMessage{tag: spec.GetOwnTag(), id: spec.ID, spec: &spec, isComplete: true}},
 	}
 }
 
