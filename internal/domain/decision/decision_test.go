@@ -42,7 +42,7 @@ func buildSpec() decision.Spec {
 	return decision.Spec{
 		ID: decision.NewID(time.Unix(1, 0), 7, [decision.IDRandomBytes]byte{}), Members: []fleet.StationID{1, 7, fleet.MaxStationID},
 		Action: "close Q1", Test: true, Rounds: protocol.MaxRounds, VoteBy: time.Second, SettleAt: 2 * time.Second, CloseAt: 3 * time.Second,
-		CommitAt: time.Second, RetryOf: decision.ID{1}, PriorBound: 0.020001, InheritedTag: decision.Tag{2}, KeyScope: decision.KeyScopeBoth,
+		CommitAt: time.Second, RetryOf: decision.ID{1}, PriorBound: 0.020001, Lineage: decision.Lineage{ActionID: decision.ActionID{2}, Number: 3, PublishedID: decision.Tag{4}}, KeyScope: decision.KeyScopeBoth,
 		Deadline: decision.MaxDeadline, PredictedGo: decision.RoundProbability(0.98765),
 	}
 }

@@ -60,7 +60,7 @@ func (g generator) drawOffer() *Offer {
 	}
 	if g.drawBool() {
 		spec.RetryOf, spec.PriorBound = decision.NewID(time.UnixMilli(g.Int64N(1<<42)), 7, [decision.IDRandomBytes]byte{5: 9}), 0.02
-		spec.InheritedTag[8] = byte(g.IntN(2))
+		spec.Lineage = decision.Lineage{ActionID: decision.ActionID{8: 1}, Number: 2, Listed: []decision.CancellationID{{3}}, FirstGroup: decision.FirstGroup{Members: spec.Members}}
 	}
 	if g.drawBool() {
 		spec.KeyScope = decision.KeyScopeCentres

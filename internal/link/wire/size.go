@@ -16,9 +16,7 @@ const (
 	relayPaceBytes = 10
 	// hubBytes is Invitation.Hub, and backupBytes is Pace.Backup.
 	hubBytes, backupBytes = 2, 4
-	// retryBytes is Spec.RetryOf and Spec.PriorBound.
-	retryBytes = 17
-	sealBytes  = len(Seal{})
+	sealBytes             = len(Seal{})
 )
 
 // GetInvitationBytes returns about how long the invitation to one member of the offer is.

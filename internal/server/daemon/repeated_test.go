@@ -8,6 +8,7 @@ import (
 	"github.com/pelham-grid/gonogo/internal/base/clock"
 	"github.com/pelham-grid/gonogo/internal/base/testutil"
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
+	"github.com/pelham-grid/gonogo/internal/station/engine"
 )
 
 func TestRepeatIsMarkedWhileItsDecisionIsBeingWritten(t *testing.T) {
@@ -20,7 +21,7 @@ func TestRepeatIsMarkedWhileItsDecisionIsBeingWritten(t *testing.T) {
 	require.False(t, isRepeat, "the first request is a repeat")
 	member.armedFault.Store(&member.isStalled)
 	require.NoError(t, member.driver.callEngine(func(now clock.Now) error {
-		_ = member.driver.engine.Cancel(now, first.Spec.ID, "", "", &decision.Cancellation{}) // It votes NO, and waits for the other member.
+		member.driver.engine.Cancel(now, engine.Subject{ID: first.Spec.ID}, "", "") // It votes NO, and waits for the other member.
 		return nil
 	}))
 	testutil.WaitUntil(t, "the station writes its vote", member.isStalled.Load)
@@ -32,7 +33,7 @@ func TestRepeatIsMarkedWhileItsDecisionIsBeingWritten(t *testing.T) {
 	testutil.WaitUntil(t, "the second request waits for that write", func() bool {
 		member.driver.mutex.Lock()
 		defer member.driver.mutex.Unlock()
-		return member.driver.answers[first.Spec.ID] != nil
+		return len(member.driver.calls) == 1
 	})
 	member.isStalled.Store(false)
 	require.True(t, <-result, "the second request is a repeat")

@@ -253,14 +253,8 @@ func TestEvidenceOfSwitchingStopsOpenAndLaterRetries(t *testing.T) {
 			f.requireNoGo(1, retry, decision.ReasonDuplicate, 1)
 			_, err := f.tryOpen(1, request)
 			requireCode(t, "retry at that member", err, decision.CodeConflict)
-			if !isManual {
-				_, err = f.tryOpen(0, request)
-				requireCode(t, "retry at another member", err, decision.CodeConflict)
-				continue
-			}
-			retry = f.open(0, request)
-			f.advanceToDeadline(retry, time.Second)
-			f.requireNoGo(1, retry, decision.ReasonDuplicate, 1)
+			_, err = f.tryOpen(0, request)
+			requireCode(t, "retry at another member", err, decision.CodeConflict)
 		}
 	}
 }

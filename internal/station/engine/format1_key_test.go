@@ -59,13 +59,9 @@ func TestKeyOfFormat1SwitchesNothingAgainAtAnotherMember(t *testing.T) {
 			require.Zero(t, len(f.executeTimes[repeatID]), "executions of the repeat")
 			f.requireNoGo(1, repeatID, decision.ReasonDuplicate, 0)
 
-			var switchingID decision.ID
-			for range 100 {
-				f.callEngine(1, func(now clock.Now, e *engine.Engine) { switchingID, _ = e.FindSwitchingAttempt(now, repeatID) })
-				if f.advance(20 * time.Millisecond); !switchingID.IsZero() {
-					break
-				}
-			}
+			switchingID := f.runCall(1, func(now clock.Now, e *engine.Engine) *engine.Call {
+				return e.ReadAction(now, engine.Subject{ID: repeatID})
+			}).Action.Attempt
 			require.Equal(t, firstID, switchingID, "attempt that the caller is told has switched")
 			require.Equal(t, firstID, f.open(0, request), "result of a later repeat at the first initiator")
 

@@ -8,25 +8,25 @@ import (
 	"github.com/pelham-grid/gonogo/internal/base/clock"
 	"github.com/pelham-grid/gonogo/internal/base/testutil"
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
+	"github.com/pelham-grid/gonogo/internal/domain/fleet"
+	"github.com/pelham-grid/gonogo/internal/overlay/rpc"
 	"github.com/pelham-grid/gonogo/internal/station/feed"
 	"github.com/pelham-grid/gonogo/internal/testbed/scenario"
 	"github.com/pelham-grid/gonogo/internal/testbed/sim"
+	"github.com/stretchr/testify/require"
 )
 
 // scheduleOverdueChecks has each centre ask the initiators about all orders after confirm_timeout, as it does for those whose
-// reports are late. It repeats the calls, since the replies queue for longer than its interval between attempts.
+// reports are late.
 func scheduleOverdueChecks(f *testFleet, orders []decision.ID) {
-	const attemptCount, attemptInterval = 3, 300 * time.Millisecond
-	var calls []feed.Envelope
-	for index, id := range orders {
-		calls = append(calls, feed.Envelope{Peer: id.Initiator(), Payload: feed.Encode(&feed.Call{ID: uint64(index + 1), Operation: feed.OperationGet, Decision: id}), IsUrgent: true})
-	}
 	for _, centre := range f.GetFleet().ListCentres() {
-		for attempt := range time.Duration(attemptCount) {
-			f.Call(f.Now()+10*time.Second+attempt*attemptInterval, scenario.ToIndex(centre.ID), func(now clock.Now, e sim.Engine) {
-				e.(recordingEngine).SendCentreMessages(now, calls)
-			})
-		}
+		f.Call(f.Now()+10*time.Second, scenario.ToIndex(centre.ID), func(now clock.Now, e sim.Engine) {
+			for _, id := range orders {
+				body := (&feed.Call{Operation: feed.OperationGet, Decision: id}).Encode()
+				_, err := e.(recordingEngine).RPC().Start(now, rpc.Call{Kind: rpc.KindCentreCall, Peers: []fleet.StationID{id.Initiator()}, Body: body, Timeout: 5 * time.Second})
+				require.NoError(f.t, err)
+			}
+		})
 	}
 }
 

@@ -1,7 +1,6 @@
 package engine
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
@@ -297,8 +296,13 @@ func (c *openCall) judgeRefusal(now clock.Now) (step, error) {
 	switch other, err := c.round.JudgeRefusal(c.round.GetElapsed(now)); {
 	case decision.GetErrorCode(err) == decision.CodeTimeout:
 		return nil, decision.NewError(decision.CodeTimeout, "", "this request has opened nothing (%v), but %v", c.refusal, err)
-	case err != nil || other.IsZero():
-		return nil, cmp.Or(err, c.refusal)
+	case err != nil:
+		return nil, err
+	case other.IsZero() && c.round.HasOutstandingRequests() && c.listRenamingCandidates() != nil && c.request.MayBeRepeat() && !c.hasIntactMember(0):
+		return nil, decision.NewError(decision.CodeTimeout, "",
+			"this request has opened nothing (%v), but no known member answers from an intact disk, and a silent station may be a renamed member with an earlier decision of its key", c.refusal)
+	case other.IsZero():
+		return nil, c.refusal
 	default:
 		conflict := decision.NewError(decision.CodeConflict, "", "this request has opened nothing (%v), but attempt %s of its action may switch or have switched equipment", c.refusal, other)
 		conflict.Attempt = other

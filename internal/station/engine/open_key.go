@@ -158,9 +158,7 @@ func (c *openCall) judgeLookup(now clock.Now) (step, error) {
 				"decision %s had this action and group, and may have switched; its initiator has lost its key; if this is another order, send it with a generated key", id)
 		}
 	}
-	hasWitness := !c.key.hasDuplicate && slices.ContainsFunc(c.members, func(member fleet.StationID) bool {
-		return member != c.engine.self.ID && !slices.Contains(silent, member) && !c.round.MayHaveLost(member, decision.ID{})
-	})
+	hasWitness := !c.key.hasDuplicate && c.hasIntactMember(c.engine.self.ID)
 	// The centres matter if every disk is new. A silent member's own vote stops a repeat.
 	if !hasWitness && (len(silent) > 0 || c.round.HasOutstandingRequests()) && elapsed < c.engine.getLookupTimeout(c.members) {
 		return nil, decision.ErrPending
@@ -168,6 +166,14 @@ func (c *openCall) judgeLookup(now clock.Now) (step, error) {
 	c.hasAskedMembers = true
 	c.engine.setRound(c.Call, nil)
 	return c.checkAction, nil
+}
+
+// hasIntactMember reports whether a named member other than excluded has replied to the round from a disk with no known loss.
+func (c *openCall) hasIntactMember(excluded fleet.StationID) bool {
+	silent := c.round.ListSilent()
+	return slices.ContainsFunc(c.members, func(member fleet.StationID) bool {
+		return member != excluded && !slices.Contains(silent, member) && !c.round.MayHaveLost(member, decision.ID{})
+	})
 }
 
 // getLookupTimeout is action.OptionalReplyTimeout, or more if the fleet file gives the links to members a long delay.

@@ -161,7 +161,7 @@ func TestDiskLossAndRepeatRecoverExecutionTime(t *testing.T) {
 	for range 20 {
 		f.advance(200 * time.Millisecond)
 		// The station refuses the repeat until it has caught up.
-		f.callEngine(initiator, func(now clock.Now, e *engine.Engine) { _, _ = e.Open(now, request) })
+		f.callEngine(initiator, func(now clock.Now, e *engine.Engine) { e.Open(now, request) })
 	}
 	f.advance(time.Minute)
 	require.Equal(t, decision.StatusGo, f.getView(initiator, id).Status, "status")

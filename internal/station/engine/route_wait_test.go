@@ -9,7 +9,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pelham-grid/gonogo/internal/base/clock"
-	"github.com/pelham-grid/gonogo/internal/base/testutil"
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
 	"github.com/pelham-grid/gonogo/internal/station/engine"
 	"github.com/pelham-grid/gonogo/internal/testbed/scenario"
@@ -103,16 +102,13 @@ func openAfterDiskLoss(t *testing.T, loss float64, editRequest func(f *testFleet
 	calledAt := f.Now()
 	id, err := f.tryOpen(members[0], request)
 	require.NoError(t, err)
-	if request.KeyUse != decision.KeyUseFirst {
-		require.True(t, f.Now()-calledAt >= time.Second, "whether the inquiry took a second")
-	}
 	f.applyFault(scenario.FaultSpec{Kind: scenario.FaultDiskStall, For: 50 * time.Millisecond}, members[0])
 	f.setLinkFault(linkFault{delay: 120 * time.Millisecond}, members[0])
 	err = f.waitForAnswer(id)
 	return f.Now() - calledAt, err
 }
 
-func TestInquiryAfterDiskLossShortensWaitOfLossyPlan(t *testing.T) {
+func TestLookupAfterDiskLossShortensWaitOfLossyPlan(t *testing.T) {
 	elapsed, err := openAfterDiskLoss(t, 0.2, func(*testFleet, int, *decision.Request) {})
 	require.NoError(t, err)
 	if elapsed > 1100*time.Millisecond {
@@ -131,19 +127,10 @@ func measureRefusalAfterDiskLoss(t *testing.T, keyUse decision.KeyUse) time.Dura
 	return elapsed
 }
 
-func TestNewKeyIsRefusedPromptlyAfterDiskLoss(t *testing.T) {
-	if elapsed := measureRefusalAfterDiskLoss(t, decision.KeyUseFirst); elapsed > 900*time.Millisecond {
-		t.Errorf("busy came after %v, expected at most 0.9 s", elapsed)
+func TestRefusalAfterDiskLossIsPromptWhileAMemberIsDown(t *testing.T) {
+	for _, keyUse := range []decision.KeyUse{decision.KeyUseFirst, ""} {
+		require.LessOrEqual(t, measureRefusalAfterDiskLoss(t, keyUse), 900*time.Millisecond, "time until busy with the key use %q", keyUse)
 	}
-}
-
-// The relay's refusal keeps its code, but the exchange with the route starts only after the inquiry.
-func TestKnownIssueBusyAfterDiskLossIsLate(t *testing.T) {
-	var violation error
-	if elapsed := measureRefusalAfterDiskLoss(t, ""); elapsed > time.Second {
-		violation = fmt.Errorf("busy came after %v", elapsed)
-	}
-	testutil.RequireKnownIssue(t, violation)
 }
 
 // A delay that the first measurement sees at every tower is part of the link class, and no anomaly.

@@ -1,7 +1,6 @@
 package engine_test
 
 import (
-	"errors"
 	"slices"
 	"strings"
 	"testing"
@@ -16,16 +15,11 @@ import (
 	"github.com/pelham-grid/gonogo/internal/testbed/scenario"
 )
 
-func (f *testFleet) cancel(station int, id decision.ID, note string) (err error) {
+func (f *testFleet) cancel(station int, id decision.ID, note string) error {
 	f.t.Helper()
-	var identity decision.Cancellation
-	for {
-		f.callEngine(station, func(now clock.Now, e *engine.Engine) { err = e.Cancel(now, id, note, "dispatcher", &identity) })
-		if !errors.Is(err, decision.ErrPending) {
-			return err
-		}
-		f.advance(time.Millisecond)
-	}
+	return f.runCall(station, func(now clock.Now, e *engine.Engine) *engine.Call {
+		return e.Cancel(now, engine.Subject{ID: id}, note, "dispatcher")
+	}).Err
 }
 
 func TestEveryMemberSeesNoteOfNo(t *testing.T) {
@@ -53,23 +47,24 @@ func TestCancellationReplacesYesUntilCommit(t *testing.T) {
 	f := startFleet(t, 4, nil)
 	id := f.open(0, f.buildRequest(0, 1, 2))
 	f.advanceToCommit(id, -time.Millisecond)
-	f.answers[1] = nil
 	votedAt := f.getView(1, id).VotedAt
 	// The sync must outlast the answers of the other members.
 	f.applyFault(scenario.FaultSpec{Kind: scenario.FaultDiskStall, For: 500 * time.Millisecond}, 1)
-	require.NoError(t, f.cancel(1, id, "crew on the line"))
-	if view := f.getView(1, id); view.Vote != protocol.VoteYes || view.Status != decision.StatusPending || len(f.answers[1]) != 0 {
-		t.Errorf("before the sync: vote %q, status %s and %d answers; expected yes, pending and none", view.Vote, view.Status, len(f.answers[1]))
+	var call *engine.Call
+	f.callEngine(1, func(now clock.Now, e *engine.Engine) {
+		call = e.Cancel(now, engine.Subject{ID: id}, "crew on the line", "dispatcher")
+	})
+	f.advance(400 * time.Millisecond)
+	if view := f.getView(1, id); view.Vote != protocol.VoteYes || view.Status != decision.StatusPending || call.IsDone {
+		t.Errorf("before the sync: vote %q, status %s and IsDone %t; expected yes, pending and false", view.Vote, view.Status, call.IsDone)
 	}
 	f.advance(time.Second)
-	if !slices.Equal(f.answers[1], []engine.Answer{{ID: id}}) {
-		t.Errorf("answers %v, expected one without an error", f.answers[1])
-	}
+	require.Equal(t, []any{true, nil, true}, []any{call.IsDone, call.Err, call.Cancellation.IsComplete}, "IsDone, Err and IsComplete")
 	require.True(t, f.getView(1, id).VotedAt.After(votedAt), "whether the NO has a later time than the YES")
-	for member, expectedCaller := range []string{"", "dispatcher", ""} {
+	for member := range 3 {
 		require.NoError(t, f.cancel(member, id, "again"))
 		f.requireNoGo(member, id, decision.ReasonCancelled, 1)
-		if view := f.getView(member, id); view.Note != "crew on the line" || view.CancelledBy != expectedCaller {
+		if view := f.getView(member, id); view.Note != "crew on the line" || view.CancelledBy != "dispatcher" {
 			t.Errorf("station %d has the note %q from %q", member, view.Note, view.CancelledBy)
 		}
 	}
@@ -90,8 +85,8 @@ func TestCancellationSucceedsAfterCommitWhileNoLevelIsClaimed(t *testing.T) {
 	f.advanceToCommit(id, -time.Millisecond)
 	f.setControllerConnected(2, false)
 	f.advanceToCommit(id, 200*time.Millisecond)
-	requireCode(t, "a cancellation after the claim", f.cancel(0, id, ""), decision.CodeTooLate)
-	require.NoError(t, f.cancel(2, id, ""))
+	// The member that is asked has claimed a level, and its round reaches the one that has not.
+	require.NoError(t, f.cancel(0, id, ""))
 	f.setControllerConnected(2, true)
 	f.advanceToDeadline(id, decision.ExecuteWindow)
 	for member := range 3 {

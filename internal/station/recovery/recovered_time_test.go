@@ -22,7 +22,7 @@ func TestRecoveredGoAlwaysShowsItsTimeOfExecution(t *testing.T) {
 	member.isDark = true
 	s.startOnLostDisk()
 	for s.reconciler.entries[spec.ID] == nil {
-		s.reconciler.recoverKeyOwner(c.getNow(), member.id, &spec)
+		s.reconciler.RecoverRecord(c.getNow(), &spec, member.id)
 		s.advance()
 		c.runFor(100 * time.Millisecond)
 	}

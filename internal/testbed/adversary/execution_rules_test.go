@@ -1,13 +1,13 @@
 package adversary_test
 
 import (
-	"errors"
 	"testing"
 	"time"
 
 	"github.com/pelham-grid/gonogo/internal/base/clock"
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
 	"github.com/pelham-grid/gonogo/internal/domain/protocol"
+	"github.com/pelham-grid/gonogo/internal/station/engine"
 	"github.com/pelham-grid/gonogo/internal/testbed/history"
 	"github.com/pelham-grid/gonogo/internal/testbed/scenario"
 	"github.com/pelham-grid/gonogo/internal/testbed/sim"
@@ -60,11 +60,12 @@ func TestRule9RestartedMemberCannotCancel(t *testing.T) {
 	r.ApplyFault(scenario.Fault{FaultSpec: scenario.FaultSpec{Kind: scenario.FaultClockSkew, For: longFault, Offset: -time.Minute}, Stations: []int{victim}})
 	r.Kill(victim, time.Millisecond, scenario.DiskKeep)
 	r.advanceTo(r.Now() + 2*time.Millisecond)
-	r.callEngine(victim, func(now clock.Now, e sim.Engine) {
-		if refusal, _ := errors.AsType[*decision.Error](e.Cancel(now, r.spec.ID, "", "", new(decision.Cancellation))); refusal == nil || refusal.Code != decision.CodeTooLate {
-			t.Errorf("a cancellation after a restart returned %v, expected too_late", refusal)
-		}
-	})
+	var call *engine.Call
+	r.callEngine(victim, func(now clock.Now, e sim.Engine) { call = e.Cancel(now, engine.Subject{ID: r.spec.ID}, "", "") })
+	r.waitUntil("the cancellation has ended", func() bool { return call.IsDone })
+	if decision.GetErrorCode(call.Err) != decision.CodeTooLate {
+		t.Errorf("a cancellation after a restart returned %v, expected too_late", call.Err)
+	}
 	r.applyFault(scenario.FaultDrain, time.Second, victim)
 	r.finishRun()
 	if vote := r.readTarget(victim).Vote; vote != protocol.VoteYes {

@@ -211,6 +211,9 @@ func (e tracedEngine) Advance(now clock.Now) engine.Output {
 
 func (tr *trace) addOutput(r *run, station int, output *engine.Output) {
 	tr.addLine(r.Now(), "timer at %d: %v", station, output.WakeAt)
+	for _, call := range output.Calls {
+		tr.addLine(r.Now(), "call at %d: %v %v %v %v", station, call.View, call.Cancellation, call.Action, call.Err)
+	}
 	for _, received := range output.CentreMessages {
 		tr.addLine(r.Now(), "feed from %d: %x", received.Peer, received.Payload)
 		message, _ := feed.Decode(received.Payload)
@@ -224,6 +227,7 @@ func (tr *trace) addOutput(r *run, station int, output *engine.Output) {
 type fullEngine interface {
 	sim.Engine
 	SendCentreMessages(clock.Now, []feed.Envelope)
+	ReadAction(clock.Now, engine.Subject) *engine.Call
 	Plan(clock.Now, decision.Request) (decision.PlanTable, error)
 	Inspect(clock.Now, decision.ID) (decision.Inspection, error)
 	Describe(clock.Now, *decision.Record) (decision.View, error)
@@ -246,7 +250,7 @@ func (tr *trace) attachHooks(r *run) {
 			// The store writes K in a fixed width.
 			records[i].Threshold = min(records[i].Threshold, 1)
 		}
-		tr.addLine(now, "batch at %d: %v %v %v", station, records, batch.Levels, batch.LostBefore)
+		tr.addLine(now, "batch at %d: %v %v %v %v", station, records, batch.Levels, batch.Actions, batch.LostBefore)
 	}
 	r.hooks.OnEvent = func(now time.Duration, station int, event *decision.Event) {
 		tr.addLine(now, "event at %d: %v", station, *event)
@@ -272,8 +276,10 @@ func (tr *trace) pollStations(r *run, request decision.Request) {
 			if record, _ := r.ReadRecord(station, r.spec.ID); record.Level > 0 && r.Now() < tr.closeAt {
 				retry := request
 				retry.RetryOf, retry.IdempotencyKey = r.spec.ID, ""
-				_, retryErr := e.Open(now, retry)
-				tr.addLine(r.Now(), "calls at %d: %v, %v, %v", station, retryErr, e.Cancel(now, r.spec.ID, "", "", new(decision.Cancellation)), e.ReportResult(now, r.spec.ID, decision.ResultSwitched))
+				e.Open(now, retry)
+				e.Cancel(now, engine.Subject{ID: r.spec.ID}, "", "")
+				e.(fullEngine).ReadAction(now, engine.Subject{ID: r.spec.ID})
+				tr.addLine(r.Now(), "result at %d: %v", station, e.ReportResult(now, r.spec.ID, decision.ResultSwitched))
 			}
 			if station == r.target.Initiator {
 				plans, err := e.(fullEngine).Plan(now, request)

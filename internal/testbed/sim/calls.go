@@ -125,9 +125,6 @@ func (c *controller) repeatWaitingCalls() (hasCalled bool) {
 
 // handleAnswers ends the calls that output answers. It does not call the engine.
 func (c *controller) handleAnswers(output *engine.Output) {
-	if len(output.Answers)+len(output.Calls) == 0 {
-		return
-	}
 	c.unsavedCalls = slices.DeleteFunc(c.unsavedCalls, func(pending call) bool {
 		index := slices.IndexFunc(output.Answers, func(answer engine.Answer) bool { return answer.ID == pending.id })
 		switch started := pending.started; {

@@ -20,8 +20,8 @@ func (refusingEngine) Advance(clock.Now) engine.Output        { return engine.Ou
 func (refusingEngine) SetControllerConnected(clock.Now, bool) {}
 func (refusingEngine) GetStatus(clock.Now) engine.Status      { return engine.Status{Ready: true} }
 
-func (refusingEngine) Open(clock.Now, decision.Request) (decision.ID, error) {
-	return decision.ID{}, decision.NewError(decision.CodeBusy, "", "always busy")
+func (refusingEngine) Open(clock.Now, decision.Request) *engine.Call {
+	return &engine.Call{IsDone: true, Err: decision.NewError(decision.CodeBusy, "", "always busy")}
 }
 
 type ceilingSink struct{ ceilings []float64 }

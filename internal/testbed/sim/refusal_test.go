@@ -19,28 +19,25 @@ const lateRefusalDelay = 800 * time.Millisecond
 type lateRefusingEngine struct {
 	*engine.Engine
 	// isHonest means that it also stops the decision.
-	isHonest bool
-	opened   decision.ID
-	refuseAt time.Duration
+	isHonest        bool
+	opened, refused *engine.Call
+	refuseAt        time.Duration
 }
 
-func (e *lateRefusingEngine) Open(now clock.Now, request decision.Request) (id decision.ID, err error) {
-	e.opened, err = e.Engine.Open(now, request)
-	e.refuseAt = now.Mono + lateRefusalDelay
-	return e.opened, err
+func (e *lateRefusingEngine) Open(now clock.Now, request decision.Request) *engine.Call {
+	e.opened, e.refused, e.refuseAt = e.Engine.Open(now, request), &engine.Call{}, now.Mono+lateRefusalDelay
+	return e.refused
 }
 
 func (e *lateRefusingEngine) Advance(now clock.Now) engine.Output {
-	isDue := now.Mono >= e.refuseAt
-	if isDue && e.isHonest {
-		_ = e.Cancel(now, e.opened, "", "", new(decision.Cancellation)) // A failure shows as a violation.
+	if now.Mono >= e.refuseAt {
+		e.refused.IsDone, e.refused.Err, e.refuseAt = true, decision.NewError(decision.CodeBusy, "", "a relay is full"), clock.Never
+		if e.isHonest {
+			e.Cancel(now, engine.Subject{ID: e.opened.ID}, "", "") // A failure shows as a violation.
+		}
 	}
 	output := e.Engine.Advance(now)
-	if isDue {
-		output.Answers, e.refuseAt = []engine.Answer{{ID: e.opened, Err: decision.NewError(decision.CodeBusy, "", "a relay is full")}}, clock.Never
-	} else if e.refuseAt != clock.Never {
-		output.Answers, output.WakeAt = nil, min(output.WakeAt, e.refuseAt)
-	}
+	output.WakeAt = min(output.WakeAt, e.refuseAt)
 	return output
 }
 
