@@ -16,7 +16,13 @@ import (
 	"github.com/pelham-grid/gonogo/internal/station/feed"
 )
 
-// The node's engine runs the rounds about an action, as at a station. The centre supplies the spec and its reports.
+// ActionEngine is the part of the node's engine.Engine that runs the rounds about an action, as at a station. The centre
+// supplies the spec and its reports.
+type ActionEngine interface {
+	Cancel(now clock.Now, subject engine.Subject, note, caller string) *engine.Call
+	ReadAction(now clock.Now, subject engine.Subject) *engine.Call
+	ConfirmRefusal(now clock.Now, request decision.Request, previous *decision.Spec, refusal error) *engine.Call
+}
 
 const (
 	// searchTimeout, after failoverInterval for the initiator, leaves action.RoundTimeout of the 10 s that the API gives a call.
@@ -41,7 +47,7 @@ func (c *Centre) ReadAction(ctx context.Context, id decision.ID) (decision.Actio
 	if err != nil || view.Spec.Rounds == 0 {
 		return decision.ActionStatus{MaySwitch: true, Attempt: id}, err
 	}
-	call, err := c.RunCall(ctx, func(now clock.Now, e *engine.Engine) *engine.Call {
+	call, err := c.RunActionCall(ctx, func(now clock.Now, e ActionEngine) *engine.Call {
 		return e.ReadAction(now, engine.Subject{ID: id, Spec: &view.Spec})
 	})
 	if err != nil {
@@ -60,7 +66,7 @@ func (c *Centre) Cancel(ctx context.Context, id decision.ID, note, caller string
 	if err != nil {
 		return decision.View{}, decision.CancelResult{}, err
 	}
-	call, err := c.RunCall(ctx, func(now clock.Now, e *engine.Engine) *engine.Call {
+	call, err := c.RunActionCall(ctx, func(now clock.Now, e ActionEngine) *engine.Call {
 		return e.Cancel(now, engine.Subject{ID: id, Spec: spec}, note, operator)
 	})
 	if err != nil {

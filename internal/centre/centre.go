@@ -44,8 +44,8 @@ type Node interface {
 	SendMessages(messages []feed.Envelope)
 	// UseRPC runs use with exclusive access to the node's endpoint, unless the node has stopped. It may return before use has run.
 	UseRPC(use func(now clock.Now, endpoint *rpc.Endpoint))
-	// RunCall starts a call of the node's engine, and returns it once it is done. The error is that of the call or of ctx.
-	RunCall(ctx context.Context, start func(now clock.Now, e *engine.Engine) *engine.Call) (*engine.Call, error)
+	// RunActionCall starts a call of the node's engine, and returns it once it is done. The error is that of the call or of ctx.
+	RunActionCall(ctx context.Context, start func(clock.Now, ActionEngine) *engine.Call) (*engine.Call, error)
 	PublishEvents(events []decision.Event)
 }
 

@@ -14,7 +14,9 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+	"golang.org/x/time/rate"
 
 	"github.com/pelham-grid/gonogo/client"
 	"github.com/pelham-grid/gonogo/internal/base/clock"
@@ -31,8 +33,9 @@ import (
 )
 
 const (
-	stationCount = 2000
-	testToken    = "test-token"
+	stationCount                 = 2000
+	centreID     fleet.StationID = stationCount + 1
+	testToken                    = "test-token"
 )
 
 // scriptedFleet is a real centre and its API, with 2,000 stations that the test plays.
@@ -48,7 +51,12 @@ type scriptedFleet struct {
 	server *httptest.Server
 	client *client.Client
 
-	mutex sync.Mutex
+	startedAt time.Time
+
+	mutex     sync.Mutex
+	endpoints map[fleet.StationID]*rpc.Endpoint
+	// cancellations are by the decision that they named.
+	cancellations map[decision.ID][]decision.ActionCancellation
 	// openedByKey is the members' memory of idempotency keys.
 	openedByKey  map[string]*decision.Spec
 	downStations []fleet.StationID
@@ -76,6 +84,7 @@ func formatStationName(id fleet.StationID) string { return fmt.Sprintf("Station 
 
 func startScriptedFleet(t testing.TB) *scriptedFleet {
 	s := &scriptedFleet{t: t, random: rand.New(rand.NewPCG(1, 1)), hub: api.NewHub(time.Now), openedByKey: map[string]*decision.Spec{}, disk: &sizedFS{FS: vfs.Default}}
+	s.startedAt, s.endpoints, s.cancellations = time.Now(), map[fleet.StationID]*rpc.Endpoint{}, map[decision.ID][]decision.ActionCancellation{}
 	rows := make([]fleet.Station, stationCount+1)
 	for index := range rows {
 		id := fleet.StationID(index + 1)
@@ -92,7 +101,7 @@ func startScriptedFleet(t testing.TB) *scriptedFleet {
 	s.db, err = database.Open(database.Options{Directory: t.TempDir(), FS: s.disk})
 	require.NoError(t, err)
 	logger := slog.New(slog.DiscardHandler)
-	s.centre = centre.New(centre.Config{Self: stationCount + 1, Node: s, Database: s.db, Settings: engine.DefaultSettings(), ReadClock: time.Now, Logger: logger})
+	s.centre = centre.New(centre.Config{Self: centreID, Node: s, Database: s.db, Settings: engine.DefaultSettings(), ReadClock: time.Now, Logger: logger})
 	s.guard = access.NewGuard(logger, access.NewDefaultToken(testToken))
 	server, err := api.NewServer(api.Config{Backend: s.centre, Hub: s.hub, Guard: s.guard, NameHistory: s.db, Logger: logger})
 	require.NoError(t, err)
@@ -101,6 +110,11 @@ func startScriptedFleet(t testing.TB) *scriptedFleet {
 	require.NoError(t, err)
 	var running sync.WaitGroup
 	running.Go(func() { s.centre.Run(t.Context()) })
+	running.Go(func() {
+		for ticks := rate.NewLimiter(rate.Every(50*time.Millisecond), 1); ticks.Wait(t.Context()) == nil; {
+			s.UseRPC(func(clock.Now, *rpc.Endpoint) {})
+		}
+	})
 	t.Cleanup(func() {
 		s.hub.Close()
 		s.server.Close()
@@ -144,30 +158,100 @@ func (s *scriptedFleet) countOpened() int {
 	return len(s.openedByKey)
 }
 
-// SendMessages answers the centre's calls.
-func (s *scriptedFleet) SendMessages(messages []feed.Envelope) {
+// SendMessages drops the acknowledgements, which no scripted station needs.
+func (s *scriptedFleet) SendMessages([]feed.Envelope) {}
+
+// UseRPC also runs the endpoint's timers, and answers the calls that it sends.
+func (s *scriptedFleet) UseRPC(use func(clock.Now, *rpc.Endpoint)) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	for _, sent := range messages {
-		message, _ := feed.Decode(sent.Payload)
-		call, isCall := message.(*feed.Call)
-		if !isCall {
-			continue
-		}
-		if queued, isQueued := s.queuedReports[sent.Peer]; isQueued && call.Operation == feed.OperationGet {
-			s.centre.Receive(feed.Envelope{Peer: sent.Peer, Payload: feed.Encode(queued.Report)})
-		}
-		reply := s.serveCall(sent.Peer, call)
-		if slices.Contains(s.downStations, sent.Peer) {
-			reply = nil
-		} else if s.answerCall != nil && call.Operation != feed.OperationPing {
-			reply = s.answerCall(call, reply)
-		}
-		if reply != nil {
-			reply.CallID = call.ID
-			s.centre.Receive(feed.Envelope{Peer: sent.Peer, Payload: feed.Encode(reply)})
+	now, own := clock.Now{Mono: time.Since(s.startedAt), Wall: time.Now()}, s.ensureEndpoint(centreID)
+	own.Advance(now)
+	use(now, own)
+	for _, priority := range rpc.Priorities {
+		for packet, isFound := own.TakePacket(now, priority); isFound; packet, isFound = own.TakePacket(now, priority) {
+			if !slices.Contains(s.downStations, packet.Peer) {
+				s.answerPacket(now, &packet)
+			}
 		}
 	}
+	for event, isFound := own.TakeEvent(); isFound; event, isFound = own.TakeEvent() {
+		s.centre.HandleEvent(event)
+	}
+}
+
+func (s *scriptedFleet) ensureEndpoint(id fleet.StationID) *rpc.Endpoint {
+	if s.endpoints[id] == nil {
+		s.endpoints[id] = rpc.New(id, rand.New(rand.NewPCG(uint64(id), 0)))
+	}
+	return s.endpoints[id]
+}
+
+func (s *scriptedFleet) answerPacket(now clock.Now, packet *rpc.Packet) {
+	station := s.ensureEndpoint(packet.Peer)
+	assert.NoError(s.t, station.Receive(now, centreID, packet.Payload))
+	for event, isFound := station.TakeEvent(); isFound; event, isFound = station.TakeEvent() {
+		call, err := feed.DecodeCall(event.Body)
+		if event.Kind != rpc.KindCentreCall || !assert.NoError(s.t, err) {
+			continue
+		}
+		if queued, isQueued := s.queuedReports[packet.Peer]; isQueued && call.Operation == feed.OperationGet {
+			s.centre.Receive(feed.Envelope{Peer: packet.Peer, Payload: feed.Encode(queued.Report)})
+		}
+		reply := s.serveCall(packet.Peer, call)
+		if s.answerCall != nil && call.Operation != feed.OperationPing {
+			reply = s.answerCall(call, reply)
+		}
+		switch {
+		case reply == nil || event.Type != rpc.EventRequest:
+		case reply.IsServed():
+			station.Reply(now, event.Request, reply.Encode())
+		default:
+			station.Decline(now, event.Request, reply.Encode())
+		}
+	}
+	for answer, isFound := station.TakePacket(now, packet.Priority); isFound; answer, isFound = station.TakePacket(now, packet.Priority) {
+		assert.NoError(s.t, s.endpoints[centreID].Receive(now, packet.Peer, answer.Payload))
+	}
+}
+
+// RunActionCall stands for a round in which every member that is up knows what the reports say.
+func (s *scriptedFleet) RunActionCall(_ context.Context, start func(clock.Now, centre.ActionEngine) *engine.Call) (*engine.Call, error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	call := start(clock.Now{}, scriptedRounds{s})
+	return call, call.Err
+}
+
+type scriptedRounds struct{ *scriptedFleet }
+
+func (r scriptedRounds) Cancel(_ clock.Now, subject engine.Subject, note, caller string) *engine.Call {
+	confirmedBy := r.listUpMembers(subject.Spec)
+	added := decision.ActionCancellation{ID: decision.CancellationID{byte(len(r.cancellations[subject.ID]) + 1)}, Caller: caller, Note: note}
+	r.cancellations[subject.ID] = append(r.cancellations[subject.ID], added)
+	return &engine.Call{Cancellation: decision.CancelResult{ID: added.ID, IsComplete: len(confirmedBy) == len(subject.Spec.Members), ConfirmedBy: confirmedBy}}
+}
+
+func (r scriptedRounds) ReadAction(_ clock.Now, subject engine.Subject) *engine.Call {
+	if len(r.listUpMembers(subject.Spec)) == 0 {
+		return &engine.Call{Err: decision.NewError(decision.CodeTimeout, "", "too few members answer")}
+	}
+	state, err := r.centre.LoadActionState(subject.Spec.GetActionID())
+	call := &engine.Call{Action: decision.ActionStatus{Cancellations: r.cancellations[subject.ID]}, Err: err}
+	for _, attempt := range state.Attempts {
+		if !attempt.Status.IsVoid() {
+			call.Action.MaySwitch, call.Action.Attempt = true, attempt.ID
+		}
+	}
+	return call
+}
+
+func (scriptedRounds) ConfirmRefusal(_ clock.Now, _ decision.Request, _ *decision.Spec, refusal error) *engine.Call {
+	return &engine.Call{Err: refusal}
+}
+
+func (r scriptedRounds) listUpMembers(spec *decision.Spec) []fleet.StationID {
+	return slices.DeleteFunc(slices.Clone(spec.Members), func(member fleet.StationID) bool { return slices.Contains(r.downStations, member) })
 }
 
 func (s *scriptedFleet) serveCall(station fleet.StationID, call *feed.Call) *feed.Reply {
@@ -186,12 +270,13 @@ func (s *scriptedFleet) serveCall(station fleet.StationID, call *feed.Call) *fee
 			s.openedByKey[request.IdempotencyKey] = spec
 		}
 		return &feed.Reply{IsRepeat: isRepeat, Progress: feed.Progress{IsLive: true}, Entry: feed.NewRecordEntry(&decision.Record{Spec: *spec, OpenedBy: request.OpenedBy}, station)}
-	case feed.OperationCancel:
-		return &feed.Reply{Entry: &feed.Entry{
-			ID: call.Decision, Own: decision.MemberState{Vote: protocol.VoteNo, Status: decision.StatusNoGo, Reason: decision.ReasonCancelled},
-			GroupState: feed.GroupState{Group: protocol.GroupAllNoGo, Details: feed.Details{HeldUpBy: 1, Note: call.Note, CancelledBy: call.Caller}},
-		}}
 	default:
+		if cancellations := s.cancellations[call.Decision]; len(cancellations) > 0 {
+			return &feed.Reply{Entry: &feed.Entry{
+				ID: call.Decision, Own: decision.MemberState{Vote: protocol.VoteNo, Status: decision.StatusNoGo, Reason: decision.ReasonCancelled},
+				GroupState: feed.GroupState{Group: protocol.GroupAllNoGo, Details: feed.Details{HeldUpBy: 1, Note: cancellations[0].Note, CancelledBy: cancellations[0].Caller}},
+			}}
+		}
 		// A member knows the decisions that it has opened, so a refresh keeps their progress.
 		for _, spec := range s.openedByKey {
 			if spec.ID == call.Decision {
@@ -240,6 +325,3 @@ func (s *scriptedFleet) saveRecord(record *decision.Record, silent ...fleet.Stat
 	}
 	s.saveReports(reports...)
 }
-
-// UseRPC does nothing, since the scripted stations have no endpoint.
-func (s *scriptedFleet) UseRPC(func(clock.Now, *rpc.Endpoint)) {}

@@ -233,7 +233,7 @@ func (o *opening) confirmRefusal(ctx context.Context, refusal error) error {
 	if code := decision.GetErrorCode(refusal); code != decision.CodeInvalid && code != decision.CodeInfeasible && code != decision.CodeBusy {
 		return refusal
 	}
-	call, err := o.RunCall(ctx, func(now clock.Now, e *engine.Engine) *engine.Call {
+	call, err := o.RunActionCall(ctx, func(now clock.Now, e ActionEngine) *engine.Call {
 		return e.ConfirmRefusal(now, o.request, o.previous, refusal)
 	})
 	if err != nil {

@@ -22,6 +22,7 @@ import (
 	"github.com/pelham-grid/gonogo/internal/centre/database"
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
 	"github.com/pelham-grid/gonogo/internal/domain/fleet"
+	"github.com/pelham-grid/gonogo/internal/domain/protocol"
 	"github.com/pelham-grid/gonogo/internal/overlay/rpc"
 	"github.com/pelham-grid/gonogo/internal/station/engine"
 	"github.com/pelham-grid/gonogo/internal/station/feed"
@@ -43,9 +44,6 @@ type virtualFleet struct {
 	// executed has each decision for which some station got execute.
 	executed map[decision.ID]execution
 
-	// observeCall, unless nil, gets each call that a centre sends.
-	observeCall func(centre *virtualNode, sent feed.Envelope, call *feed.Call)
-
 	mutex  sync.Mutex
 	posted []postedInput
 	wakeUp chan struct{}
@@ -65,9 +63,9 @@ type postedInput struct {
 // operatorAPI is the part of api.Backend that an operator's commands use.
 type operatorAPI interface {
 	Open(ctx context.Context, request decision.Request) (view decision.View, isRepeat bool, err error)
-	Cancel(ctx context.Context, id decision.ID, note, caller string) (decision.View, error)
+	Cancel(ctx context.Context, id decision.ID, note, caller string) (decision.View, decision.CancelResult, error)
 	Get(ctx context.Context, id decision.ID) (decision.View, error)
-	FindSwitchingAttempt(ctx context.Context, id decision.ID) (decision.ID, error)
+	ReadAction(ctx context.Context, id decision.ID) (decision.ActionStatus, error)
 }
 
 // runVirtualFleet calls test once the stations are ready.
@@ -111,6 +109,7 @@ func (f *virtualFleet) startCentre(node *virtualNode) {
 		Self: node.row.ID, Node: centreNode{node}, Database: db, Settings: engine.DefaultSettings(), ReadClock: time.Now, Logger: slog.New(slog.DiscardHandler),
 	})
 	f.centres, node.receiveFeed, node.handleRPC = append(f.centres, started), started.Receive, started.HandleEvent
+	node.centre = started
 	var running sync.WaitGroup
 	running.Go(func() { started.Run(f.t.Context()) })
 	f.t.Cleanup(func() {
@@ -183,7 +182,7 @@ func (f *virtualFleet) openDecision(node operatorAPI, request decision.Request) 
 const cancellationNote = "crew still on the line"
 
 func (f *virtualFleet) tryCancel(node operatorAPI, id decision.ID) (err error) {
-	f.runCall(func(ctx context.Context) { _, err = node.Cancel(ctx, id, cancellationNote, "operator") })
+	f.runCall(func(ctx context.Context) { _, _, err = node.Cancel(ctx, id, cancellationNote, "operator") })
 	return err
 }
 
@@ -193,11 +192,6 @@ func (f *virtualFleet) getView(node operatorAPI, id decision.ID) (view decision.
 	f.runCall(func(ctx context.Context) { view, err = node.Get(ctx, id) })
 	require.NoError(f.t, err)
 	return view
-}
-
-func (f *virtualFleet) findSwitchingAttempt(node operatorAPI, id decision.ID) (attempt decision.ID, err error) {
-	f.runCall(func(ctx context.Context) { attempt, err = node.FindSwitchingAttempt(ctx, id) })
-	return attempt, err
 }
 
 // centreNode is the engine of a centre as its centre.Node.
@@ -218,10 +212,6 @@ func (centreNode) PublishEvents([]decision.Event) {}
 func (n centreNode) SendMessages(messages []feed.Envelope) {
 	for _, message := range messages {
 		n.fleet.postInput(int(n.row.ID)<<8|int(message.Peer), func() {
-			decoded, _ := feed.Decode(message.Payload)
-			if call, isCall := decoded.(*feed.Call); isCall && n.fleet.observeCall != nil {
-				n.fleet.observeCall(n.virtualNode, message, call)
-			}
 			n.scheduleInput(0, func(now clock.Now) { n.engine.SendCentreMessages(now, []feed.Envelope{message}) })
 		})
 	}
@@ -231,6 +221,10 @@ func (n centreNode) UseRPC(use func(now clock.Now, endpoint *rpc.Endpoint)) {
 	n.fleet.postInput(int(n.row.ID)<<8, func() {
 		n.scheduleInput(0, func(now clock.Now) { use(now, n.engine.RPC()) })
 	})
+}
+
+func (n centreNode) RunActionCall(ctx context.Context, start func(clock.Now, centre.ActionEngine) *engine.Call) (*engine.Call, error) {
+	return n.runEngineCall(ctx, func(now clock.Now, e *engine.Engine) *engine.Call { return start(now, e) })
 }
 
 // orderDuration is the time from the opening of buildOrder's request until its results are known.
@@ -245,4 +239,59 @@ func buildOrder(members ...*virtualNode) decision.Request {
 		request.Members = append(request.Members, member.row.Name)
 	}
 	return request
+}
+
+func (f *virtualFleet) requireExecutionCount(expected int) {
+	f.t.Helper()
+	f.runFor(orderDuration)
+	require.Equal(f.t, expected, len(f.executed), "number of executed decisions")
+}
+
+func (f *virtualFleet) requireCode(err error, expected decision.ErrorCode) {
+	f.t.Helper()
+	if decision.GetErrorCode(err) != expected {
+		f.t.Fatalf("the error is %v, expected the code %s", err, expected)
+	}
+}
+
+// runVetoedDecision returns once the veto of the last station has reached the others.
+func (f *virtualFleet) runVetoedDecision(node operatorAPI, request decision.Request) decision.ID {
+	f.t.Helper()
+	last := f.stations[len(f.stations)-1]
+	last.vote = protocol.VoteNo
+	id := f.openDecision(node, request)
+	f.runFor(time.Second)
+	last.vote = protocol.VoteYes
+	return id
+}
+
+// replaceFleet gives the centres and stations a fleet of rows.
+func (f *virtualFleet) replaceFleet(rows []fleet.Station, stations []*virtualNode) {
+	f.t.Helper()
+	next, err := fleet.New(rows)
+	require.NoError(f.t, err)
+	f.mutex.Lock()
+	f.fleet = next
+	f.mutex.Unlock()
+	for _, station := range stations {
+		station.startCall(func(now clock.Now) error { return station.engine.SetFleet(now, next, makeVirtualKey(station.row.ID)) })
+	}
+}
+
+func buildExplicitRetry(previous decision.ID, members ...*virtualNode) decision.Request {
+	retry := buildOrder(members...)
+	retry.RetryOf, retry.IdempotencyKey = previous, "order-7-b"
+	return retry
+}
+
+// dropReports keeps all reports from the first centre, until the returned function is called.
+func (f *virtualFleet) dropReports() (restore func()) {
+	node := f.nodes[len(f.stations)]
+	node.receiveFeed = func(received feed.Envelope) {
+		message, _ := feed.Decode(received.Payload)
+		if _, isReport := message.(*feed.Report); !isReport {
+			f.centres[0].Receive(received)
+		}
+	}
+	return func() { node.receiveFeed = f.centres[0].Receive }
 }

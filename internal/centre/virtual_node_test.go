@@ -1,7 +1,6 @@
 package centre_test
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"maps"
@@ -11,12 +10,15 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pelham-grid/gonogo/internal/base/clock"
+	"github.com/pelham-grid/gonogo/internal/centre"
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
 	"github.com/pelham-grid/gonogo/internal/domain/fleet"
 	"github.com/pelham-grid/gonogo/internal/domain/protocol"
 	"github.com/pelham-grid/gonogo/internal/overlay/rpc"
+	"github.com/pelham-grid/gonogo/internal/station/action"
 	"github.com/pelham-grid/gonogo/internal/station/engine"
 	"github.com/pelham-grid/gonogo/internal/station/feed"
+	"github.com/pelham-grid/gonogo/internal/storage/store"
 )
 
 // virtualNode is an engine of a virtualFleet, with a disk and a controller. For a station it is an operatorAPI.
@@ -47,7 +49,11 @@ type virtualNode struct {
 	// vote is the answer of the controller to each proposal.
 	vote         protocol.Vote
 	pendingCalls []func(clock.Now)
-	awaitedSaves map[decision.ID][]func(error)
+	awaitedCalls map[*engine.Call]chan<- *engine.Call
+	// centre is nil at a station.
+	centre *centre.Centre
+	// backup is an earlier copy of disk, or nil.
+	backup *virtualDisk
 }
 
 func (n *virtualNode) startProcess() {
@@ -59,12 +65,20 @@ func (n *virtualNode) startProcess() {
 	})
 	require.NoError(f.t, err)
 	n.startedAt, n.result = time.Now(), decision.ResultSwitched
-	n.vote, n.pendingCalls, n.awaitedSaves = protocol.VoteYes, nil, map[decision.ID][]func(error){}
+	n.vote, n.pendingCalls, n.awaitedCalls = protocol.VoteYes, nil, map[*engine.Call]chan<- *engine.Call{}
+	if n.row.IsCentre {
+		n.engine.SetActionHistory(func(id decision.ActionID) (action.State, error) { return n.centre.LoadActionState(id) })
+	}
 	n.wakeTimer.Fire = func(clock.Now) { n.scheduleInput(0, func(clock.Now) {}) }
 	n.scheduleInput(0, func(now clock.Now) { n.engine.SetControllerConnected(now, true) })
 }
 
 func (n *virtualNode) stopProcess() { n.engine = nil }
+
+func (n *virtualNode) replaceDisk() {
+	n.disk = newVirtualDisk()
+	n.startProcess()
+}
 
 func (n *virtualNode) cutLink(duration time.Duration) { n.cutUntil = n.fleet.getNow().Mono + duration }
 
@@ -98,11 +112,11 @@ func (n *virtualNode) handleOutput(output engine.Output) {
 	for index := range output.Events {
 		n.handleEvent(&output.Events[index])
 	}
-	for _, answer := range output.Answers {
-		for _, finish := range n.awaitedSaves[answer.ID] {
-			finish(answer.Err)
+	for _, call := range output.Calls {
+		if done, isAwaited := n.awaitedCalls[call]; isAwaited {
+			done <- call
+			delete(n.awaitedCalls, call)
 		}
-		delete(n.awaitedSaves, answer.ID)
 	}
 	if batch := output.Batch; batch != nil {
 		n.scheduleInput(virtualDiskDelay+n.extraSyncTime, func(now clock.Now) {
@@ -129,12 +143,21 @@ func (n *virtualNode) writeBatch(batch *decision.Batch) {
 			n.cutLink(n.cutAfterOpening)
 			n.cutAfterOpening = 0
 		}
+		if _, isStored := n.disk.records[id]; !isStored && record.IdempotencyKey != "" {
+			n.disk.keys[record.IdempotencyKey] = id
+		}
 		n.disk.records[id] = record
 	}
 	for _, update := range batch.Levels {
 		record := n.disk.records[update.ID]
 		record.Level = update.Level
 		n.disk.records[update.ID] = record
+	}
+	for _, saved := range batch.Actions {
+		n.disk.actions[saved.ID] = saved.State
+	}
+	for _, binding := range batch.Keys {
+		n.disk.keys[binding.Key] = binding.ID
 	}
 	if !batch.LostBefore.IsZero() {
 		n.disk.lostBefore, n.disk.diskOrigin = batch.LostBefore, batch.DiskOrigin
@@ -164,17 +187,48 @@ func (n *virtualNode) startCall(call func(clock.Now) error) {
 	})
 }
 
-// callEngine returns the result of call as the daemon would: with isWrite, once the change to that decision is on disk.
-func (n *virtualNode) callEngine(isWrite bool, call func(clock.Now) (decision.ID, error)) (decision.ID, error) {
-	var id decision.ID
+// apiTimeout is the time that the API gives a call.
+const apiTimeout = 10 * time.Second
+
+// runEngineCall returns the call that start begins once it is done, as the daemon does.
+func (n *virtualNode) runEngineCall(ctx context.Context, start func(clock.Now, *engine.Engine) *engine.Call) (*engine.Call, error) {
+	done := make(chan *engine.Call, 1)
+	n.fleet.postInput(int(n.row.ID), func() {
+		n.scheduleInput(0, func(now clock.Now) { n.awaitedCalls[start(now, n.engine)] = done })
+	})
+	select {
+	case call := <-done:
+		return call, call.Err
+	case <-ctx.Done():
+		return &engine.Call{}, ctx.Err()
+	case <-time.After(apiTimeout):
+		return &engine.Call{}, context.DeadlineExceeded
+	}
+}
+
+func (n *virtualNode) Open(ctx context.Context, request decision.Request) (view decision.View, isRepeat bool, err error) {
+	call, err := n.runEngineCall(ctx, func(now clock.Now, e *engine.Engine) *engine.Call { return e.Open(now, request) })
+	return call.View, call.IsRepeat, err
+}
+
+func (n *virtualNode) Cancel(ctx context.Context, id decision.ID, note, caller string) (decision.View, decision.CancelResult, error) {
+	call, err := n.runEngineCall(ctx, func(now clock.Now, e *engine.Engine) *engine.Call {
+		return e.Cancel(now, engine.Subject{ID: id}, note, caller)
+	})
+	return call.View, call.Cancellation, err
+}
+
+func (n *virtualNode) ReadAction(ctx context.Context, id decision.ID) (decision.ActionStatus, error) {
+	call, err := n.runEngineCall(ctx, func(now clock.Now, e *engine.Engine) *engine.Call { return e.ReadAction(now, engine.Subject{ID: id}) })
+	return call.Action, err
+}
+
+func (n *virtualNode) Get(_ context.Context, id decision.ID) (decision.View, error) {
+	var view decision.View
 	result := make(chan error, 1)
 	n.fleet.postInput(int(n.row.ID), func() {
 		n.startCall(func(now clock.Now) (err error) {
-			switch id, err = call(now); {
-			case errors.Is(err, decision.ErrPending):
-			case err == nil && isWrite && !n.engine.IsSaved(id):
-				n.awaitedSaves[id] = append(n.awaitedSaves[id], func(err error) { result <- err })
-			default:
+			if view, err = n.engine.Get(now, id); !errors.Is(err, decision.ErrPending) {
 				result <- err
 			}
 			return err
@@ -182,53 +236,30 @@ func (n *virtualNode) callEngine(isWrite bool, call func(clock.Now) (decision.ID
 	})
 	select {
 	case err := <-result:
-		return id, err
-	case <-time.After(10 * time.Second):
-		return decision.ID{}, context.DeadlineExceeded
+		return view, err
+	case <-time.After(apiTimeout):
+		return decision.View{}, context.DeadlineExceeded
 	}
-}
-
-func (n *virtualNode) Open(ctx context.Context, request decision.Request) (view decision.View, isRepeat bool, err error) {
-	request.ReceivedAt = cmp.Or(request.ReceivedAt, time.Now().Add(n.clockOffset))
-	id, err := n.callEngine(true, func(now clock.Now) (decision.ID, error) { return n.engine.Open(now, request) })
-	if err == nil {
-		view, err = n.Get(ctx, id)
-	}
-	return view, false, err
-}
-
-func (n *virtualNode) Cancel(ctx context.Context, id decision.ID, note, caller string) (decision.View, error) {
-	var identity decision.Cancellation
-	if _, err := n.callEngine(true, func(now clock.Now) (decision.ID, error) { return id, n.engine.Cancel(now, id, note, caller, &identity) }); err != nil {
-		return decision.View{}, err
-	}
-	return n.Get(ctx, id)
-}
-
-func (n *virtualNode) Get(_ context.Context, id decision.ID) (decision.View, error) {
-	var view decision.View
-	if _, err := n.callEngine(false, func(now clock.Now) (_ decision.ID, err error) {
-		view, err = n.engine.Get(now, id)
-		return id, err
-	}); err != nil {
-		return decision.View{}, err
-	}
-	return view, nil
-}
-
-func (n *virtualNode) FindSwitchingAttempt(_ context.Context, id decision.ID) (decision.ID, error) {
-	since := n.fleet.getNow().Mono
-	return n.callEngine(false, func(now clock.Now) (decision.ID, error) { return n.engine.FindSwitchingAttemptSince(now, id, since) })
 }
 
 // virtualDisk is a decision.Archive of synced writes.
 type virtualDisk struct {
 	records    map[decision.ID]decision.Record
+	actions    map[decision.ActionID][]byte
+	keys       map[string]decision.ID
 	lostBefore time.Time
 	diskOrigin decision.DiskOrigin
 }
 
-func newVirtualDisk() *virtualDisk { return &virtualDisk{records: map[decision.ID]decision.Record{}} }
+func newVirtualDisk() *virtualDisk {
+	return &virtualDisk{records: map[decision.ID]decision.Record{}, actions: map[decision.ActionID][]byte{}, keys: map[string]decision.ID{}}
+}
+
+func (d *virtualDisk) clone() *virtualDisk {
+	copied := *d
+	copied.records, copied.actions, copied.keys = maps.Clone(d.records), maps.Clone(d.actions), maps.Clone(d.keys)
+	return &copied
+}
 
 func (d *virtualDisk) selectIDs(isSelected func(decision.Record) bool) []decision.ID {
 	return slices.DeleteFunc(slices.SortedFunc(maps.Keys(d.records), decision.CompareIDs), func(id decision.ID) bool { return !isSelected(d.records[id]) })
@@ -248,15 +279,17 @@ func (d *virtualDisk) FindRecord(id decision.ID) (decision.Record, bool, error) 
 }
 
 func (d *virtualDisk) FindIdempotencyKey(key string) (decision.ID, bool, error) {
-	ids := d.selectIDs(func(record decision.Record) bool { return record.IdempotencyKey == key })
-	if len(ids) == 0 {
-		return decision.ID{}, false, nil
-	}
-	return ids[len(ids)-1], true, nil
+	id, isFound := d.keys[key]
+	return id, isFound, nil
+}
+
+func (d *virtualDisk) FindAction(id decision.ActionID) (state []byte, records []decision.ID, err error) {
+	records, err = d.ListTagged(decision.Tag(id))
+	return d.actions[id], records, err
 }
 
 func (d *virtualDisk) ListTagged(tag decision.Tag) ([]decision.ID, error) {
-	return d.selectIDs(func(record decision.Record) bool { return slices.Contains(record.Spec.ListTags(), tag) }), nil
+	return d.selectIDs(func(record decision.Record) bool { return slices.Contains(store.ListIndexTags(&record), tag) }), nil
 }
 
 func (d *virtualDisk) ScanRecords(from decision.ID, visit func(decision.Record) bool) error {

@@ -13,6 +13,7 @@ import (
 	"github.com/pelham-grid/gonogo/internal/centre/database"
 	"github.com/pelham-grid/gonogo/internal/overlay/rpc"
 	"github.com/pelham-grid/gonogo/internal/server/api"
+	"github.com/pelham-grid/gonogo/internal/station/engine"
 	"github.com/pelham-grid/gonogo/internal/station/feed"
 )
 
@@ -111,4 +112,9 @@ func (d *driver) UseRPC(use func(now clock.Now, endpoint *rpc.Endpoint)) {
 		use(now, d.engine.RPC())
 		return nil
 	})
+}
+
+// RunActionCall is centre.Node.RunActionCall.
+func (d *driver) RunActionCall(ctx context.Context, start func(clock.Now, centre.ActionEngine) *engine.Call) (*engine.Call, error) {
+	return d.RunCall(ctx, func(now clock.Now, e *engine.Engine) *engine.Call { return start(now, e) })
 }
