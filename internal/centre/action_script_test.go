@@ -107,7 +107,7 @@ func runActionScript(t *testing.T, body string) {
 	header, _ := parseScriptCommand(lines[0])
 	require.Equal(t, "fleet", header.words[0])
 	link := fleet.Link{
-		Rate:  fleet.Kbit * fleet.Rate(parseValue(t, strconv.Atoi, cmp.Or(header.options["kbit"], "1000"))),
+		Rate:  fleet.Kbit * fleet.BitRate(parseValue(t, strconv.Atoi, cmp.Or(header.options["kbit"], "1000"))),
 		Delay: parseValue(t, time.ParseDuration, cmp.Or(header.options["delay"], "5ms")),
 	}
 	runVirtualFleetOnLinks(t, parseValue(t, strconv.Atoi, header.words[1]), link, func(f *virtualFleet) {

@@ -1,8 +1,6 @@
 package centre_test
 
 import (
-	"context"
-	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -12,9 +10,7 @@ import (
 
 	"github.com/pelham-grid/gonogo/internal/base/clock"
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
-	"github.com/pelham-grid/gonogo/internal/domain/fleet"
 	"github.com/pelham-grid/gonogo/internal/domain/protocol"
-	"github.com/pelham-grid/gonogo/internal/station/feed"
 )
 
 func TestMemberCancelsBeforeItsProposalArrives(t *testing.T) {
@@ -26,11 +22,10 @@ func TestMemberCancelsBeforeItsProposalArrives(t *testing.T) {
 			order := buildOrder(f.stations...)
 			order.Action, order.IdempotencyKey, order.Deadline = strings.Repeat("x", decision.MaxActionBytes), "", 2*time.Minute
 			f.stations[index%8].startCall(func(now clock.Now) error {
-				id, err := f.stations[index%8].engine.Open(now, order)
-				if err == nil {
-					ids = append(ids, id)
+				if call := f.stations[index%8].engine.Open(now, order); call.Err == nil {
+					ids = append(ids, call.ID)
 				}
-				return err
+				return nil
 			})
 		}
 		f.runFor(time.Second)

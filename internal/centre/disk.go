@@ -97,6 +97,9 @@ func (c *Centre) listOwnAlarms() []client.Alarm {
 	return []client.Alarm{{Type: client.AlarmNotReady, Stations: []string{name}, Station: state, RaisedAt: *raisedAt, Detail: reason}}
 }
 
+// errorGracePeriod lets a call that has ended with its context return its own error, which says more.
+const errorGracePeriod = 300 * time.Millisecond
+
 // runUntilCancelled abandons run when ctx ends, since a write to a stalled disk cannot be interrupted.
 func runUntilCancelled(ctx context.Context, run func() error) error {
 	result := make(chan error, 1)
@@ -106,11 +109,10 @@ func runUntilCancelled(ctx context.Context, run func() error) error {
 		return err
 	case <-ctx.Done():
 	}
-	// If run has ended with ctx, its own error says more.
 	select {
 	case err := <-result:
 		return err
-	case <-time.After(repeatInterval):
+	case <-time.After(errorGracePeriod):
 		return ctx.Err()
 	}
 }

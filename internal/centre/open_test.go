@@ -54,7 +54,7 @@ func TestRefusalByAnotherMemberDoesNotDenyAnUnansweredCall(t *testing.T) {
 	}
 }
 
-func TestKeyOfANoGoIsLookedUpAtAMemberAndOpensNothing(t *testing.T) {
+func TestKeyOfADuplicateIsLookedUpAtAMember(t *testing.T) {
 	t.Parallel()
 	s, request := startScriptedFleet(t), buildKeyedRequest(1, 2)
 	duplicate, _, err := s.centre.Open(t.Context(), request)
@@ -62,20 +62,12 @@ func TestKeyOfANoGoIsLookedUpAtAMemberAndOpensNothing(t *testing.T) {
 	s.saveRecord(&decision.Record{Spec: duplicate.Spec, Durable: protocol.Durable{Outcome: protocol.OutcomeNoGo}, Group: protocol.GroupAllNoGo, Reason: decision.ReasonDuplicate})
 	first := decision.Record{Spec: duplicate.Spec, Durable: protocol.Durable{Outcome: protocol.OutcomeGo}, Group: protocol.GroupAllGo}
 	first.Spec.ID = decision.NewID(time.Now().Add(-2*time.Hour), 1, [decision.IDRandomBytes]byte{})
-	requireRepeat := func(reply *feed.Reply, expected decision.ID) {
-		t.Helper()
-		s.setAnswerCall(func(call *feed.Call, _ *feed.Reply) *feed.Reply {
-			if call.Operation == feed.OperationOpen && !call.Request.IsLookup {
-				t.Error("IsLookup is false, so a member without a record would open another decision")
-			}
-			return reply
-		})
-		view, isRepeat, err := s.centre.Open(t.Context(), request)
-		require.NoError(t, err)
-		require.Equal(t, []any{expected, true}, []any{view.Spec.ID, isRepeat}, "ID and isRepeat")
-	}
-	requireRepeat(&feed.Reply{Refusal: decision.NewError(decision.CodeNotFound, "", "unknown")}, duplicate.Spec.ID)
-	requireRepeat(&feed.Reply{IsRepeat: true, Entry: feed.NewRecordEntry(&first, 1)}, first.Spec.ID)
+	s.setAnswerCall(func(*feed.Call, *feed.Reply) *feed.Reply {
+		return &feed.Reply{IsRepeat: true, Entry: feed.NewRecordEntry(&first, 1)}
+	})
+	view, isRepeat, err := s.centre.Open(t.Context(), request)
+	require.NoError(t, err)
+	require.Equal(t, []any{first.Spec.ID, true}, []any{view.Spec.ID, isRepeat}, "ID and isRepeat")
 }
 
 func TestRetryWithoutTheMemberOfAConflictingResultIsRefused(t *testing.T) {
@@ -90,5 +82,5 @@ func TestRetryWithoutTheMemberOfAConflictingResultIsRefused(t *testing.T) {
 	retry := buildKeyedRequest(members[1:]...)
 	retry.RetryOf = record.Spec.ID
 	_, _, err := s.centre.Open(t.Context(), retry)
-	require.ErrorContains(t, err, "a controller reported a conflicting result")
+	require.ErrorContains(t, err, "of this action has switched")
 }

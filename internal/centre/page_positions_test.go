@@ -98,7 +98,7 @@ func TestPageNeedsProofThatNoAttemptSwitched(t *testing.T) {
 	require.Equal(t, "not switched", f.readText(selectEquipmentCell(2)), "proven position")
 
 	retry := f.newIncident(decision.ConfirmationCompleted)
-	retry.Spec.RetryOf, retry.Spec.InheritedTag = vetoed.Spec.ID, vetoed.Spec.GetActionTag()
+	setRetryOf(t, &retry.Spec, &vetoed.Spec)
 	f.saveRecord(retry)
 	f.reloadPage()
 	f.page.Click(fmt.Sprintf(`[data-decision=%q] .entry`, vetoed.Spec.ID))

@@ -1,20 +1,13 @@
 package centre_test
 
 import (
-	"context"
 	"fmt"
-	"slices"
-	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/pelham-grid/gonogo/internal/base/clock"
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
-	"github.com/pelham-grid/gonogo/internal/domain/fleet"
-	"github.com/pelham-grid/gonogo/internal/domain/protocol"
-	"github.com/pelham-grid/gonogo/internal/station/feed"
 )
 
 func TestRepeatOfADuplicateLeavesTheDiskTrusted(t *testing.T) {

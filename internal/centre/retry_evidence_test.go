@@ -19,6 +19,13 @@ func (s *scriptedFleet) saveFailedAttempt() decision.Record {
 	return record
 }
 
+func setRetryOf(t testing.TB, retry, previous *decision.Spec) {
+	var err error
+	retry.RetryOf = previous.ID
+	retry.Lineage, err = decision.NewRetryLineage(previous, retry.Test, nil)
+	require.NoError(t, err)
+}
+
 func TestEvidenceAtTheCentreStopsARetryOfAnyAttempt(t *testing.T) {
 	t.Parallel()
 	for name, addEvidence := range map[string]func(s *scriptedFleet, first decision.Record) decision.ID{
@@ -36,7 +43,7 @@ func TestEvidenceAtTheCentreStopsARetryOfAnyAttempt(t *testing.T) {
 		},
 		"completed retry": func(s *scriptedFleet, first decision.Record) decision.ID {
 			completed := s.newRecord(time.Now().Add(-time.Minute))
-			completed.Spec.SetRetryOf(&first.Spec)
+			setRetryOf(s.t, &completed.Spec, &first.Spec)
 			s.saveRecord(&completed)
 			return completed.Spec.ID
 		},
@@ -46,7 +53,7 @@ func TestEvidenceAtTheCentreStopsARetryOfAnyAttempt(t *testing.T) {
 			s := startScriptedFleet(t)
 			first := s.saveFailedAttempt()
 			vetoed := decision.Record{Spec: s.newRecord(time.Now().Add(-10 * time.Minute)).Spec, Durable: protocol.Durable{Outcome: protocol.OutcomeNoGo}, Group: protocol.GroupAllNoGo}
-			vetoed.Spec.SetRetryOf(&first.Spec)
+			setRetryOf(t, &vetoed.Spec, &first.Spec)
 			s.saveRecord(&vetoed)
 			retry := buildKeyedRequest(vetoed.Spec.Members...)
 			retry.RetryOf = vetoed.Spec.ID
@@ -63,7 +70,7 @@ func TestEvidenceAtTheCentreStopsARetryOfAnyAttempt(t *testing.T) {
 			switched := addEvidence(s, first)
 			for _, retry.IdempotencyKey = range []string{retry.IdempotencyKey, "new key"} {
 				_, _, err = s.centre.Open(t.Context(), retry)
-				require.ErrorContains(t, err, "decision "+switched.String()+" may have switched")
+				require.ErrorContains(t, err, "attempt "+switched.String()+" of this action has switched")
 			}
 			require.Zero(t, s.countOpened(), "opened decisions")
 		})

@@ -67,10 +67,15 @@ func (n *virtualNode) startProcess() {
 	n.startedAt, n.result = time.Now(), decision.ResultSwitched
 	n.vote, n.pendingCalls, n.awaitedCalls = protocol.VoteYes, nil, map[*engine.Call]chan<- *engine.Call{}
 	if n.row.IsCentre {
-		n.engine.SetActionHistory(func(id decision.ActionID) (action.State, error) { return n.centre.LoadActionState(id) })
+		n.engine.SetActionHistory(n)
 	}
 	n.wakeTimer.Fire = func(clock.Now) { n.scheduleInput(0, func(clock.Now) {}) }
 	n.scheduleInput(0, func(now clock.Now) { n.engine.SetControllerConnected(now, true) })
+}
+
+// LoadActionState outlasts the replacement of a centre's database.
+func (n *virtualNode) LoadActionState(id decision.ActionID) (action.State, error) {
+	return n.centre.LoadActionState(id)
 }
 
 func (n *virtualNode) stopProcess() { n.engine = nil }

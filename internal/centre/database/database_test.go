@@ -141,6 +141,7 @@ func TestStoredSummaryKeepsItsFormat(t *testing.T) {
 	const stored = "010232e807d00fe0d403de4d010000000000000000000000000000a09c010200aa020161000f010102ff147265636f76657265645f66726f6d5f67726f7570020209d00fc0a907070104030901020304016e016101620003016380d0dee8d968"
 	spec := newSpec(benchmarkStart, 0, 1, 300)
 	spec.RetryOf, spec.PriorBound, spec.PredictedGo, spec.VoteBy, spec.CommitAt = decision.ID{1}, 0.02, 0.995, time.Second, 2*time.Second
+	spec.UpgradeLineage(decision.Tag{}, nil)
 	expected := Summary{
 		ID: spec.ID, Spec: spec, Stations: spec.Members, Reason: decision.ReasonCancelled, ChangedAt: benchmarkStart, AcknowledgedBy: "c",
 		States: []decision.MemberState{{}, {

@@ -13,13 +13,14 @@ import (
 func TestListTaggedSpansDaysBackfillAndRetention(t *testing.T) {
 	d, first := openInMemory(t), newSpec(benchmarkStart, 1, 1, 2)
 	retry := newSpec(benchmarkStart.AddDate(0, 0, 3), 2, 2, 3)
-	retry.SetRetryOf(first)
+	retry.RetryOf, retry.Lineage = first.ID, first.GetLineage()
+	retry.Lineage.Number++
 	for _, spec := range []*decision.Spec{first, newSpec(benchmarkStart.AddDate(0, 0, 1), 3, 1, 2), retry} {
 		addEntry(t, d, 2, &feed.Entry{ID: spec.ID})
 		addEntry(t, d, 2, &feed.Entry{ID: spec.ID, Spec: spec})
 	}
 	listIDs := func() (ids []decision.ID) {
-		summaries, err := d.ListTagged(first.GetOwnTag())
+		summaries, err := d.ListTagged(decision.Tag(first.GetActionID()))
 		require.NoError(t, err)
 		for _, summary := range summaries {
 			ids = append(ids, summary.ID)

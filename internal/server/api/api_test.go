@@ -63,7 +63,7 @@ func TestOpenPassesEveryFieldAndVoteIsReported(t *testing.T) {
 	station.Update(func(script *apitest.Script) {
 		require.Equal(t, []decision.Request{{
 			Members: []string{"east"}, Action: "open 7", Rounds: 50, MaxRisk: 0.02, Test: true, IdempotencyKey: "k",
-			Deadline: 20 * time.Second, RideThrough: 1500 * time.Millisecond, OpenedBy: "default", KeyUse: decision.KeyUseRepeat,
+			Deadline: 20 * time.Second, RideThrough: 1500 * time.Millisecond, OpenedBy: "default",
 		}}, script.Requests, "requests")
 	})
 	voted, err := station.Client.Vote(t.Context(), strings.ToUpper(opened.ID), client.VoteNo)

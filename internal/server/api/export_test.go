@@ -67,7 +67,7 @@ func TestCSVExportLinksTheAttemptsOfOneAction(t *testing.T) {
 	for index := range 4 {
 		view := apitest.NewView(time.Unix(int64(index), 0), uint16(index), decision.StatusNoGo)
 		if index > 1 {
-			view.Spec.SetRetryOf(&previous.Spec)
+			view.Spec.RetryOf, view.Spec.Lineage = previous.Spec.ID, previous.Spec.GetLineage()
 		}
 		station.Store(view)
 		previous = view

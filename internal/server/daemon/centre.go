@@ -38,6 +38,7 @@ func (d *daemon) openCentre(ctx context.Context) (err error) {
 	d.driver.centre = centre.New(centre.Config{
 		Self: d.self, Node: d.driver, Database: d.history, Settings: d.config.getSettings(), ReadClock: d.readWallClock, Logger: d.logger,
 	})
+	d.driver.engine.SetActionHistory(d.driver.centre)
 	if err := d.saveCentreNames(); err != nil {
 		return err
 	}
