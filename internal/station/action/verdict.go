@@ -137,15 +137,16 @@ func (s *State) findMostAdvanced(isSelected func(Status) bool) *Attempt {
 // The error is CodeTimeout. It can raise State.Closed, so the driver calls ListTargets after it.
 func (r *Round) JudgeRead(id decision.ID, elapsed time.Duration) (maySwitch decision.ID, err error) {
 	named, _ := r.State.FindAttempt(id)
+	required, hasMembers := State{Closed: named.Number}, true
 	if named.Endings&EndedAsRefused != 0 && named.Number > r.State.Closed {
-		// The key stays free, so the answer covers only the attempts that exist.
-		return r.judgeAllVoid(holdsForAll(named.Members, r.hasReplied) && r.IsComplete(State{}), elapsed)
+		// The key stays free, so of this number the answer covers only the attempts that exist, as a refusal does.
+		required.Closed, hasMembers = named.Number-1, holdsForAll(named.Members, r.hasReplied)
 	}
-	// The number of a duplicate is also that of the attempt to which it has yielded, which a read must not end.
+	// A withdrawn attempt may have yielded to one of the same number, which a read must not end.
 	if named.Status.IsVoid() && (!named.Endings.IsWithdrawn() || r.IsComplete(State{}) && r.State.findNonVoid() == nil && r.hasOptionalReplies(elapsed)) {
-		r.State.Merge(State{Closed: named.Number})
+		r.State.Merge(required)
 	}
-	return r.judgeAllVoid(named.Number > 0 && r.IsComplete(State{Closed: named.Number}), elapsed)
+	return r.judgeAllVoid(named.Number > 0 && hasMembers && r.IsComplete(required), elapsed)
 }
 
 // JudgeRefusal says whether a node may refuse a request whose key may have been sent before. It returns the zero ID if so,
