@@ -84,10 +84,11 @@ type bounds struct {
 	retryGroups                                    []indexSet
 	attemptLimit, cancellationLimit                int
 	hasRead, hasRefusal, hasShorthand, hasFailures bool
-	// hasWithdrawals lets an attempt end as duplicate or refused.
-	hasWithdrawals, isKeyless bool
-	diskLoss                  diskLoss
-	weakened                  weakening
+	// withdrawals is the endings that an attempt may have beside a cancellation.
+	withdrawals action.Endings
+	isKeyless   bool
+	diskLoss    diskLoss
+	weakened    weakening
 }
 
 type search struct {
@@ -164,9 +165,8 @@ func runSearch(limits bounds) searchResult {
 		s.ids[index] = s.makeID(index)
 	}
 	// A cancellation is the ending that lets the most rounds succeed.
-	if s.endings = []action.Endings{action.EndedAsCancelled}; s.hasWithdrawals {
-		s.endings = append(s.endings, action.EndedAsDuplicate, action.EndedAsRefused)
-	}
+	s.endings = slices.DeleteFunc([]action.Endings{action.EndedAsCancelled, s.withdrawals & action.EndedAsDuplicate, s.withdrawals & action.EndedAsRefused},
+		func(endings action.Endings) bool { return endings == 0 })
 	seed, result := maphash.MakeSeed(), searchResult{goals: map[goal]bool{}}
 	parents := map[uint64]uint64{maphash.Comparable(seed, world{}): 0}
 	for frontier := []world{{}}; len(frontier) > 0 && result.violation == noViolation; {
@@ -216,7 +216,10 @@ func (s *search) formatTrace(seed maphash.Seed, parents map[uint64]uint64, lastH
 	return trace.String()
 }
 
-const pair, triple = indexSet(0b11), indexSet(0b111)
+const (
+	pair, triple = indexSet(0b11), indexSet(0b111)
+	withdrawn    = action.EndedAsDuplicate | action.EndedAsRefused
+)
 
 var (
 	pairGroups   = []indexSet{pair, 0b01, 0b10}
@@ -235,7 +238,8 @@ func TestSearchFindsNoViolation(t *testing.T) {
 		{"3 members, disk loss", bounds{firstGroup: triple, retryGroups: tripleGroups, attemptLimit: 2, diskLoss: detectedLoss}, []goal{switchFollowsLoss}, false},
 		{"3 members, no key, disk loss", bounds{firstGroup: triple, retryGroups: tripleGroups, attemptLimit: 2, diskLoss: detectedLoss, isKeyless: true}, []goal{switchFollowsLoss}, false},
 		{"2 members, cancellation", bounds{firstGroup: pair, retryGroups: pairGroups, attemptLimit: 2, cancellationLimit: 1}, []goal{switchFollowsCancel, oneMemberCancels}, false},
-		{"2 members, read, withdrawals", bounds{firstGroup: pair, retryGroups: pairGroups, attemptLimit: 2, hasRead: true, hasWithdrawals: true}, []goal{switchFollowsDenial}, false},
+		{"3 members, repeat, cancellation, disk loss", bounds{firstGroup: triple, attemptLimit: 2, cancellationLimit: 1, diskLoss: detectedLoss}, []goal{oneMemberCancels}, false},
+		{"2 members, read, withdrawals", bounds{firstGroup: pair, retryGroups: pairGroups, attemptLimit: 2, hasRead: true, withdrawals: withdrawn}, []goal{switchFollowsDenial}, false},
 		{"2 members, refusal, failures", bounds{firstGroup: pair, retryGroups: pairGroups, attemptLimit: 2, hasRefusal: true, hasFailures: true}, []goal{switchFollowsRefusal}, false},
 		{"3 members, failures", bounds{firstGroup: triple, retryGroups: tripleGroups, attemptLimit: 2, hasFailures: true}, []goal{switchFollowsFailure}, false},
 		{"2 members, shorthand", bounds{firstGroup: pair, retryGroups: pairGroups, attemptLimit: 2, cancellationLimit: 1, hasShorthand: true}, []goal{switchFollowsCancel}, false},
@@ -248,12 +252,14 @@ func TestSearchFindsNoViolation(t *testing.T) {
 		{"2 members, 2 cancellations", bounds{firstGroup: pair, retryGroups: pairGroups, attemptLimit: 2, cancellationLimit: 2}, []goal{switchFollowsCancel}, true},
 		{"2 members, 3 attempts, cancellation, read", bounds{firstGroup: pair, retryGroups: pairGroups, attemptLimit: 3, cancellationLimit: 1, hasRead: true}, []goal{switchFollowsCancel, switchFollowsDenial}, true},
 		{"2 members and a substitute, cancellation", bounds{firstGroup: pair, retryGroups: []indexSet{pair, 0b101, 0b110}, attemptLimit: 2, cancellationLimit: 1}, []goal{smallerGroupSwitches, switchFollowsCancel}, true},
-		{"3 members, read, withdrawals, disk loss", bounds{firstGroup: triple, retryGroups: tripleGroups, attemptLimit: 2, hasRead: true, hasWithdrawals: true, diskLoss: detectedLoss}, []goal{switchFollowsDenial}, true},
-		{"3 members, 3 attempts, read, withdrawals", bounds{firstGroup: triple, retryGroups: []indexSet{triple, 0b011, 0b100}, attemptLimit: 3, hasRead: true, hasWithdrawals: true}, []goal{switchFollowsDenial}, true},
+		{"3 members, read, duplicates, disk loss", bounds{firstGroup: triple, retryGroups: tripleGroups, attemptLimit: 2, hasRead: true, withdrawals: action.EndedAsDuplicate, diskLoss: detectedLoss}, []goal{switchFollowsDenial}, true},
+		{"3 members, 3 attempts, read, withdrawals", bounds{firstGroup: triple, retryGroups: []indexSet{triple, 0b011, 0b100}, attemptLimit: 3, hasRead: true, withdrawals: withdrawn}, []goal{switchFollowsDenial}, true},
 		{"3 members, refusal, failures", bounds{firstGroup: triple, retryGroups: tripleGroups, attemptLimit: 2, hasRefusal: true, hasFailures: true}, []goal{switchFollowsRefusal}, true},
 		{"3 members, 3 attempts, failures", bounds{firstGroup: triple, retryGroups: tripleGroups, attemptLimit: 3, hasFailures: true}, []goal{switchFollowsFailure}, true},
 		{"2 members, failures, cancellation, read", bounds{firstGroup: pair, retryGroups: pairGroups, attemptLimit: 2, hasFailures: true, cancellationLimit: 1, hasRead: true}, []goal{switchFollowsFailure, switchFollowsCancel}, true},
 		{"2 members, 2 cancellations, shorthand", bounds{firstGroup: pair, retryGroups: pairGroups, attemptLimit: 2, cancellationLimit: 2, hasShorthand: true}, []goal{switchFollowsCancel}, true},
+		{"3 members, no key, shorthand, disk loss", bounds{firstGroup: triple, retryGroups: []indexSet{triple, 0b011}, attemptLimit: 2, cancellationLimit: 1, hasShorthand: true, isKeyless: true, diskLoss: detectedLoss}, []goal{switchFollowsCancel}, true},
+		{"3 members, no key, cancellation, disk loss", bounds{firstGroup: triple, retryGroups: tripleGroups, attemptLimit: 2, cancellationLimit: 1, isKeyless: true, diskLoss: detectedLoss}, []goal{switchFollowsCancel}, true},
 		{"3 members, shorthand", bounds{firstGroup: triple, retryGroups: []indexSet{triple, 0b011}, attemptLimit: 2, cancellationLimit: 1, hasShorthand: true}, []goal{switchFollowsCancel}, true},
 	} {
 		if test.isLarge && !*isLarge {
@@ -309,6 +315,7 @@ func TestSearchFindsTheViolationOfEachWeakenedRule(t *testing.T) {
 		{bounds{weakened: partialCancellationIsTotal, firstGroup: triple, retryGroups: last, attemptLimit: 2, cancellationLimit: 1, isKeyless: true}, switchedAfterCancel, ""},
 		{bounds{weakened: partialCancellationSurvivesLoss, firstGroup: triple, attemptLimit: 2, cancellationLimit: 1, diskLoss: detectedLoss}, switchedAfterCancel, ""},
 		{bounds{firstGroup: triple, attemptLimit: 1, hasRefusal: true, diskLoss: detectedLoss}, switchedAfterRefusal, "an initiator loses its disk during a refusal's round"},
+		{bounds{firstGroup: triple, attemptLimit: 2, hasRead: true, withdrawals: action.EndedAsRefused, diskLoss: detectedLoss}, switchedAfterDenial, "an initiator loses its disk during the read of a refused attempt"},
 		{bounds{firstGroup: pair, retryGroups: first, attemptLimit: 2, diskLoss: detectedLoss}, switchedTwice, "the quorum of a pair loses its only disk"},
 		{bounds{firstGroup: triple, retryGroups: slices.Concat(first, last), attemptLimit: 3, diskLoss: undetectedLoss, isKeyless: true}, switchedTwice, "an undetected rollback with a changed group"},
 	} {

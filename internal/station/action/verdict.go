@@ -119,7 +119,7 @@ func (r *Round) JudgeCancellation(id decision.CancellationID, elapsed time.Durat
 func (r *Round) hasEndedAttemptAt(station fleet.StationID) bool {
 	return slices.ContainsFunc(r.initial.Attempts, func(before Attempt) bool {
 		after, _ := r.State.FindAttempt(before.ID)
-		return before.Status == StatusOpen && after.Endings&EndedAsCancelled != 0 && before.HasMember(station) && r.isIntactSince(station, before.ID)
+		return before.Status == StatusOpen && after.Endings&EndedAsCancelled != 0 && before.HasMember(station) && r.isIntact(station)
 	})
 }
 
