@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 	"time"
@@ -96,16 +97,17 @@ func (s *Store) FindRecord(id decision.ID) (record decision.Record, found bool, 
 // FindIdempotencyKey returns the latest decision that was opened with key or that a decision.KeyBinding names for it.
 func (s *Store) FindIdempotencyKey(key string) (id decision.ID, found bool, err error) {
 	recent, archived, bindingErr := s.findSideValues(makeBindingKey(key))
-	id, found, err = findStored(s, func() (decision.ID, bool, error) {
+	id, _, err = findStored(s, func() (decision.ID, bool, error) {
 		id, found := s.working.idsByKey[key]
 		return id, found, nil
 	}, func(a *archive) (decision.ID, bool, error) { return a.findIdempotencyKey(key) })
 	if bindingErr == nil {
 		id = slices.MaxFunc([]decision.ID{id, recent.expiresWith, archived.expiresWith}, decision.CompareIDs)
-	} else if !found {
-		err = bindingErr
 	}
-	return id, !id.IsZero(), err
+	if id.IsZero() {
+		return id, false, cmp.Or(err, bindingErr)
+	}
+	return id, true, nil
 }
 
 // ListTagged returns the IDs of the records with tag among their ListIndexTags, in increasing order.

@@ -12,16 +12,20 @@ import (
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
 )
 
-func TestReadOnlyFormat1KeepsHistoryReadable(t *testing.T) {
-	options := Options{Directory: t.TempDir(), Station: testStation, FS: vfs.Default}
-	installFormat1(t, &options)
-	readOnly := options
-	readOnly.FS = injectFault(vfs.Default, func(operation errorfs.Op) error {
+func makeReadOnly(disk vfs.FS) vfs.FS {
+	return injectFault(disk, func(operation errorfs.Op) error {
 		if operation.Kind.ReadOrWrite() == errorfs.OpIsWrite && operation.Kind != errorfs.OpFileClose {
 			return &os.PathError{Op: "write", Path: operation.Path, Err: syscall.EROFS}
 		}
 		return nil
 	})
+}
+
+func TestReadOnlyFormat1KeepsHistoryReadable(t *testing.T) {
+	options := Options{Directory: t.TempDir(), Station: testStation, FS: vfs.Default}
+	installFormat1(t, &options)
+	readOnly := options
+	readOnly.FS = makeReadOnly(vfs.Default)
 	store, recovered := openManualStore(t, readOnly)
 	expected := makeFormat1Records()
 	require.Equal(t, decision.Recovered{Unfinished: expected[32:], LostBefore: testEpoch}, recovered, "Recovered")

@@ -112,17 +112,17 @@ func (a *archive) addSideValue(batch *pebble.Batch, value *sideValue, archivedAt
 	return batch.Set([]byte(value.key), value.appendValue(appendUptime(nil, archivedAt)), nil)
 }
 
-// findSideValues returns the versions of key in the working set and in the archive. Like findStored, it fails after a failed
-// write, which the next start may yet find.
+// findSideValues returns the versions of key in the working set and in the archive. It ignores a failed write: if the next
+// start finds that, the state has only grown later.
 func (s *Store) findSideValues(key string) (recent, archived *sideValue, err error) {
 	s.mutex.Lock()
-	recent, logErr := cmp.Or(s.working.sideValues[key], &sideValue{}), s.logErr
+	recent = cmp.Or(s.working.sideValues[key], &sideValue{})
 	s.mutex.Unlock()
 	err = s.readArchive(func(a *archive) (err error) {
 		archived, err = a.findSideValue(key)
 		return err
 	})
-	return recent, archived, cmp.Or(err, logErr)
+	return recent, archived, err
 }
 
 // FindAction returns the saved state of an action, or nil, and the IDs of its records in increasing order.

@@ -3,12 +3,10 @@ package store
 import (
 	"errors"
 	"fmt"
-	"syscall"
 	"testing"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
-	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
@@ -59,22 +57,6 @@ func TestActionAndBindingSurviveAPowerLossAtEachStage(t *testing.T) {
 		require.NoError(t, restarted.Close())
 	}
 	require.Empty(t, store.working.sideValues, "side values that the log still holds")
-}
-
-func TestActionIsUnreadableAfterAFailedWrite(t *testing.T) {
-	var syncErr error
-	store, _ := openManualStore(t, makeOptions(injectFault(vfs.NewMem(), func(operation errorfs.Op) error {
-		if operation.Kind == errorfs.OpFileSyncData || operation.Kind == errorfs.OpFileSync {
-			return syncErr
-		}
-		return nil
-	})))
-	defer store.Close()
-	saved := makeCancelledAction(1)
-	syncErr = syscall.EIO
-	require.Error(t, store.Write(&decision.Batch{Actions: []decision.SavedAction{saved}}))
-	_, _, err := store.FindAction(saved.ID)
-	require.ErrorIs(t, err, syscall.EIO, "the next start may find the state, so it is not known to be absent")
 }
 
 func TestInvalidActionStateIsRefused(t *testing.T) {
