@@ -13,6 +13,7 @@ import (
 	"github.com/pelham-grid/gonogo/internal/centre/database"
 	"github.com/pelham-grid/gonogo/internal/overlay/rpc"
 	"github.com/pelham-grid/gonogo/internal/server/api"
+	"github.com/pelham-grid/gonogo/internal/station/engine"
 	"github.com/pelham-grid/gonogo/internal/station/feed"
 )
 
@@ -37,6 +38,7 @@ func (d *daemon) openCentre(ctx context.Context) (err error) {
 	d.driver.centre = centre.New(centre.Config{
 		Self: d.self, Node: d.driver, Database: d.history, Settings: d.config.getSettings(), ReadClock: d.readWallClock, Logger: d.logger,
 	})
+	d.driver.engine.SetActionHistory(d.driver.centre)
 	if err := d.saveCentreNames(); err != nil {
 		return err
 	}
@@ -111,4 +113,9 @@ func (d *driver) UseRPC(use func(now clock.Now, endpoint *rpc.Endpoint)) {
 		use(now, d.engine.RPC())
 		return nil
 	})
+}
+
+// RunActionCall is centre.Node.RunActionCall.
+func (d *driver) RunActionCall(ctx context.Context, start func(clock.Now, centre.ActionEngine) *engine.Call) (*engine.Call, error) {
+	return d.RunCall(ctx, func(now clock.Now, e *engine.Engine) *engine.Call { return start(now, e) })
 }
