@@ -31,7 +31,14 @@ func SaveReports(db *database.Database, now time.Time, reports []ReceivedReport)
 			station := t.GetStation(report.From)
 			t.ObserveRevision(report.From, &station, report.Health.Revision, report.Receipt == 0)
 			station.ObserveName(report.Health.Revision, report.Name)
+			isCurrentSeries := station.LastAcknowledgement.Receipt != 0 && station.Receipt.Covers(report.Receipt)
 			acknowledgement := advanceStation(&station, now, report.Report)
+			if acknowledgement.MustResume && report.Receipt != 0 {
+				t.StartRefill(report.From)
+			} else if isCurrentSeries && !report.IsBehind {
+				station.CaughtUpAt = now
+				t.EndRefill(report.From)
+			}
 			acknowledgement.IsThrottling = db.IsShortOfSpace()
 			acknowledgement.AddEarlier(&station.LastAcknowledgement)
 			station.LastAcknowledgement = *acknowledgement

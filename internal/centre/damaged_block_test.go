@@ -18,6 +18,7 @@ import (
 	"github.com/pelham-grid/gonogo/internal/centre"
 	"github.com/pelham-grid/gonogo/internal/centre/database"
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
+	"github.com/pelham-grid/gonogo/internal/domain/fleet"
 	"github.com/pelham-grid/gonogo/internal/server/api"
 	"github.com/pelham-grid/gonogo/internal/station/engine"
 	"github.com/pelham-grid/gonogo/internal/station/feed"
@@ -61,6 +62,19 @@ func serveDamagedDatabase(t *testing.T) (operator *client.Client, lastIntactID d
 	require.True(t, intactCount > 1, "intact decisions precede the damage")
 	logger := slog.New(slog.DiscardHandler)
 	backend := centre.New(centre.Config{Self: stationCount + 1, Node: s, Database: db, Settings: engine.DefaultSettings(), ReadClock: time.Now, Logger: logger})
+	reports = nil
+	for station := range fleet.StationID(stationCount) {
+		report := s.newReport(station + 1)
+		report.ResumeFrom, reports = time.Now(), append(reports, report)
+	}
+	// The second report of each station returns the centre's receipt, and so shows that it has no backlog.
+	for range 2 {
+		_, _, err = centre.SaveReports(db, time.Now(), reports)
+		require.NoError(t, err)
+		for id, station := range db.ListStations() {
+			reports[id-1].Receipt = station.Receipt
+		}
+	}
 	handler, err := api.NewServer(api.Config{Backend: backend, Hub: s.hub, Guard: s.guard, Logger: logger})
 	require.NoError(t, err)
 	server := httptest.NewServer(handler.Handler)

@@ -24,12 +24,22 @@ func (c *Centre) List(_ context.Context, from decision.ID, limit int, isDescendi
 
 // ListWithHint is List, except that it may skip the decisions that do not match hint.
 func (c *Centre) ListWithHint(hint Hint, from decision.ID, limit int, isDescending bool) ([]decision.View, error) {
-	summaries, err := c.listSummaries(hint, database.Span{From: from, IsDescending: isDescending, Limit: limit})
-	views, now := make([]decision.View, len(summaries)), c.config.ReadClock()
-	for index, summary := range summaries {
-		views[index] = summary.BuildView(now)
+	views, now := make([]decision.View, 0, limit), c.config.ReadClock()
+	for {
+		span := database.Span{From: from, IsDescending: isDescending, Limit: limit - len(views)}
+		summaries, err := c.listSummaries(hint, span)
+		for _, summary := range summaries {
+			if !c.isAwaitingSpec(now, summary) {
+				views = append(views, summary.BuildView(now))
+			}
+		}
+		if err != nil || len(summaries) < span.Limit || len(views) == limit {
+			return views, err
+		}
+		if from = summaries[len(summaries)-1].ID; !isDescending {
+			from = from.GetNext()
+		}
 	}
-	return views, err
 }
 
 func (c *Centre) listSummaries(hint Hint, span database.Span) (summaries []*database.Summary, err error) {

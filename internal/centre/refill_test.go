@@ -43,6 +43,30 @@ func TestAnyBackupIsRefilledAfterAnyOther(t *testing.T) {
 	}
 }
 
+func TestStationCatchesUpOnlyOnceTheCentreHasItsEarlierRecords(t *testing.T) {
+	t.Parallel()
+	d := newDeliveryTest(t, 1, 0.3)
+	for round := range 24 {
+		backup := d.copyDisk()
+		d.stopCentre()
+		for range 100 {
+			d.saveRecord(d.newRecord(stationID, 0))
+		}
+		d.runFor(time.Duration(d.random.IntN(40)) * time.Second)
+		if round%2 == 1 {
+			d.restartStation()
+		}
+		if round%8 >= 6 {
+			backup = vfs.NewCrashableMem()
+		}
+		d.restoreCentre(backup)
+		for timeoutAt := d.now.Mono + time.Hour; d.db.ListStations()[stationID].CaughtUpAt.IsZero(); d.runFor(step) {
+			require.Less(t, d.now.Mono, timeoutAt, "time of the catch-up")
+		}
+		d.requireAllDelivered()
+	}
+}
+
 func TestRestartOfTheCentreRepeatsNoRecord(t *testing.T) {
 	t.Parallel()
 	d := newDeliveryTest(t, 1, 0.2)

@@ -92,7 +92,9 @@ func (c *Centre) fetchLackingSpecs(ctx context.Context) {
 		span.AdvanceCyclically(summaries)
 		var fetches sync.WaitGroup
 		for _, summary := range summaries {
-			if c.config.ReadClock().Sub(summary.ChangedAt).Abs() > specTimeout {
+			initiator := summary.ID.Initiator()
+			cannotReport := c.GetFleet().FindByID(initiator) == nil || c.contacts.isSilent(initiator)
+			if cannotReport || c.config.ReadClock().Sub(summary.ChangedAt).Abs() > specTimeout {
 				fetches.Go(func() { c.refreshDecision(ctx, summary.ID, summary) })
 			}
 		}

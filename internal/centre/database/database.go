@@ -55,6 +55,8 @@ type Station struct {
 	revisionChanges []revisionChange
 	// LastAcknowledgement is in memory only. Without it a station may repeat a report.
 	LastAcknowledgement feed.Acknowledgement
+	// CaughtUpAt is in memory only: the time of the last report that left the station with no backlog.
+	CaughtUpAt time.Time
 }
 
 func (s *Station) codeFields(c *codec.Coder) {
@@ -105,9 +107,9 @@ type Database struct {
 	// current is nil while the directory cannot be read, and after Close.
 	current atomic.Pointer[instance]
 	// reopenCause is why current is nil or read-only.
-	reopenCause                  atomic.Pointer[error]
-	isShortOfSpace, isIncomplete atomic.Bool
-	names                        atomic.Pointer[nameTable]
+	reopenCause                         atomic.Pointer[error]
+	isShortOfSpace, isIncomplete, isNew atomic.Bool
+	names                               atomic.Pointer[nameTable]
 
 	// writeLock orders transactions, and is held during a sync. It guards the uptime, and changes of current.
 	writeLock      chan struct{}
@@ -122,6 +124,8 @@ type Database struct {
 	mutex       sync.Mutex
 	stations    map[fleet.StationID]Station
 	alarmCounts [AlarmTypeCount]int
+	// refills holds each refill.until.
+	refills map[fleet.StationID]time.Time
 	// timerStarts holds each Summary.GetTimerStart that is set.
 	timerStarts map[decision.ID]time.Time
 	// stationAlarms is replaced, never modified.
@@ -170,17 +174,22 @@ func (d *Database) lockDirectory() error {
 // loadState replaces the copies in memory.
 func (d *Database) loadState(isReadOnly bool) error {
 	d.header = header{version: formatVersion}
-	_, err := d.readValue([]byte{headerKey}, &d.header)
+	isFound, err := d.readValue([]byte{headerKey}, &d.header)
+	d.isNew.Store(!isFound && err == nil)
+	if pebble.IsCorruptionError(err) && !isReadOnly {
+		return errHeaderDamaged
+	}
 	if d.header.version < 1 || d.header.version > formatVersion {
 		return fmt.Errorf("its format version is %d, expected 1 to %d", d.header.version, formatVersion)
 	}
 	if err == nil {
-		err = d.tolerateDamage(d.verifySequence())
+		err = d.verifySequence()
 	}
+	err = d.tolerateDamage(err)
 	if d.loadedAt, d.uptimeAtLoad = time.Now(), d.header.uptime; err == nil && !isReadOnly {
 		err = d.prepareForWrites()
 	}
-	for _, load := range []func() error{d.loadStations, d.countAlarms, d.loadTimers, d.loadStationAlarms, d.loadNames} {
+	for _, load := range []func() error{d.loadStations, d.loadRefills, d.countAlarms, d.loadTimers, d.loadStationAlarms, d.loadNames} {
 		if err == nil {
 			err = d.tolerateDamage(load())
 		}

@@ -26,12 +26,14 @@ const (
 var (
 	errStalled       = fmt.Errorf("the centre cannot store anything: a write has been stalled for over %v", stallTimeout)
 	errDirectoryLost = fmt.Errorf("the centre cannot store anything: %w; put it back, or restart the centre", store.ErrDirectoryLost)
+	// errHeaderDamaged leaves the database read-only, since the header orders its writes and gives its format.
+	errHeaderDamaged = errors.New("the centre cannot store anything: the header of its database is damaged; export what is readable, move centre/ away and restart")
 )
 
 func describeFault(cause error) error {
 	switch {
-	case cause == nil:
-		return nil
+	case cause == nil || errors.Is(cause, errHeaderDamaged):
+		return cause
 	case errors.Is(cause, store.ErrDirectoryLost):
 		return errDirectoryLost
 	case errors.Is(cause, syscall.ENOSPC) || errors.Is(cause, syscall.EDQUOT):
@@ -95,8 +97,8 @@ func (d *Database) CheckDisk() error {
 			_ = d.replaceInstance(nil) // The failure is the cause of any error here.
 		}
 	}
-	if d.reopenCause.Load() == nil {
-		return nil
+	if cause := d.reopenCause.Load(); cause == nil || errors.Is(*cause, errHeaderDamaged) {
+		return d.getFailure()
 	}
 	if d.openDirectory() == nil && d.reopenCause.Load() == nil {
 		d.options.Logger.Info("the centre's database stores again")

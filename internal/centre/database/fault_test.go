@@ -17,6 +17,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 
+	"github.com/pelham-grid/gonogo/internal/domain/fleet"
 	"github.com/pelham-grid/gonogo/internal/storage/store"
 )
 
@@ -239,4 +240,29 @@ func TestDamagedTableFailsOnlyTheReadsThatNeedIt(t *testing.T) {
 	}
 	require.Equal(t, decisionCount+1, d.GetAlarmCounts()[AlarmFailed], "failed alarms after the stations have reported again")
 	require.NoError(t, d.Close())
+}
+
+func TestDamagedHeaderLeavesTheHistoryReadable(t *testing.T) {
+	t.Parallel()
+	disk := vfs.NewMem()
+	d := reopenDatabase(t, nil, disk)
+	older := newIncident(t, d, 0)
+	older.reportRecord(0, setFailed)
+	d = reopenDatabase(t, d, disk)
+	// The next table is the largest, and its first block holds the newest header.
+	alarms := map[StationAlarmKey]string{}
+	for id := range fleet.StationID(100) {
+		alarms[StationAlarmKey{id + 1, "silent"}] = ""
+	}
+	require.NoError(t, d.SetStationAlarms(time.Now(), alarms))
+	require.NoError(t, reopenDatabase(t, d, disk).Close())
+	flipBit(t, disk, ".sst", 0.01)
+
+	d = reopenDatabase(t, nil, disk)
+	require.ErrorIs(t, d.CheckDisk(), errHeaderDamaged)
+	_, err := d.Update(time.Now(), func(*Transaction) {})
+	require.ErrorIs(t, err, errHeaderDamaged)
+	summaries, err := d.ListAll(Span{})
+	require.NoError(t, err)
+	require.Len(t, summaries, 1)
 }

@@ -14,6 +14,8 @@ const (
 	alarmPrefix = 'a'
 	// summaryPrefix + ID maps to a Summary. IDs sort by creation time, so this is also the time index.
 	summaryPrefix = 'd'
+	// refillPrefix + station maps to a refill.
+	refillPrefix = 'e'
 	// namePrefix + station + Unix milliseconds maps to the name that the station had from then on.
 	namePrefix = 'f'
 	// tagPrefix + day + tag + ID is the index by tag. With the day first, retention deletes one range.

@@ -37,6 +37,8 @@ type Transaction struct {
 	changes  []Change
 	indexes  map[decision.ID]int
 	stations map[fleet.StationID]Station
+	// refills has the zero time for one that has ended.
+	refills map[fleet.StationID]time.Time
 	// names is nil unless the transaction changes them.
 	names nameTable
 	err   error
@@ -48,7 +50,7 @@ func (d *Database) Update(now time.Time, change func(*Transaction)) ([]Change, e
 		return nil, err
 	}
 	defer d.unlockWrites()
-	t := &Transaction{database: d, now: decision.TruncateTime(now), indexes: map[decision.ID]int{}, stations: map[fleet.StationID]Station{}}
+	t := &Transaction{database: d, now: decision.TruncateTime(now), indexes: map[decision.ID]int{}, stations: map[fleet.StationID]Station{}, refills: map[fleet.StationID]time.Time{}}
 	if change(t); t.err != nil {
 		return nil, t.err
 	}
@@ -61,6 +63,7 @@ func (d *Database) Update(now time.Time, change func(*Transaction)) ([]Change, e
 			_ = batch.Set(makeSummaryKey(c.After.ID), encodeValue(c.After), nil)
 			d.updateIndexes(batch, c, &alarmCounts)
 		}
+		t.saveRefills(batch)
 		for id, station := range t.stations {
 			_ = batch.Set(makeStationKey(id), encodeValue(&station), nil)
 			if t.names != nil {
@@ -84,6 +87,7 @@ func (d *Database) Update(now time.Time, change func(*Transaction)) ([]Change, e
 	defer d.mutex.Unlock()
 	d.alarmCounts = alarmCounts
 	maps.Copy(d.stations, t.stations)
+	t.applyRefills()
 	for _, c := range changes {
 		d.setTimer(c.After)
 	}
@@ -157,6 +161,9 @@ func (t *Transaction) AddEntry(station fleet.StationID, entry *feed.Entry) {
 	isPruned := createdAt.Before(selectLatestTime(d.header.prunedBefore, d.header.format2PrunedBefore)) && d.IsExpired(t.now, createdAt)
 	if !entry.IsReplay || !isPruned || len(summary.Stations) > 0 {
 		summary.mergeEntry(station, entry)
+	}
+	if entry.IsReplay && t.predatesDatabase(entry.ID) {
+		t.StartRefill(station)
 	}
 }
 

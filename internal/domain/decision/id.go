@@ -33,6 +33,16 @@ func NewID(createdAt time.Time, initiator fleet.StationID, random [IDRandomBytes
 // GetLowestID returns the ID that sorts first among those created in the millisecond of createdAt.
 func GetLowestID(createdAt time.Time) ID { return NewID(createdAt, 0, [IDRandomBytes]byte{}) }
 
+// GetNext returns the lowest ID above id.
+func (id ID) GetNext() ID {
+	for index := len(id) - 1; index >= 0; index-- {
+		if id[index]++; id[index] != 0 {
+			break
+		}
+	}
+	return id
+}
+
 // CompareIDs orders IDs by their bytes, and so by creation time.
 func CompareIDs(a, b ID) int { return bytes.Compare(a[:], b[:]) }
 

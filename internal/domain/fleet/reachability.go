@@ -28,10 +28,11 @@ func (f *Fleet) checkUniformAddresses(hasProperty func(netip.Addr) bool, trueLab
 		return nil
 	}
 	return fmt.Errorf("the stations with %s addresses (%s) and those with %s addresses (%s) %s",
-		trueLabel, abbreviateNames(names[true]), falseLabel, abbreviateNames(names[false]), consequence)
+		trueLabel, AbbreviateNames(names[true]), falseLabel, AbbreviateNames(names[false]), consequence)
 }
 
-func abbreviateNames(names []string) string {
+// AbbreviateNames joins the first few names, and counts the others.
+func AbbreviateNames(names []string) string {
 	const maxListedNames = 5
 	if len(names) <= maxListedNames {
 		return JoinNames(names, ',')

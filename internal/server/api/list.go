@@ -108,7 +108,7 @@ func (s *server) listDecisions(ctx context.Context, input *listInput) (*response
 	return &response[client.Page]{page}, nil
 }
 
-// waitForHistoryGap repeats Config.CheckHistoryGap, for up to historyCheckTimeout, while other nodes are about to answer.
+// waitForHistoryGap repeats checkHistoryGap, for up to historyCheckTimeout, while other nodes are about to answer.
 // That timeout starts once each node has been asked. The total is at most client.MaxWait, which every client allows for.
 func (s *server) waitForHistoryGap(ctx context.Context, selected *filter) error {
 	ctx, cancel := context.WithTimeout(ctx, client.MaxWait)
@@ -132,8 +132,8 @@ func (s *server) waitForHistoryGap(ctx context.Context, selected *filter) error 
 	}
 }
 
-// checkHistory follows a scan, and fails if the station has lost decisions of the filter's time range. gapErr is the result of
-// Config.CheckHistoryGap from before the scan, since a lost decision can return after the scan has passed it.
+// checkHistory follows a scan, and fails if the node lacks decisions of the filter's time range. gapErr is the result of
+// checkHistoryGap from before the scan, since a lost decision can return after the scan has passed it.
 func (s *server) checkHistory(selected *filter, gapErr error) error {
 	var err error
 	if s.CheckHistory != nil && s.findCentre() == nil {
@@ -150,7 +150,9 @@ func (s *server) checkHistory(selected *filter, gapErr error) error {
 }
 
 func (s *server) checkHistoryGap(selected *filter, canWait bool) error {
-	if s.CheckHistoryGap == nil || s.findCentre() != nil {
+	if found := s.findCentre(); found != nil {
+		return found.CheckHistory(selected.from, selected.findEndID())
+	} else if s.CheckHistoryGap == nil {
 		return nil
 	}
 	return s.CheckHistoryGap(selected.from, selected.findEndID(), canWait)
@@ -181,7 +183,7 @@ func (s *server) scanPage(ctx context.Context, selected *filter, input *listInpu
 	}
 	var before decision.ID
 	if input.PageToken != "" {
-		before = incrementID(token)
+		before = token.GetNext()
 	}
 	if !selected.until.IsZero() && (input.PageToken == "" || !token.CreatedAt().Before(selected.until)) {
 		before = findFirstID(selected.until)
@@ -215,7 +217,7 @@ func (s *server) scanBackend(ctx context.Context, hint centre.Hint, from decisio
 				return
 			}
 			if next = views[len(views)-1].Spec.ID; !isDescending {
-				next = incrementID(next)
+				next = next.GetNext()
 			}
 		}
 	}
@@ -230,15 +232,6 @@ func (s *server) listBatch(ctx context.Context, hint centre.Hint, from decision.
 // findFirstID returns the lowest ID created at or after t.
 func findFirstID(t time.Time) decision.ID {
 	return decision.GetLowestID(t.Add(time.Millisecond - 1))
-}
-
-func incrementID(id decision.ID) decision.ID {
-	for i := len(id) - 1; i >= 0; i-- {
-		if id[i]++; id[i] != 0 {
-			break
-		}
-	}
-	return id
 }
 
 // parseTimeRange returns the zero time for an absent bound.

@@ -43,7 +43,7 @@ func (s *server) startReplay(ctx context.Context, since time.Time) <-chan []deci
 				close(batches)
 				return
 			}
-			next = incrementID(views[len(views)-1].Spec.ID)
+			next = views[len(views)-1].Spec.ID.GetNext()
 		}
 	}()
 	return batches

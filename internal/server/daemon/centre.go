@@ -11,6 +11,7 @@ import (
 	"github.com/pelham-grid/gonogo/internal/base/clock"
 	"github.com/pelham-grid/gonogo/internal/centre"
 	"github.com/pelham-grid/gonogo/internal/centre/database"
+	"github.com/pelham-grid/gonogo/internal/domain/decision"
 	"github.com/pelham-grid/gonogo/internal/overlay/rpc"
 	"github.com/pelham-grid/gonogo/internal/server/api"
 	"github.com/pelham-grid/gonogo/internal/station/feed"
@@ -26,7 +27,7 @@ const (
 var errStoppedWhileOpening = errors.New("stopped before the centre's history was open")
 
 // openCentre makes the node a control centre. Its engine then only carries messages.
-func (d *daemon) openCentre(ctx context.Context) (err error) {
+func (d *daemon) openCentre(ctx context.Context, recovered *decision.Recovered) (err error) {
 	if os.Getenv("GOMAXPROCS") == "" {
 		// TuneRuntime leaves one processor, on which an export would delay every alarm.
 		runtime.SetDefaultGOMAXPROCS()
@@ -39,6 +40,12 @@ func (d *daemon) openCentre(ctx context.Context) (err error) {
 	})
 	if err := d.saveCentreNames(); err != nil {
 		return err
+	}
+	// A new database in a data directory that is not new replaces an earlier one.
+	if d.history.IsNew() && !recovered.DiskLost {
+		if err := d.driver.centre.StartRefill(); err != nil && d.history.GetFault() == nil {
+			return err
+		}
 	}
 	d.driver.hub.SetRingSize(centreRingSize)
 	return d.driver.metrics.registry.Register(d.driver.centre)

@@ -95,7 +95,7 @@ func (d *daemon) openComponents(ctx context.Context, logs *logQueue) error {
 	d.driver.store.SaveNames()
 	d.fleetCopy.save(d.driver.GetFleet)
 	if member.self.IsCentre {
-		if err := d.openCentre(ctx); err != nil {
+		if err := d.openCentre(ctx, &recovered); err != nil {
 			return err
 		}
 	}

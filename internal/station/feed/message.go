@@ -127,6 +127,9 @@ type Report struct {
 	HasTexts bool
 	// NeedsProbe asks the centre to test the path of its acknowledgements.
 	NeedsProbe bool
+	// IsBehind means that the station has yet to deliver entries from before a start or an outage at either end.
+	// When that ends, a report follows at once.
+	IsBehind bool
 	// Name is the station's in the fleet file of Health.Revision. An earlier build rejects it, so only the report after a NameRequest has it.
 	Name    string
 	Entries []*Entry
@@ -139,7 +142,7 @@ func (r *Report) codeFields(c *codec.Coder) {
 	codec.Unsigned(c, &r.Receipt, math.MaxUint64)
 	c.Time(&r.ResumeFrom)
 	hasName := r.Name != ""
-	if c.Flags(&r.NeedsProbe, &hasName); hasName {
+	if c.Flags(&r.NeedsProbe, &hasName, &r.IsBehind); hasName {
 		c.Text(&r.Name, fleet.MaxNameBytes)
 	}
 	r.HasTexts = CodeHealth(c, &r.Health, r.HasTexts)

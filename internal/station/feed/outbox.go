@@ -28,6 +28,8 @@ type item struct {
 	priority priority
 	// isQueued is false while entry is in an outstanding report.
 	isQueued bool
+	// isOverdue means that the decision has been undelivered since a start or an outage.
+	isOverdue bool
 }
 
 // outbox holds what one centre has not acknowledged.
@@ -64,7 +66,7 @@ func (o *outbox) addEntry(entry *Entry, requested priority) {
 		o.queues[requested] = append(o.queues[requested], added)
 	}
 	o.markDequeued(added)
-	*added = item{entry: entry, priority: requested, isQueued: true}
+	*added = item{entry: entry, priority: requested, isQueued: true, isOverdue: added.isOverdue || entry.IsReplay}
 	o.queuedBytes[requested] += entry.estimateBytes()
 }
 
@@ -135,6 +137,7 @@ func (o *outbox) removeEntries(entries []*Entry) {
 
 // demoteQueued moves every entry but the alarms to the front of the backlog, newest first, so that new entries overtake them.
 func (o *outbox) demoteQueued() {
+	o.markOverdue()
 	var demoted []*item
 	for _, level := range []priority{priorityPrompt, priorityBulk} {
 		for _, queued := range slices.Backward(o.queues[level]) {
@@ -146,6 +149,22 @@ func (o *outbox) demoteQueued() {
 		o.queues[level], o.queuedBytes[level] = nil, 0
 	}
 	o.queues[priorityBacklog] = append(demoted, o.queues[priorityBacklog]...)
+}
+
+func (o *outbox) markOverdue() {
+	for _, held := range o.items {
+		held.isOverdue = true
+	}
+}
+
+// hasOverdueEntries includes those that a scan has yet to read.
+func (o *outbox) hasOverdueEntries() bool {
+	for _, held := range o.items {
+		if held.isOverdue {
+			return true
+		}
+	}
+	return o.scans[scanFull].isActive || o.scans[scanOld].isActive
 }
 
 // findOldest returns the earlier of limit and the creation time of the oldest undelivered decision.

@@ -36,6 +36,8 @@ type sender struct {
 	isRetryDue bool
 	// isNameRequested means that a NameRequest has arrived since the last report.
 	isNameRequested bool
+	// isCatchingUp means that the centre awaits a report without IsBehind.
+	isCatchingUp bool
 	// isThrottled is the last Acknowledgement.IsThrottling.
 	isThrottled bool
 	// sentHealth is in the newest report that has not timed out, and deliveredHealth in the last
@@ -104,6 +106,8 @@ func (s *sender) receiveAcknowledgement(now clock.Now, acknowledgement *Acknowle
 			s.requeueEntries(other.Entries)
 		}
 		s.sent, s.receipt, s.deliveredHealth = nil, acknowledgement.Receipt, Health{}
+		s.markOverdue()
+		s.isCatchingUp = true
 	}
 	if acknowledgement.MustResume {
 		s.resumeScans(now, acknowledgement)
@@ -115,6 +119,9 @@ func (s *sender) advance(now clock.Now) {
 	s.expireReports(now)
 	if kind := s.selectScan(); kind != scanKindCount && now.Mono >= s.scanAt {
 		s.scanArchive(now, kind)
+	}
+	if s.isCatchingUp && !s.isBehind() {
+		s.isCatchingUp, s.isRetryDue = false, true
 	}
 	if now.Mono >= s.getSendAt(now) {
 		s.sendReport(now)
@@ -141,6 +148,8 @@ func (s *sender) expireReports(now clock.Now) {
 }
 
 func (s *sender) isUnreachable() bool { return s.timeoutCount >= maxTimeoutCount }
+
+func (s *sender) isBehind() bool { return s.isUnreachable() || s.hasOverdueEntries() }
 
 // endOutage takes note of any sign that the centre is reachable.
 func (s *sender) endOutage() {
@@ -203,11 +212,12 @@ func (s *sender) sendReport(now clock.Now) {
 	isFull := s.countQueuedBytes(lowest) >= fullReportBytes
 	s.sequence++
 	report := &Report{
-		Sequence: s.sequence, Receipt: s.receipt, Health: station.health, NeedsProbe: s.timeoutCount >= probeTimeoutCount,
+		Sequence: s.sequence, Receipt: s.receipt, Health: station.health, NeedsProbe: s.timeoutCount >= probeTimeoutCount, IsBehind: s.isBehind(),
 		ResumeFrom: s.findOldest(station.findOldestUnfinished(now, now.Wall.Add(-ResumeMargin))),
 		// A heartbeat repeats the texts, which repairs the effect of reordered reports.
 		HasTexts: station.health != s.deliveredHealth || s.findFirst(lowest) == nil,
 	}
+	s.isCatchingUp = report.IsBehind
 	if s.isNameRequested {
 		report.Name, s.isNameRequested = station.fleet.FindByID(station.config.Self).Name, false
 	}

@@ -74,6 +74,19 @@ func (c *historyCursor) isAskedWithin(now clock.Now, period time.Duration) bool 
 // isRecheckDue reports whether a refresh has yet to request the page with lackedID again.
 func (c *historyCursor) isRecheckDue() bool { return !c.isAsked && !c.lackedID.IsZero() }
 
+// isListing reports whether the node answers, and has further pages.
+func (c *historyCursor) isListing(now clock.Now) bool {
+	return c.hasAnswered && !c.isDone && c.isAskedWithin(now, neighborTimeout)
+}
+
+// findListingCursor returns the index of a node whose further pages an export needs, or -1.
+func (r *Reconciler) findListingCursor(now clock.Now) int {
+	if r.hasCentreListing() {
+		return -1
+	}
+	return slices.IndexFunc(r.history.cursors, func(cursor *historyCursor) bool { return cursor.isListing(now) })
+}
+
 // startHistoryCheck does nothing without Recovered.HistoryGap.
 func (r *Reconciler) startHistoryCheck(now clock.Now) {
 	recovered := &r.config.Recovered
@@ -328,11 +341,14 @@ func (r *Reconciler) noteFetchedID(id decision.ID) {
 	}
 }
 
-// extendExportSweep reports whether a node has yet to be asked, within maxExportSweep. If so, the refresh lasts for another historyRefreshPeriod,
+// extendExportSweep reports whether a node has yet to be asked or is still listing, within maxExportSweep. If so, the refresh lasts for another historyRefreshPeriod,
 // and continues with that node or with a centre that is due.
 func (r *Reconciler) extendExportSweep(now clock.Now) bool {
 	h := r.history
 	index := slices.IndexFunc(h.cursors, func(cursor *historyCursor) bool { return !cursor.wasEverAsked })
+	if index < 0 {
+		index = r.findListingCursor(now)
+	}
 	if index < 0 || now.Mono >= h.exportSweepDeadline {
 		return false
 	}
@@ -394,6 +410,8 @@ func (r *Reconciler) CheckHistory(now clock.Now, from, before decision.ID, canWa
 	switch {
 	case canWait && needsEveryNode && !gap.IsLossProven && lackedID.IsZero() && r.extendExportSweep(now):
 		cause = decision.ErrHistorySweepPending
+	case canWait && !gap.IsLossProven && lackedID.IsZero() && r.findListingCursor(now) >= 0:
+		cause = fmt.Errorf("%w: its disk is new, and other nodes are still searching their archives for its decisions; repeat the export", errHistoryIncomplete)
 	case !gap.IsLossProven && lackedID.IsZero() && (!isPending || !isAwaited):
 		return nil
 	case isPending && (gap.MissingID.IsZero() || isRefreshing): // A get may have fetched MissingID since its last page.

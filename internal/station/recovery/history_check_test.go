@@ -378,3 +378,18 @@ func TestHistoryCheckPassesOnlyAWholeHistory(t *testing.T) {
 		}
 	}
 }
+
+func TestExportWaitsUntilTheHolderHasListedItsArchive(t *testing.T) {
+	t.Parallel()
+	c := newTestCluster(t, 120, 1)
+	station, holder := c.stations[0], c.stations[119]
+	c.storeVetoes(2*maxHistoryScanRecords, holder, c.stations[118])
+	c.storeVetoes(1, holder, station)
+	c.runFor(2 * catchUpWindow)
+	for _, other := range c.stations[1:119] {
+		other.isDark = true
+	}
+	station.startWithHistoryGap(decision.HistoryGap{})
+	c.runFor(time.Second / 2)
+	require.ErrorIs(t, station.checkExport(), errHistoryIncomplete)
+}

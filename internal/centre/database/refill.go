@@ -1,0 +1,101 @@
+package database
+
+import (
+	"encoding/binary"
+	"maps"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/pelham-grid/gonogo/internal/base/codec"
+	"github.com/pelham-grid/gonogo/internal/domain/decision"
+	"github.com/pelham-grid/gonogo/internal/domain/fleet"
+)
+
+// A refill is a station's duty to send its decisions again, because the database is known to have lost some or to have started late.
+// It is saved, so that it outlasts a restart of the centre and any silence of the station.
+type refill struct {
+	// until is when the centre noticed the loss.
+	until time.Time
+}
+
+func (r *refill) codeFields(c *codec.Coder) { c.Time(&r.until) }
+
+func makeRefillKey(station fleet.StationID) []byte {
+	return binary.BigEndian.AppendUint32([]byte{refillPrefix}, uint32(station))
+}
+
+func (d *Database) loadRefills() error {
+	refills := map[fleet.StationID]time.Time{}
+	err := d.scanPrefix([]byte{refillPrefix}, func(key, value []byte) error {
+		var stored refill
+		err := decodeValue(key, value, &stored)
+		refills[parseStationKey(key)] = stored.until
+		return err
+	})
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	d.refills = refills
+	return err
+}
+
+// ListRefills returns the stations that have yet to send their decisions from before some time again, with that time.
+func (d *Database) ListRefills() map[fleet.StationID]time.Time {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	return maps.Clone(d.refills)
+}
+
+// IsNew reports whether the database held nothing when it was opened.
+func (d *Database) IsNew() bool { return d.isNew.Load() }
+
+// StartRefill follows evidence that the database lacks earlier reports. Any station's may be among them, so it applies to each
+// known one that has not caught up since the database was opened. Evidence from a witness that is refilling already is not new.
+func (t *Transaction) StartRefill(witness fleet.StationID) {
+	if t.getRefill(witness).IsZero() && t.GetStation(witness).CaughtUpAt.IsZero() {
+		for id := range *t.database.names.Load() {
+			if t.GetStation(id).CaughtUpAt.IsZero() {
+				t.refills[id] = t.now
+			}
+		}
+	}
+}
+
+// EndRefill follows a report that leaves station with no backlog.
+func (t *Transaction) EndRefill(station fleet.StationID) {
+	if !t.getRefill(station).IsZero() {
+		t.refills[station] = time.Time{}
+	}
+}
+
+func (t *Transaction) getRefill(station fleet.StationID) time.Time {
+	if until, isChanged := t.refills[station]; isChanged {
+		return until
+	}
+	return t.database.refills[station]
+}
+
+// predatesDatabase reports whether a decision is older than a new database, by more than any tolerated clock error.
+func (t *Transaction) predatesDatabase(id decision.ID) bool {
+	const clockMargin = 2 * time.Second
+	return t.database.IsNew() && t.now.Sub(id.CreatedAt()) > time.Since(t.database.loadedAt)+clockMargin
+}
+
+func (t *Transaction) saveRefills(batch *pebble.Batch) {
+	for station, until := range t.refills {
+		if until.IsZero() {
+			_ = batch.Delete(makeRefillKey(station), nil)
+		} else {
+			_ = batch.Set(makeRefillKey(station), encodeValue(&refill{until}), nil)
+		}
+	}
+}
+
+// applyRefills requires Database.mutex.
+func (t *Transaction) applyRefills() {
+	for station, until := range t.refills {
+		if t.database.refills[station] = until; until.IsZero() {
+			delete(t.database.refills, station)
+		}
+	}
+}

@@ -1,0 +1,28 @@
+# Exports that lacked decisions and succeeded
+
+**Problem.** After `centre/` was moved away, an export had no rows and exited with 0. Only stations checked their history. The same held after a
+restored backup, and for the decisions of a centre's downtime until the stations had sent their backlog.
+
+**The signal.** A report says whether the station still has entries from before a start or an outage, and one follows at once when that ends. The
+position that stations already sent (`ResumeFrom`) could not serve: it is never later than 61 minutes ago, so it hides a backlog of the last hour. It now gives the start of the range.
+
+**The rule** is in `centre/completeness.go`. The hard part is the silent station.
+
+| Option | Why not |
+|---|---|
+| Any silent station makes the history incomplete | A fleet of 2,000 always has one, so no export would succeed |
+| Every station must have reported since the database was created | A new fleet has stations that are not installed yet |
+| One station with a backlog makes it incomplete | A rolling restart would fail every export. A decision has at least two members, and one that lacks its spec is checked separately |
+| Chosen: a silent station counts only after evidence of a loss, which is saved for each station | |
+
+The evidence is a receipt that the database never gave, a replayed decision older than a new database, or a new database in an old data directory.
+With none of them, as when a replaced machine meets only restarted stations without history, silent stations do not count.
+
+**A decision with no members.** Only the initiator sends the spec. If the centre's fleet file lacked the initiator, the centre waited 20 s before it asked another member, and
+listed an empty row meanwhile. It now asks within 2 s, and omits the row while a member in contact can supply it. A second copy of each spec would cost about 50 bytes a decision, and fail with two such stations.
+
+**A replaced station disk that looks like a first boot.** The export waited for each node's first page only. It now waits for the later pages of the nodes that answer, and fails if they take over 52 s.
+A station that is new in an old fleet with no centre therefore cannot export until the others have searched their archives.
+
+**A damaged header block** stopped the start. The centre now opens read-only. Rebuilding the header was not attempted: the sequence key that would replace it is usually in the same block, and
+the log of operations is replayed by that sequence.
