@@ -71,6 +71,7 @@ const (
 	ReasonBelowThreshold Reason = "below_threshold"
 	ReasonRestarted      Reason = "restarted"
 	ReasonClockOffset    Reason = "clock_offset"
+	ReasonUnsupported    Reason = "unsupported"
 	ReasonRiskCeiling    Reason = "risk_above_ceiling"
 	ReasonDraining       Reason = "draining"
 	ReasonOverloaded     Reason = "overloaded"
@@ -135,7 +136,7 @@ type Decision struct {
 	CreatedAt time.Time `json:"created_at"`
 	Outcome   Outcome   `json:"outcome" enum:"pending,go,no_go,abstained,unsaved,recovering,unknown,expired"`
 
-	Reason       Reason       `json:"reason,omitempty" enum:"threshold_reached,vetoed,cancelled,refused,duplicate,cloned,no_local_vote,votes_missing,unreachable,below_threshold,no_controller,restarted,clock_offset,risk_above_ceiling,draining,overloaded,recovered_from_group,disk_lost" doc:"Why this station has its outcome."`
+	Reason       Reason       `json:"reason,omitempty" enum:"threshold_reached,vetoed,cancelled,refused,duplicate,cloned,no_local_vote,votes_missing,unreachable,below_threshold,no_controller,restarted,clock_offset,risk_above_ceiling,unsupported,draining,overloaded,recovered_from_group,disk_lost" doc:"Why this station has its outcome."`
 	HeldUpBy     []string     `json:"held_up_by,omitempty" doc:"The member that vetoed or cancelled, or those that the last level was waiting for."`
 	Note         string       `json:"note,omitempty" doc:"The reason that the member in held_up_by gave."`
 	MissingVotes []string     `json:"missing_votes,omitempty" doc:"While pending: the members whose yes has not reached this station."`

@@ -22,7 +22,7 @@ func TestRootExitCodes(t *testing.T) {
 		requireCommand(t, exitCodeUsage, "--help", args...)
 	}
 	requireCommand(t, exitCodeFailure, "no such file", "fleet", "check", "missing")
-	requireCommand(t, 0, "wire version 4", "version")
+	requireCommand(t, 0, "wire version 5", "version")
 	root := newRootCommand()
 	root.AddCommand(&cobra.Command{Use: "fail", RunE: func(*cobra.Command, []string) error {
 		return fmt.Errorf("first\n%w", exitCodeSevenError{os.ErrClosed})

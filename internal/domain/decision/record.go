@@ -28,6 +28,8 @@ const (
 	ReasonClockOffset    Reason = "clock_offset"
 	ReasonRiskCeiling    Reason = "risk_above_ceiling"
 	ReasonDraining       Reason = "draining"
+	// ReasonUnsupported means that the spec has a field that this station's release does not know.
+	ReasonUnsupported Reason = "unsupported"
 	// ReasonOverloaded occurs only in records of earlier versions.
 	ReasonOverloaded Reason = "overloaded"
 	// ReasonCancelled means that a member, named in HeldUpBy, cancelled before it claimed a level.

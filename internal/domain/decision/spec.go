@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/pelham-grid/gonogo/internal/base/codec"
 	"github.com/pelham-grid/gonogo/internal/domain/fleet"
 	"github.com/pelham-grid/gonogo/internal/domain/protocol"
 )
@@ -62,6 +63,8 @@ type Spec struct {
 	// PriorBound is the sum of the split bounds of the previous attempts, rounded up to a multiple of
 	// 1/BoundSteps and at most 1.
 	PriorBound float64
+	// Extensions has the fields that were added after the formats were fixed. Every node forwards them, and the seals cover them.
+	Extensions codec.Fields
 }
 
 // TotalSplitBound returns the upper bound on the probability that this attempt or a previous one splits.

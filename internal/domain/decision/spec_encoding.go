@@ -51,7 +51,7 @@ func (s *Spec) AppendBody(out []byte) []byte {
 		out = binary.AppendUvarint(out, uint64(member-previous-1))
 		previous = member
 	}
-	return codec.AppendBytes(out, []byte(s.Action))
+	return s.Extensions.Append(codec.AppendBytes(out, []byte(s.Action)))
 }
 
 // ReadSpec decodes and validates what AppendBody wrote. Errors are left in reader.
@@ -80,6 +80,7 @@ func ReadSpec(reader *codec.Reader, id ID) Spec {
 		spec.Members[i] = previous
 	}
 	spec.Action = string(reader.ReadBytes(MaxActionBytes))
+	spec.Extensions = reader.ReadFields(MaxExtensionBytes)
 	if !spec.IsValid() || header&flagLinks != 0 && spec.RetryOf.IsZero() && !spec.HasTagFields() {
 		reader.Fail(errInvalidSpec)
 	}

@@ -4,7 +4,7 @@ import "errors"
 
 // WireVersion is the high four bits of a datagram's first byte. The low four bits are its type.
 // A transport datagram has only transportBit, since its session's handshake has fixed the version.
-const WireVersion = 4
+const WireVersion = 5
 
 // Datagram layouts, with field sizes in bytes. Integers are big-endian. An index selects a session
 // at the station that chose it. noise is an ephemeral key, an encrypted hello and a tag.

@@ -11,7 +11,7 @@ const (
 	HeaderBytes    = 28
 	maxPacketBytes = scheduler.MaxPacketBytes
 	// MaxMessageBytes is the length of the longest reliable message.
-	MaxMessageBytes = 4096
+	MaxMessageBytes = 16384
 	// MaxDatagramMessageBytes is the length of the longest message that is sent once.
 	MaxDatagramMessageBytes = 420
 	// minFragmentBytes keeps the overhead of a fragment on a slow link below its payload.

@@ -277,7 +277,7 @@ func TestRandomWorkloadDeliversOnlyAndAllThatWasSet(t *testing.T) {
 		"more channels than slots":   {fleet.Link{Rate: 10_000_000, Delay: 5 * time.Millisecond}, fades, 2 * wire.MaxSlots, 20_000, time.Millisecond / 4},
 	} {
 		runSeeds(t, name, func(t *testing.T, seed uint64) {
-			w := newWorkload(newPair(t, seed, c.link, c.path), c.channelLimit, MaxMessageBytes)
+			w := newWorkload(newPair(t, seed, c.link, c.path), c.channelLimit, 4096)
 			w.run(c.callCount, c.meanGap)
 			w.finish()
 		})

@@ -55,7 +55,6 @@ type Anomaly struct {
 }
 
 // Anomaly.IsPath is encoded as an unreachable summary, and IsQuiet as a replaced one, which have no other meaning.
-// A program that does not know them reads a summary, and at most lengthens its plans for that cell.
 // A path has its RemoteDelay in the byte of Sync.
 const pathFlags, quietFlags = 4 | 8, 2 | 8
 
@@ -94,7 +93,12 @@ type Advert struct {
 	Slowdown  float64
 	Classes   []ClassDelay
 	Anomalies []Anomaly
+	// Extensions are ignored by a receiver that does not know them. They are not counted in MaxAdvertBytes.
+	Extensions codec.Fields
 }
+
+// advertExtensions is the flag, in the second byte, that Advert.Extensions follow.
+const advertExtensions = 0x80
 
 // sharingUnit scales Advert.Sharing into the range of a scalar.
 const sharingUnit = 16
@@ -102,6 +106,10 @@ const sharingUnit = 16
 // Append encodes the advert.
 func (a *Advert) Append(out []byte) []byte {
 	out = append(out, compressDuration(a.Sync), byte(len(a.Classes)<<3)|byte(packFlags(a.IsMeasured, a.IsQueueing, a.HasDiskFault)))
+	if a.Extensions != "" {
+		out[len(out)-1] |= advertExtensions
+		out = a.Extensions.Append(out)
+	}
 	if len(a.Classes) == 0 {
 		return out
 	}
@@ -131,9 +139,14 @@ func (a *Advert) Decode(encoded []byte) error {
 	reader := codec.NewReader(encoded)
 	readDuration := func() time.Duration { return expandDuration(reader.ReadUint8()) }
 	*a = Advert{Sync: readDuration()}
-	header := reader.ReadUvarint(MaxClasses<<3 | 7)
+	header := reader.ReadUint8()
+	if header&advertExtensions != 0 {
+		a.Extensions = reader.ReadFields(len(encoded))
+	}
 	a.IsMeasured, a.IsQueueing, a.HasDiskFault = header&1 != 0, header&2 != 0, header&4 != 0
-	if classCount := header >> 3; classCount > 0 {
+	if classCount := header &^ advertExtensions >> 3; classCount > MaxClasses {
+		reader.Fail(codec.ErrOutOfRange)
+	} else if classCount > 0 {
 		a.Loss, a.Fade = min(expandScalar(reader.ReadUint8()), 1), readDuration()
 		a.MessageShare, a.DirectShare, a.RelayedShare = expandShare(reader.ReadUint8()), expandShare(reader.ReadUint8()), expandShare(reader.ReadUint8())
 		a.PeerCount, a.Sharing, a.Period = int(reader.ReadUint8()), sharingUnit*expandScalar(reader.ReadUint8()), readDuration()

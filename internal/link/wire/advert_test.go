@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/pelham-grid/gonogo/internal/base/codec"
 	"github.com/pelham-grid/gonogo/internal/domain/fleet"
 )
 
@@ -30,7 +31,7 @@ func requireAdvertRoundTrip(t *testing.T, advert Advert) {
 	encoded := advert.Append(nil)
 	require.NoError(t, decoded.Decode(encoded))
 	require.Equal(t, advert, decoded, "the decoded advert")
-	if len(encoded) > MaxAdvertBytes {
+	if len(encoded) > MaxAdvertBytes+len(advert.Extensions.Append(nil)) {
 		t.Fatalf("the advert has %d bytes, expected at most %d", len(encoded), MaxAdvertBytes)
 	}
 }
@@ -39,6 +40,9 @@ func TestAdvertRoundTripsAndRejectsAPartialOrExtraEntry(t *testing.T) {
 	advert := makeLargestAdvert()
 	requireAdvertRoundTrip(t, advert)
 	requireAdvertRoundTrip(t, Advert{Sync: time.Second / 64})
+	extensions := codec.Fields("").With(9, []byte{1})
+	requireAdvertRoundTrip(t, Advert{HasDiskFault: true, Extensions: extensions})
+	requireAdvertRoundTrip(t, Advert{Classes: advert.Classes, Anomalies: advert.Anomalies[:5], Extensions: extensions})
 	encoded := advert.Append(nil)
 	for _, invalid := range [][]byte{nil, encoded[:5], encoded[:20], encoded[:len(encoded)-1], append(encoded, 0, 0, 0, 0)} {
 		if advert.Decode(invalid) == nil {

@@ -1,6 +1,10 @@
 package wire
 
-import "math/bits"
+import (
+	"math/bits"
+
+	"github.com/pelham-grid/gonogo/internal/base/codec"
+)
 
 // bitWriter appends bit fields, least significant bit first.
 type bitWriter struct {
@@ -159,3 +163,20 @@ func (r *bitReader) alignToByte() { r.require(r.readBits(r.bitCount%8) == 0) }
 
 // require fails unless isValid.
 func (r *bitReader) require(isValid bool) { r.hasFailed = r.hasFailed || !isValid }
+
+// lengthOrder suits the lengths of extensions.
+const lengthOrder = 4
+
+// writeFields appends fields, which must not be empty.
+func writeFields(w *bitWriter, fields codec.Fields) {
+	w.writeGolomb(uint64(len(fields)), lengthOrder)
+	w.writeBytes([]byte(fields))
+}
+
+func readFields(r *bitReader, maxBytes uint64) codec.Fields {
+	encoded := make([]byte, r.readGolomb(lengthOrder, maxBytes))
+	r.readBytes(encoded)
+	fields := codec.Fields(encoded)
+	r.require(fields != "" && fields.IsCanonical())
+	return fields
+}

@@ -62,6 +62,8 @@ type Frame struct {
 	Fragments []Fragment
 	Entries   []Entry
 	Parities  Parities
+	// Extensions are ignored by a receiver that does not know them. They are not counted in MaxHeaderBytes.
+	Extensions codec.Fields
 }
 
 const (
@@ -74,6 +76,9 @@ const (
 	flagAdvert
 	flagFragments
 	flagPaused
+
+	// extensionsPrefix is no valid set of flags. Frame.Extensions follow it, and then the flags.
+	extensionsPrefix = flagPaused
 )
 
 // Size bounds for filling a frame.
@@ -100,6 +105,9 @@ func packFlags(flags ...bool) (packed uint64) {
 
 // Append encodes the frame.
 func (f *Frame) Append(out []byte) []byte {
+	if f.Extensions != "" {
+		out = f.Extensions.Append(append(out, extensionsPrefix))
+	}
 	flagsIndex := len(out)
 	out = append(out, byte(packFlags(f.AckSoon, f.AckNow, f.HasAck, f.IsFullAck, f.HasClock, len(f.Advert) > 0, len(f.Fragments) > 0)))
 	switch ack := &f.Ack; {
@@ -145,18 +153,21 @@ func (f *Frame) Append(out []byte) []byte {
 // Reset empties the frame and keeps its buffers.
 func (f *Frame) Reset() {
 	f.AckSoon, f.AckNow, f.HasAck, f.IsFullAck, f.HasClock = false, false, false, false, false
-	f.Ack, f.Clock, f.Advert = Ack{}, clockoffset.Sample{}, nil
+	f.Ack, f.Clock, f.Advert, f.Extensions = Ack{}, clockoffset.Sample{}, nil, ""
 	f.Fragments, f.Entries, f.Parities.Count = f.Fragments[:0], f.Entries[:0], 0
 }
 
 // Decode replaces the frame, reusing its slices. Advert and the fragments' bodies alias plaintext.
 func (f *Frame) Decode(plaintext []byte) error {
 	reader := codec.NewReader(plaintext)
+	f.Reset()
 	flags := reader.ReadUint8()
+	if flags == extensionsPrefix {
+		f.Extensions, flags = reader.ReadFields(maxFrameBytes), reader.ReadUint8()
+	}
 	if flags&(flagPaused|flagClock) == flagPaused {
 		reader.Fail(codec.ErrOutOfRange)
 	}
-	f.Reset()
 	f.AckSoon, f.AckNow, f.HasAck = flags&flagAckSoon != 0, flags&flagAckNow != 0, flags&(flagAck|flagFullAck) != 0
 	f.IsFullAck, f.HasClock = flags&flagFullAck != 0, flags&flagClock != 0
 	switch ack := &f.Ack; {
@@ -179,7 +190,7 @@ func (f *Frame) Decode(plaintext []byte) error {
 		}
 	}
 	if flags&flagAdvert != 0 {
-		f.Advert = reader.ReadBytes(MaxAdvertBytes)
+		f.Advert = reader.ReadBytes(maxFrameBytes)
 	}
 	var sequence uint64
 	for hasMore := flags&flagFragments != 0; hasMore && reader.Err() == nil; {

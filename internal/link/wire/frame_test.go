@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/pelham-grid/gonogo/internal/base/codec"
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
 	"github.com/pelham-grid/gonogo/internal/domain/protocol"
 	"github.com/pelham-grid/gonogo/internal/link/clockoffset"
@@ -40,6 +41,13 @@ func (g generator) drawBytes(maxLength uint64) []byte {
 	return out
 }
 
+func (g generator) drawFields() (fields codec.Fields) {
+	for range g.IntN(3) {
+		fields = fields.With(codec.FieldTag(g.drawNumber(math.MaxUint16)), g.drawBytes(20))
+	}
+	return fields
+}
+
 func (g generator) drawEntry() Entry {
 	e := Entry{Handle: Handle(g.drawNumber(math.MaxUint64)), IsReply: g.drawBool(), Slot: NoSlot}
 	v := &e.Value
@@ -56,13 +64,13 @@ func (g generator) drawEntry() Entry {
 		v.Members, v.Failed = g.drawSet(), g.drawSet()
 	case KindVeto:
 		note := strings.Repeat("é", int(g.drawNumber(decision.MaxNoteBytes/2)))
-		v.Members, v.Veto = g.drawSet(), &decision.Veto{Kind: decision.VetoKind(g.IntN(int(decision.VetoKindCount))), Note: note}
+		v.Members, v.Veto = g.drawSet(), &decision.Veto{Kind: decision.VetoKind(g.drawNumber(math.MaxUint8)), Note: note}
 	}
 	return e
 }
 
 func (g generator) drawFrame() *Frame {
-	f := &Frame{AckSoon: g.drawBool(), AckNow: g.drawBool(), HasAck: g.drawBool(), HasClock: g.drawBool()}
+	f := &Frame{AckSoon: g.drawBool(), AckNow: g.drawBool(), HasAck: g.drawBool(), HasClock: g.drawBool(), Extensions: g.drawFields()}
 	f.IsFullAck = f.HasAck && g.drawBool()
 	if f.IsFullAck {
 		f.Ack = Ack{
@@ -114,7 +122,7 @@ func TestFrameRoundTripsWithinItsSizeBounds(t *testing.T) {
 	g := newGenerator()
 	for range 10_000 {
 		frame := g.drawFrame()
-		limit := MaxHeaderBytes + len(frame.Advert) + frame.Parities.Count/8
+		limit := MaxHeaderBytes + len(frame.Extensions) + min(len(frame.Extensions), 2) + len(frame.Advert) + frame.Parities.Count/8
 		for _, fragment := range frame.Fragments {
 			limit += MaxFragmentOverhead + len(fragment.Body)
 		}
@@ -171,24 +179,41 @@ func TestFrameRejectsInvalidFields(t *testing.T) {
 	encodeVeto := func(veto decision.Veto) []byte { return encodeEntry(Entry{Value: Value{Kind: KindVeto, Veto: &veto}}) }
 	parities := (&Frame{Parities: Parities{Count: 64}}).Append(nil)
 	for name, encoded := range map[string][]byte{
-		"no flags":                  {},
-		"an unknown flag":           {0x80, 0x01},
-		"half an acknowledgement":   {flagAck, 1},
-		"a truncated fragment":      {flagFragments, 2, 5 << 4, 1},
-		"a long advert":             (&Frame{Advert: make([]byte, MaxAdvertBytes+1)}).Append(nil),
-		"an unknown kind":           encodeEntry(Entry{Value: Value{Kind: kindLimit}}),
-		"a level above the limit":   encodeEntry(Entry{Value: Value{Kind: KindLevel, Level: maxLevel + 1}}),
-		"a slot above the limit":    encodeEntry(Entry{Value: Value{Kind: KindLevel}, Slot: MaxSlots}),
-		"an unknown veto":           encodeVeto(decision.Veto{Kind: decision.VetoKindCount}),
-		"a note that is not UTF-8":  encodeVeto(decision.Veto{Note: "\xff"}),
-		"a long note":               encodeVeto(decision.Veto{Note: strings.Repeat("n", decision.MaxNoteBytes+1)}),
-		"truncated parities":        parities[:len(parities)-1],
-		"a byte after the parities": append(parities, 0),
+		"no flags":                       {},
+		"truncated extensions":           {0x80, 0x01},
+		"half an acknowledgement":        {flagAck, 1},
+		"a truncated fragment":           {flagFragments, 2, 5 << 4, 1},
+		"a long advert":                  (&Frame{Advert: make([]byte, maxFrameBytes+1)}).Append(nil),
+		"an unknown kind with no length": encodeEntry(Entry{Value: Value{Kind: kindLimit}}),
+		"a level above the limit":        encodeEntry(Entry{Value: Value{Kind: KindLevel, Level: maxLevel + 1}}),
+		"a slot above the limit":         encodeEntry(Entry{Value: Value{Kind: KindLevel}, Slot: MaxSlots}),
+		"a note that is not UTF-8":       encodeVeto(decision.Veto{Note: "\xff"}),
+		"a long note":                    encodeVeto(decision.Veto{Note: strings.Repeat("n", decision.MaxNoteBytes+1)}),
+		"truncated parities":             parities[:len(parities)-1],
+		"a byte after the parities":      append(parities, 0),
 	} {
 		if new(Frame).Decode(encoded) == nil {
 			t.Errorf("%s: %x was accepted", name, encoded)
 		}
 	}
+}
+
+func TestFrameSkipsEntriesOfUnknownKinds(t *testing.T) {
+	w := bitWriter{out: []byte{0}}
+	w.writeGolomb(2, 0)
+	w.writeBool(false)
+	w.writeSized(7 << 1)
+	w.writeGolomb(200, 1)
+	w.writeGolomb(13, lengthOrder)
+	w.writeBits(0x1fff, 13)
+	w.writeBool(false)
+	w.writeSized(1 << 1)
+	(&Value{Kind: KindAllGo}).write(&w)
+	parities := Parities{Count: 8, Words: [MaxSlots / 64]uint64{0xa5}}
+	parities.write(&w)
+	var frame Frame
+	require.NoError(t, frame.Decode(w.finish()))
+	require.Equal(t, Frame{Entries: []Entry{{Handle: 8, Value: Value{Kind: KindAllGo}, Slot: NoSlot}}, Parities: parities}, frame)
 }
 
 func FuzzFrameDecode(f *testing.F) {

@@ -1,7 +1,6 @@
 package wire
 
 import (
-	"encoding/binary"
 	"errors"
 	"time"
 
@@ -81,7 +80,12 @@ type Opening struct {
 	Offer *Offer
 	// Coverage is nil if the sending relay serves exactly its assigned members.
 	Coverage *Coverage
+	// Extensions are for the receiver alone, which ignores the ones that it does not know.
+	Extensions codec.Fields
 }
+
+// ErrUnknownRole is the result of an opening in a format that a later release may define.
+var ErrUnknownRole = errors.New("opening has an unknown role")
 
 var errInvalidOpening = errors.New("opening has an invalid length, or a field that is out of range")
 
@@ -112,6 +116,9 @@ func (o *Opening) Encode() []byte {
 	} else if o.Offer != nil {
 		o.Offer.write(&w)
 	}
+	if o.Extensions != "" {
+		writeFields(&w, o.Extensions)
+	}
 	return w.finish()
 }
 
@@ -119,6 +126,9 @@ func (o *Opening) Encode() []byte {
 func DecodeOpening(message []byte) (Opening, error) {
 	r := bitReader{rest: message}
 	o := Opening{Role: Role(r.readBits(2)), IsDirect: r.readBool(), IsConfirmed: r.readBool()}
+	if o.Role > RoleInitiator {
+		return Opening{}, ErrUnknownRole
+	}
 	hasSpec, hasCoverage := r.readBool(), r.readBool()
 	o.IsResumed = o.Role != RoleRelay && r.readBool()
 	var spec *decision.Spec
@@ -137,7 +147,10 @@ func DecodeOpening(message []byte) (Opening, error) {
 	} else if hasSpec {
 		o.Offer = readOffer(&r, spec)
 	}
-	if r.hasFailed || !r.isExhausted() || o.Role > RoleInitiator || o.Role == RoleInitiator && (!hasSpec || o.IsDirect) ||
+	if !r.isExhausted() {
+		o.Extensions = readFields(&r, uint64(len(message)))
+	}
+	if r.hasFailed || !r.isExhausted() || o.Role == RoleInitiator && (!hasSpec || o.IsDirect) ||
 		o.IsDirect && o.Offer != nil && o.Offer.Hubs == nil {
 		return o, errInvalidOpening
 	}
@@ -196,26 +209,4 @@ func readOffer(r *bitReader, spec *decision.Spec) *Offer {
 		r.readBytes(o.Seals[index][:])
 	}
 	return o
-}
-
-// Envelope is a control message on its way through relays.
-type Envelope struct {
-	Source, Destination fleet.StationID
-	IsUrgent            bool
-	Body                []byte
-}
-
-// Encode returns the message.
-func (e *Envelope) Encode() []byte {
-	out := binary.AppendUvarint(make([]byte, 0, 8+len(e.Body)), uint64(e.Source)<<1|packFlags(e.IsUrgent))
-	return append(binary.AppendUvarint(out, uint64(e.Destination)), e.Body...)
-}
-
-// DecodeEnvelope reads a message. The result's Body aliases it.
-func DecodeEnvelope(message []byte) (Envelope, error) {
-	reader := codec.NewReader(message)
-	source := reader.ReadUvarint(uint64(fleet.MaxStationID)<<1 | 1)
-	e := Envelope{Source: fleet.StationID(source >> 1), IsUrgent: source&1 != 0, Destination: fleet.StationID(reader.ReadUvarint(uint64(fleet.MaxStationID)))}
-	e.Body = reader.ReadFixed(reader.Len())
-	return e, reader.Err()
 }

@@ -82,6 +82,7 @@ func (g generator) drawOffer() *Offer {
 
 func (g generator) drawOpening() Opening {
 	offer := g.drawOffer()
+	offer.Spec.Extensions = g.drawFields()
 	o := Opening{Role: Role(g.IntN(int(RoleInitiator) + 1)), IsConfirmed: g.drawBool(), ID: offer.Spec.ID}
 	o.IsResumed = o.Role != RoleRelay && g.drawBool()
 	o.IsDirect = o.Role != RoleInitiator && offer.Hubs != nil && g.drawBool()
@@ -122,7 +123,11 @@ func requireOpeningRoundTrip(t *testing.T, opening Opening) (encoded []byte) {
 func TestOpeningRoundTripsAndRejectsEveryTruncation(t *testing.T) {
 	g := newGenerator()
 	for range 500 {
-		encoded := requireOpeningRoundTrip(t, g.drawOpening())
+		opening := g.drawOpening()
+		extended := opening
+		extended.Extensions = g.drawFields()
+		requireOpeningRoundTrip(t, extended)
+		encoded := requireOpeningRoundTrip(t, opening)
 		for length := range len(encoded) + 2 {
 			if _, err := DecodeOpening(append(encoded, 0)[:length]); (err == nil) != (length == len(encoded)) {
 				t.Fatalf("%d of the %d bytes of %x gave the error %v", length, len(encoded), encoded, err)
@@ -262,6 +267,8 @@ func requireEnvelopeRoundTrip(t *testing.T, envelope Envelope) {
 func TestEnvelopeRoundTrips(t *testing.T) {
 	g := newGenerator()
 	for range 100 {
-		requireEnvelopeRoundTrip(t, Envelope{Source: fleet.MaxStationID, Destination: g.drawStations(1)[0], IsUrgent: g.drawBool(), Body: g.drawBytes(20)})
+		requireEnvelopeRoundTrip(t, Envelope{
+			Source: g.drawStations(1)[0], Destination: g.drawStations(1)[0], IsUrgent: g.drawBool(), Extensions: g.drawFields(), Body: g.drawBytes(20),
+		})
 	}
 }

@@ -37,7 +37,7 @@ func (o *Offer) getCommonBytes() int {
 	w := bitWriter{out: buffer[:0]}
 	writeMembers(&w, o.Spec.Members)
 	writeText(&w, o.Spec.Action)
-	size := fixedInvitationBytes + len(w.finish()) + sealBytes
+	size := fixedInvitationBytes + len(w.finish()) + len(o.Spec.Extensions) + sealBytes
 	if o.Pace.HasBackup() {
 		size += backupBytes
 	}

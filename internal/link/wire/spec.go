@@ -11,7 +11,7 @@ import (
 )
 
 // A relay sends a spec to each of its members, which is most of its traffic at high rates. The encoding
-// here is therefore shorter than the canonical one of package decision, which never changes.
+// here is therefore shorter than the canonical one of package decision.
 
 // lowTimeBits of a creation time are sent as they are. The rest is a small number for centuries.
 const lowTimeBits = 40
@@ -102,10 +102,16 @@ func readSpan(r *bitReader) time.Duration {
 	return time.Millisecond * time.Duration(r.readGolomb(12, uint64(decision.MaxDeadline.Milliseconds())))
 }
 
+const roundsOrder = 6
+
 func writeSpec(w *bitWriter, spec *decision.Spec) {
 	writeMembers(w, spec.Members)
 	writeID(w, spec.ID, spec.Members)
-	w.writeGolomb(uint64(spec.Rounds), 6)
+	if spec.Extensions != "" {
+		w.writeGolomb(0, roundsOrder) // No spec has zero rounds, so the common case pays no bit.
+		writeFields(w, spec.Extensions)
+	}
+	w.writeGolomb(uint64(spec.Rounds), roundsOrder)
 	w.writeBool(spec.Test)
 	writeLinks(w, spec)
 	for _, span := range [...]time.Duration{spec.Deadline, spec.Deadline - spec.CloseAt, spec.CloseAt - spec.SettleAt, spec.VoteBy, spec.CommitAt, spec.CutoffSpan} {
@@ -117,7 +123,12 @@ func writeSpec(w *bitWriter, spec *decision.Spec) {
 
 func readSpec(r *bitReader) *decision.Spec {
 	spec := &decision.Spec{Members: readMembers(r)}
-	spec.ID, spec.Rounds, spec.Test = readID(r, spec.Members), int(r.readGolomb(6, protocol.MaxRounds)), r.readBool()
+	spec.ID, spec.Rounds = readID(r, spec.Members), int(r.readGolomb(roundsOrder, protocol.MaxRounds))
+	if spec.Rounds == 0 {
+		spec.Extensions = readFields(r, decision.MaxExtensionBytes)
+		spec.Rounds = int(r.readGolomb(roundsOrder, protocol.MaxRounds))
+	}
+	spec.Test = r.readBool()
 	readLinks(r, spec)
 	spec.Deadline = readSpan(r)
 	spec.CloseAt = spec.Deadline - readSpan(r)

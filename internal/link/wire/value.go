@@ -1,6 +1,7 @@
 package wire
 
 import (
+	"math"
 	"strings"
 	"time"
 	"unicode/utf8"
@@ -42,6 +43,8 @@ const (
 	// KindReleased tells a member that the sending relay no longer serves it.
 	KindReleased
 
+	// A kind from kindLimit on has a length in bits, as G(lengthOrder), before its fields. A receiver skips the entry of a
+	// kind that it does not know, which equals a value whose frames are all lost.
 	kindLimit
 )
 
@@ -179,7 +182,9 @@ func readEntries(r *bitReader, entries []Entry) []Entry {
 			entry.Slot = int(r.readGolomb(4, MaxSlots)) + NoSlot
 			entry.Parity = r.readBool()
 		}
-		entries = append(entries, entry)
+		if entry.Value.Kind < kindLimit {
+			entries = append(entries, entry)
+		}
 	}
 	return entries
 }
@@ -210,7 +215,13 @@ func (v *Value) write(w *bitWriter) {
 }
 
 func readValue(r *bitReader) Value {
-	v := Value{Kind: KindLevel + Kind(r.readGolomb(1, uint64(kindLimit-1-KindLevel)))}
+	v := Value{Kind: KindLevel + Kind(r.readGolomb(1, uint64(math.MaxUint8-KindLevel)))}
+	if v.Kind >= kindLimit {
+		for bitCount := r.readGolomb(lengthOrder, 8*maxFrameBytes); bitCount > 0 && !r.hasFailed; bitCount-- {
+			r.readBool()
+		}
+		return v
+	}
 	if v.Kind.hasLevel() {
 		v.Level = protocol.Level(r.readGolomb(2, maxLevel))
 	}
@@ -225,7 +236,7 @@ func readValue(r *bitReader) Value {
 		v.Failed = protocol.MemberSet(r.readSized())
 	case KindVeto:
 		v.Members = protocol.MemberSet(r.readSized())
-		v.Veto = &decision.Veto{Kind: decision.VetoKind(r.readGolomb(1, uint64(decision.VetoKindCount-1))), Note: readText(r, decision.MaxNoteBytes)}
+		v.Veto = &decision.Veto{Kind: decision.VetoKind(r.readGolomb(1, math.MaxUint8)), Note: readText(r, decision.MaxNoteBytes)}
 		v.Veto.HeldUpBy = protocol.MemberSet(r.readSized())
 	}
 	return v

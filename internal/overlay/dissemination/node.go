@@ -10,6 +10,7 @@
 package dissemination
 
 import (
+	"errors"
 	"maps"
 	"slices"
 	"time"
@@ -140,7 +141,7 @@ func (n *Node) HandleEvent(now clock.Now, event transport.Event) (isValid bool) 
 		if err != nil || !c.IsOpen() || !n.acceptChannel(now, c, &opening) {
 			c.Close()
 		}
-		return err == nil
+		return err == nil || errors.Is(err, wire.ErrUnknownRole)
 	case transport.EventValue:
 		if owner, ok := c.Owner.(endpoint); ok && c.IsOpen() {
 			owner.receiveValue(now, c)

@@ -299,7 +299,7 @@ func TestQueuesAreBounded(t *testing.T) {
 	for ; server.HasPacket(rpc.PriorityNormal); sentCount++ {
 		server.TakePacket(f.Now, rpc.PriorityNormal)
 	}
-	require.InDelta(t, 256, sentCount, 8)
+	require.InDelta(t, 65, sentCount, 2)
 	server.Notify(f.Now, callerID, rpc.KindTime, nil, rpc.PriorityNormal)
 	_, found := server.TakePacket(clock.Now{Mono: time.Minute}, rpc.PriorityNormal)
 	require.False(t, found, "an expired message")

@@ -5,7 +5,7 @@ import "time"
 // Sizes, in bytes.
 const (
 	// MaxBodyBytes leaves room for the headers in the transport's largest message.
-	MaxBodyBytes = 4000
+	MaxBodyBytes = 16000
 	// batchBytes keeps a packet in one datagram on every path. Only a packet with a single message exceeds it.
 	batchBytes = 400
 )

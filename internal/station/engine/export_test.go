@@ -2,6 +2,7 @@ package engine
 
 import (
 	"github.com/pelham-grid/gonogo/internal/base/clock"
+	"github.com/pelham-grid/gonogo/internal/base/codec"
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
 	"github.com/pelham-grid/gonogo/internal/domain/protocol"
 )
@@ -36,4 +37,18 @@ func (e *Engine) SyncBatch(now clock.Now) {
 // ResolveAsCentre applies a resolution as if a control centre had sent it.
 func (e *Engine) ResolveAsCentre(now clock.Now, id decision.ID, resolution *decision.Resolution) error {
 	return centreHost{e}.Resolve(now, id, resolution)
+}
+
+// ExtendUnsentSpec sets the extensions of a decision that Open has just returned. Unless isSealed, the seals stay those of the original spec.
+func (e *Engine) ExtendUnsentSpec(id decision.ID, extensions codec.Fields, isSealed bool) {
+	m := e.live[id]
+	offer := m.route.unsentOffer
+	if offer.Spec.Extensions = extensions; !isSealed {
+		return
+	}
+	m.record.Spec.Extensions = extensions
+	digest, _ := e.digestSpec(&offer.Spec)
+	for index, member := range offer.Spec.Members {
+		offer.Seals[index], _ = e.sessions.SealThreshold(member, digest[:], uint16(m.record.Threshold))
+	}
 }

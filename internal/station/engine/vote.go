@@ -14,6 +14,7 @@ var stationVetoNotes = map[decision.Reason]string{
 	decision.ReasonRiskCeiling: "the split bound is above the station's risk ceiling",
 	decision.ReasonClockOffset: "the station's clock is out of step",
 	decision.ReasonCloned:      "two live processes hold the station's key",
+	decision.ReasonUnsupported: "the request uses a feature that the station's release lacks",
 	decision.ReasonDraining:    "the station is draining",
 }
 
@@ -109,6 +110,8 @@ func (m *liveDecision) voteNoForStation(reason decision.Reason) {
 // it does. A saved NO, unlike silence, releases the other members at once.
 func (e *Engine) findVetoReason(now clock.Now, spec *decision.Spec) decision.Reason {
 	switch {
+	case spec.HasUnknownExtension():
+		return decision.ReasonUnsupported
 	case spec.Rounds < toRounds(e.settings.RiskCeiling):
 		return decision.ReasonRiskCeiling
 	case e.getClockError(now) != 0 || spec.CloseAt-spec.SettleAt < 2*e.settings.MaxClockError:

@@ -57,6 +57,7 @@ var reasonTexts = map[decision.Reason]string{
 	decision.ReasonBelowThreshold:   "All voted YES, but too few levels completed in time.",
 	decision.ReasonRestarted:        "The member restarted before it had decided.",
 	decision.ReasonClockOffset:      "The member's clock differed too much from the others'.",
+	decision.ReasonUnsupported:      "The request uses a feature that the member's release lacks.",
 	decision.ReasonRiskCeiling:      "The bound was above the highest that the member accepts.",
 	decision.ReasonDraining:         "The member was shutting down.",
 	decision.ReasonOverloaded:       "The member had no capacity. Only earlier releases give this reason.",
