@@ -125,7 +125,8 @@ func newExportCommand() *cobra.Command {
 			return err
 		}
 		if station.useJSON {
-			*format = string(client.FormatJSONLines)
+			// In the exported file, the body of a refusal would pass for a decision.
+			*format, station.useJSON = string(client.FormatJSONLines), false
 		}
 		if err := station.Export(ctx, filter, client.ExportFormat(strings.ToLower(*format)), station.stdout); err != nil {
 			return err

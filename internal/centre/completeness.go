@@ -18,6 +18,9 @@ const (
 	maxSpecWait = time.Hour
 )
 
+// ErrRefilling is wrapped by the error of CheckHistory during a refill that will end by itself.
+var ErrRefilling = fmt.Errorf("the refill is in progress: %w", decision.ErrHistorySweepPending)
+
 // StartRefill records that the database lacks reports which the centre once had. It must follow SaveNames.
 func (c *Centre) StartRefill() error {
 	return c.updateDatabase(func(t *database.Transaction) { t.StartRefill(c.config.Self) })
@@ -91,7 +94,15 @@ func (c *Centre) CheckHistory(from, before decision.ID) error {
 		}
 		cause = fmt.Sprintf("it has yet to fetch the members and the action of decision %s", id)
 	}
-	return &incompleteError{cause: cause, isPending: state.hasContact && !state.hasSilentRefill && c.db.GetFault() == nil && !c.db.IsShortOfSpace()}
+	incomplete := &incompleteError{cause: cause}
+	switch {
+	case !state.hasContact || state.hasSilentRefill || c.db.GetFault() != nil || c.db.IsShortOfSpace():
+	case len(state.refilling) > 0:
+		incomplete.pending = ErrRefilling
+	default:
+		incomplete.pending = decision.ErrHistorySweepPending
+	}
+	return incomplete
 }
 
 // findAwaitedSpec returns a decision of the range that is older than maxReportLag and awaits its spec, or zero.
@@ -122,17 +133,13 @@ func (c *Centre) isAwaitingSpec(now time.Time, summary *database.Summary) bool {
 }
 
 type incompleteError struct {
-	cause     string
-	isPending bool
+	cause string
+	// pending is nil if waiting does not help.
+	pending error
 }
 
 func (e *incompleteError) Error() string {
 	return "the history of the centre is incomplete: " + e.cause
 }
 
-func (e *incompleteError) Unwrap() error {
-	if e.isPending {
-		return decision.ErrHistorySweepPending
-	}
-	return nil
-}
+func (e *incompleteError) Unwrap() error { return e.pending }

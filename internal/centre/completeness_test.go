@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/pelham-grid/gonogo/internal/centre"
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
 	"github.com/pelham-grid/gonogo/internal/domain/fleet"
 )
@@ -27,7 +28,9 @@ func TestReplacedDatabaseIsIncompleteUntilEveryStationHasRefilledIt(t *testing.T
 				intact, replaced := f.centres[1], f.centres[2]
 				require.ErrorIs(t, replaced.CheckHistory(decision.ID{}, decision.ID{}), decision.ErrHistoryCheckPending, "before any report")
 
-				f.runFor(90 * time.Second)
+				f.runFor(20 * time.Second)
+				require.ErrorIs(t, replaced.CheckHistory(decision.ID{}, decision.ID{}), centre.ErrRefilling, "before any station is silent")
+				f.runFor(70 * time.Second)
 				require.NoError(t, intact.CheckHistory(decision.ID{}, decision.ID{}), "silent stations alone")
 				err := replaced.CheckHistory(decision.ID{}, decision.ID{})
 				require.ErrorContains(t, err, "2 stations (s3,s4)")

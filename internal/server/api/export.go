@@ -7,6 +7,7 @@ import (
 	"context"
 	"encoding/csv"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"net/http"
 	"time"
@@ -14,6 +15,7 @@ import (
 	"github.com/danielgtaylor/huma/v2"
 
 	"github.com/pelham-grid/gonogo/client"
+	"github.com/pelham-grid/gonogo/internal/centre"
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
 )
 
@@ -75,6 +77,10 @@ func (s *server) writeExport(ctx context.Context, header http.Header, output *bu
 		}
 	}
 	gapErr := s.waitForHistoryGap(ctx, &selected)
+	if errors.Is(gapErr, centre.ErrRefilling) {
+		// A later export will be whole, and this one would take the disk from the refill.
+		return s.checkHistory(&selected, gapErr)
+	}
 	// Formatting takes longer than reading, so blocks are formatted in parallel while the next ones are read.
 	blocks := make(chan chan exportBlock, maxQueuedExportBlocks)
 	ctx, cancel := context.WithCancel(ctx)
