@@ -40,7 +40,7 @@ type RouteWait struct {
 }
 
 // Originate distributes an offer that was passed to Debit, once the initiator has saved it. A dissemination.NoticeAnswer
-// follows. The opening call has spent inquiryTime before the decision's creation, and syncTime since.
+// follows. The opening call has spent inquiryTime before the decision's plan, and syncTime since.
 func (n *Network) Originate(now clock.Now, offer *wire.Offer, start *planner.Start, inquiryTime, syncTime time.Duration) RouteWait {
 	usualSyncTime := n.linkState.GetSyncTime(n.transport.FindLink(n.config.Self.ID))
 	timeout := max(n.gate.GetAnswerTimeout(offer, usualSyncTime, 0), start.RouteTime)
@@ -48,12 +48,12 @@ func (n *Network) Originate(now clock.Now, offer *wire.Offer, start *planner.Sta
 	if offer.Pace.IsLossy {
 		timeout = max(timeout-inquiryTime, 0) // Silence admits it, unless it bypasses the relays after a recent refusal.
 	} else if extended := n.gate.GetAnswerTimeout(offer, usualSyncTime, n.gate.GetExtraDelay(offer)); extended > timeout {
-		timeout, wait.ExtendedUntil = extended, (*host)(n).ToMono(now, offer.Spec.ID.CreatedAt())+min(extended, start.AnswerBy)
+		timeout, wait.ExtendedUntil = extended, (*host)(n).ToMono(now, offer.Spec.ID.CreatedAt())+min(start.PlannedAt+extended, start.AnswerBy)
 	}
 	if wait.IsSyncLate {
 		timeout += syncTime
 	}
-	n.node.Originate(now, offer, min(timeout, start.AnswerBy))
+	n.node.Originate(now, offer, min(start.PlannedAt+timeout, start.AnswerBy))
 	return wait
 }
 

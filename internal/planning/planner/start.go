@@ -8,6 +8,8 @@ import (
 
 // Start tells the initiator how to start the levels. Its times count from the decision's creation.
 type Start struct {
+	// PlannedAt is zero, except in a retry, whose ID precedes its round and so its plan.
+	PlannedAt time.Duration
 	// RouteTime is how long an idle route needs for its answer.
 	RouteTime time.Duration
 	// AnswerBy is when the wait for the route's answer ends at the latest.

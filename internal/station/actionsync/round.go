@@ -45,10 +45,10 @@ type Round struct {
 	// required, unless nil, is what the receivers forward until a quorum has saved it.
 	required *action.State
 	peers    map[fleet.StationID]*peerState
-	// lostBefore has that field of each reply.
-	lostBefore map[fleet.StationID]time.Time
-	calls      []rpc.CallID
-	timer      clock.Timer
+	// isIntact has each node that has replied.
+	isIntact map[fleet.StationID]bool
+	calls    []rpc.CallID
+	timer    clock.Timer
 }
 
 type peerState struct {
@@ -71,7 +71,7 @@ func (t *Table) StartRound(now clock.Now, a *Action, question Question) *Round {
 	}
 	round := &Round{
 		Round: action.NewRound(initial, question.Named, optional), action: t.hold(a.id), priority: question.Priority,
-		startedAt: now.Mono, endAt: clock.Never, pollAt: now.Mono + pollInterval, peers: map[fleet.StationID]*peerState{}, lostBefore: map[fleet.StationID]time.Time{},
+		startedAt: now.Mono, endAt: clock.Never, pollAt: now.Mono + pollInterval, peers: map[fleet.StationID]*peerState{}, isIntact: map[fleet.StationID]bool{},
 	}
 	round.timer.Fire = func(clock.Now) { t.touched = append(t.touched, a) }
 	a.rounds = append(a.rounds, round)
@@ -122,17 +122,21 @@ func (t *Table) ResumeRound(round *Round) {
 	t.touched = append(t.touched, round.action)
 }
 
-// MayHaveLost reports whether station has replied from a disk that may have lost the decision id. The zero ID is older than any loss.
-func (r *Round) MayHaveLost(station fleet.StationID, id decision.ID) bool {
-	return !r.lostBefore[station].IsZero() && !id.CreatedAt().After(r.lostBefore[station])
+// HasReply reports whether node has replied.
+func (r *Round) HasReply(node fleet.StationID) bool {
+	_, hasReply := r.isIntact[node]
+	return hasReply
 }
+
+// HasIntactReply reports whether node has replied from a disk with no known loss.
+func (r *Round) HasIntactReply(node fleet.StationID) bool { return r.isIntact[node] }
 
 // HasOutstandingRequests reports whether some request has no reply yet.
 func (r *Round) HasOutstandingRequests() bool { return len(r.calls) > 0 }
 
 func (r *Round) addReply(from fleet.StationID, reply action.Reply) {
 	r.AddReply(from, reply)
-	r.lostBefore[from] = reply.LostBefore
+	r.isIntact[from] = reply.LostBefore.IsZero()
 }
 
 func (t *Table) handleRoundEvent(round *Round, event *rpc.Event) {
@@ -179,6 +183,12 @@ func (t *Table) advanceRound(now clock.Now, round *Round, loss decision.DiskLoss
 }
 
 func (t *Table) selectPeers(now clock.Now, round *Round, isPoll bool) (peers []fleet.StationID) {
+	// A further reason for an attempt's end is no cause to ask every node again.
+	material := round.State
+	material.Attempts = slices.Clone(material.Attempts)
+	for index := range material.Attempts {
+		material.Attempts[index].Endings = 0
+	}
 	for _, id := range round.ListTargets(isPoll) {
 		peer := round.peers[id]
 		switch {
@@ -186,7 +196,7 @@ func (t *Table) selectPeers(now clock.Now, round *Round, isPoll bool) (peers []f
 			// It takes part in no further attempt, so it counts like a member with an empty disk.
 			round.addReply(id, action.Reply{State: round.State, LostBefore: now.Wall.Add(decision.MaxDeadline)})
 		case id == t.self || t.fleet.FindByID(id) == nil:
-		case peer == nil || peer.call == 0 && (isPoll || peer.sent == nil || !peer.sent.Covers(round.State)):
+		case peer == nil || peer.call == 0 && (isPoll || peer.sent == nil || !peer.sent.Covers(material)):
 			peers = append(peers, id)
 		}
 	}

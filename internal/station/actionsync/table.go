@@ -87,6 +87,7 @@ type Table struct {
 	// background has the rounds that no caller waits for, oldest first.
 	background []*Round
 	lastLoadID uint64
+	recent     recentWrites
 }
 
 type actionWrite struct {
@@ -112,8 +113,12 @@ func (t *Table) Acquire(id decision.ActionID) *Action {
 	return a
 }
 
-// AcquireNew is Acquire for an action that cannot be on disk, because its random ID has just been drawn.
+// AcquireNew is Acquire for an action whose random ID has been drawn since the start of this process, and within
+// decision.MaxDeadline. It needs no read unless this process has saved a state of it.
 func (t *Table) AcquireNew(id decision.ActionID) *Action {
+	if t.actions[id] != nil || t.recent.mayContain(id) {
+		return t.Acquire(id)
+	}
 	a := t.hold(id)
 	a.isLoaded = true
 	return a
@@ -153,9 +158,9 @@ func (t *Table) CompleteLoad(a *Action, stored action.State, err error) {
 	}
 }
 
-// AddSpec adds the attempt of a decision whose record is about to be written, so the state needs no write of its own.
-func (t *Table) AddSpec(a *Action, spec *decision.Spec) {
-	if a.state.Merge(action.FromSpec(spec)) {
+// AddUnsaved adds what a record that is about to be written implies, so the state needs no write of its own.
+func (t *Table) AddUnsaved(a *Action, state action.State) {
+	if a.state.Merge(state) {
 		t.RequestReview(a)
 	}
 }
@@ -229,6 +234,7 @@ func (t *Table) AppendWrites(batch *decision.Batch) {
 			t.touched = append(t.touched, a)
 			return true
 		}
+		t.recent.add(a.id)
 		a.isWriting, t.writing = true, append(t.writing, actionWrite{a, a.state})
 		batch.Actions = append(batch.Actions, action.NewSavedAction(a.id, a.state))
 		return true
@@ -258,6 +264,7 @@ func (t *Table) CompleteSync(batch *decision.Batch, err error) {
 // some caller's round or load is worth another look.
 func (t *Table) Advance(now clock.Now, loss decision.DiskLoss) (hasProgress bool) {
 	t.timers.FireDue(now)
+	t.recent.expire(now)
 	for len(t.touched) > 0 {
 		a := t.touched[0]
 		t.touched, hasProgress = t.touched[1:], true

@@ -76,7 +76,7 @@ func (e *Engine) ReadAction(now clock.Now, subject Subject) *Call {
 			return nil, nil
 		}
 		e.recoverRecord(now, c.Call, c.spec)
-		c.round = e.actions.StartRound(now, c.action, actionsync.Question{Change: action.FromSpec(c.spec), Priority: rpc.PriorityNormal})
+		c.round = e.actions.StartRound(now, c.action, actionsync.Question{Change: action.FromSpec(c.spec), Priority: e.chooseRoundPriority()})
 		return c.judgeRead, nil
 	}
 	return e.startCall(now, c.Call, c.findSubject)

@@ -61,6 +61,9 @@ func (e *Engine) reviewAction(now clock.Now, a *actionsync.Action) (pending erro
 			e.actions.CompleteLoad(a, stored.State, err)
 		}
 	}
+	if pending == nil && e.hasNewEvidence[a] {
+		e.spreadEvidence(now, a)
+	}
 	for _, attempt := range a.State().Attempts {
 		if m := e.live[attempt.ID]; m != nil {
 			m.advance(now)
@@ -150,32 +153,43 @@ func (e *Engine) amendNoGo(now clock.Now, id decision.ID, amend func(*decision.R
 
 // observeBatch takes the records of each batch before its sync, so it misses no path by which a record comes to contradict
 // what other nodes may take for proven. The ordinary result of a GO contradicts nothing.
-func (e *Engine) observeBatch(now clock.Now, batch *decision.Batch) {
+func (e *Engine) observeBatch(batch *decision.Batch) {
 	for index := range batch.Records {
 		record := &batch.Records[index]
-		if record.HasSwitchEvidence() && (record.HasConflictingResult || record.Resolution != nil || record.Outcome != protocol.OutcomeGo && record.Group != protocol.GroupSplit) {
-			e.spreadSwitch(now, record.Spec.GetActionID(), action.FromSpec(&record.Spec), record.Spec.ID)
+		isOrdinary := !record.HasConflictingResult && record.Conflicting == 0 && record.Resolution == nil && record.Outcome != protocol.OutcomeNone
+		if record.HasSwitchEvidence() && !isOrdinary {
+			e.addEvidence(record.Spec.GetActionID(), action.FromSpec(&record.Spec), record.Spec.ID)
 		}
 	}
 }
 
 // observeSwitch takes in that the decision id has switched equipment. Unlike observeBatch it waits for no disk.
-func (e *Engine) observeSwitch(now clock.Now, id decision.ID) {
-	for _, m := range e.listLive() {
+func (e *Engine) observeSwitch(id decision.ID) {
+	for _, m := range e.live {
 		if _, isFound := m.action.State().FindAttempt(id); isFound && m.record.Spec.ID != id && !m.record.Spec.Test {
-			e.spreadSwitch(now, m.action.ID(), *m.action.State(), id)
+			e.addEvidence(m.action.ID(), *m.action.State(), id)
 		}
 	}
 }
 
-// spreadSwitch marks the attempt id of known as switched, and tells the other nodes of the action unless the state has that already.
-func (e *Engine) spreadSwitch(now clock.Now, actionID decision.ActionID, known action.State, id decision.ID) {
+// addEvidence marks the attempt id of known as switched.
+func (e *Engine) addEvidence(actionID decision.ActionID, known action.State, id decision.ID) {
 	a := e.actions.Acquire(actionID)
 	defer e.actions.Release(a)
 	if held, _ := a.State().FindAttempt(id); held.Status != action.StatusSwitched {
 		attempt, _ := known.FindAttempt(id)
-		attempt.Status = action.StatusSwitched
-		change := action.State{FirstGroups: known.FirstGroups, Attempts: []action.Attempt{attempt}}
-		e.actions.Spread(now, a, actionsync.Question{Change: change, Priority: rpc.PriorityUrgent}, actionsync.SpreadTime)
+		attempt.Status, e.hasNewEvidence[a] = action.StatusSwitched, true
+		e.actions.AddUnsaved(a, action.State{FirstGroups: known.FirstGroups, Attempts: []action.Attempt{attempt}})
+	}
+}
+
+// spreadEvidence tells the other nodes of a switch that another attempt does not expect. Without such an attempt it leaves that
+// to recovery, which tells the members at a slower pace.
+func (e *Engine) spreadEvidence(now clock.Now, a *actionsync.Action) {
+	delete(e.hasNewEvidence, a)
+	active := *a.State()
+	active.Attempts = slices.DeleteFunc(slices.Clone(active.Attempts), func(attempt action.Attempt) bool { return attempt.Status.PermitsOthers() })
+	if len(active.Attempts) > 1 {
+		e.actions.Spread(now, a, actionsync.Question{Change: active, Priority: rpc.PriorityUrgent}, actionsync.SpreadTime)
 	}
 }

@@ -207,7 +207,7 @@ func (s *actionScript) describeView(command string, station int, id decision.ID)
 	case command == "bound":
 		return strconv.FormatFloat(view.Spec.TotalSplitBound(), 'f', 2, 64)
 	case command == "caller":
-		return fmt.Sprint(view.CancelledBy, ": ", view.Note)
+		return strings.TrimSpace(view.CancelledBy + ": " + view.Note)
 	case err == nil:
 		return fmt.Sprint(view.Status, " ", view.Reason, " ", s.findName(other))
 	case view.Status == decision.StatusNoGo:

@@ -7,12 +7,15 @@ import (
 
 	"github.com/pelham-grid/gonogo/internal/base/clock"
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
+	"github.com/pelham-grid/gonogo/internal/overlay/rpc"
 	"github.com/pelham-grid/gonogo/internal/station/actionsync"
 )
 
 const (
 	// callPollInterval is the precision of a call's timeouts.
 	callPollInterval = 50 * time.Millisecond
+	// maxUrgentRounds at once are exempt from the budget for control messages, which one round of a large group on narrow links exceeds.
+	maxUrgentRounds = 8
 	// maxDeferredTasks bounds memory. A peer repeats a request that is dropped.
 	maxDeferredTasks = 256
 )
@@ -102,6 +105,19 @@ func (e *Engine) endCall(now clock.Now, call *Call) {
 	if call.action != nil {
 		e.actions.Release(call.action)
 	}
+}
+
+// chooseRoundPriority is for the round of a read or an opening call.
+func (e *Engine) chooseRoundPriority() rpc.Priority {
+	urgentCount := 0
+	for _, call := range e.calls.waiting {
+		if call.round != nil && !call.IsDone {
+			if urgentCount++; urgentCount == maxUrgentRounds {
+				return rpc.PriorityNormal
+			}
+		}
+	}
+	return rpc.PriorityUrgent
 }
 
 // setRound ends the call's previous round.

@@ -56,7 +56,7 @@ func (h centreHost) LoadRecords(from decision.ID, limit int) ([]decision.Record,
 // Resolve leaves a live decision alone, which it stays only until its results are due.
 func (h centreHost) Resolve(now clock.Now, id decision.ID, resolution *decision.Resolution) error {
 	if resolution.HasSwitched() {
-		h.observeSwitch(now, id)
+		h.observeSwitch(id)
 	}
 	if m := h.refreshLive(now, id); m != nil && m.record.Execution == decision.ExecutionExecuted {
 		// Only the reconciler saves a resolution. The handover may wait for an outstanding write, and the centre repeats its call.

@@ -38,7 +38,7 @@ func (e *Engine) ReportResult(now clock.Now, id decision.ID, result decision.Res
 		e.awaitSave(id)
 	}
 	if (err == nil || isConflict) && result == decision.ResultSwitched {
-		e.observeSwitch(now, id)
+		e.observeSwitch(id)
 	}
 	return err
 }

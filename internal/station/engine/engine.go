@@ -51,9 +51,11 @@ type Engine struct {
 	network    *network.Network
 	reconciler *recovery.Reconciler
 	actions    *actionsync.Table
-	calls      callQueue
-	timers     clock.Timers
-	clocks     clockoffset.Estimator
+	// hasNewEvidence has the actions whose review is to spread a switch.
+	hasNewEvidence map[*actionsync.Action]bool
+	calls          callQueue
+	timers         clock.Timers
+	clocks         clockoffset.Estimator
 	// clockProbeAt is the earliest time of the next request for clock samples.
 	clockProbeAt time.Duration
 	// usedSampleCount clock samples have been applied to the timers.
@@ -148,7 +150,7 @@ func New(now clock.Now, config Config) (*Engine, error) {
 		MaxClockError: config.MaxClockError, Retention: config.Retention, ConfirmTimeout: config.ConfirmTimeout, Random: jitter,
 		Neighbors: e.network.ListNeighbors(neighborCount), IsStartProvisional: e.isStartProvisional, ClockID: e.clockID,
 	}, (*host)(e))
-	e.actions = actionsync.NewTable(self.ID, config.Fleet, e.RPC())
+	e.actions, e.hasNewEvidence = actionsync.NewTable(self.ID, config.Fleet, e.RPC()), map[*actionsync.Action]bool{}
 	e.calls = callQueue{byKey: map[scopedKey][]*Call{}, drafts: map[decision.ID]bool{}, timer: clock.Timer{Fire: func(clock.Now) { e.calls.isDue = true }}}
 	if config.Recovered.WasDrained {
 		e.writer.drainMark = decision.DrainCleared

@@ -2,6 +2,7 @@ package engine_test
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -11,8 +12,33 @@ import (
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
 	"github.com/pelham-grid/gonogo/internal/domain/protocol"
 	"github.com/pelham-grid/gonogo/internal/station/engine"
+	"github.com/pelham-grid/gonogo/internal/storage/store"
 	"github.com/pelham-grid/gonogo/internal/testbed/scenario"
 )
+
+// archiveWithRecords finds records under their actions before the station has written them.
+type archiveWithRecords struct {
+	decision.Archive
+	records []decision.Record
+}
+
+func (a archiveWithRecords) FindAction(id decision.ActionID) (state []byte, ids []decision.ID, err error) {
+	state, ids, err = a.Archive.FindAction(id)
+	for _, record := range a.records {
+		if slices.Contains(store.ListIndexTags(&record), decision.Tag(id)) && !slices.Contains(ids, record.Spec.ID) {
+			ids = append(ids, record.Spec.ID)
+		}
+	}
+	return state, ids, err
+}
+
+func (a archiveWithRecords) FindRecord(id decision.ID) (decision.Record, bool, error) {
+	record, found, err := a.Archive.FindRecord(id)
+	if index := slices.IndexFunc(a.records, func(record decision.Record) bool { return record.Spec.ID == id }); !found && index >= 0 {
+		return a.records[index], true, nil
+	}
+	return record, found, err
+}
 
 // startFleetWithFormat1Key returns 3 stations that hold a GO decision as disk format 1 stored it: its ID ends in
 // randomByte and zeros, and only its initiator, station 0, has the key "order-7". The decision is then about 2 minutes old.
@@ -24,7 +50,7 @@ func startFleetWithFormat1Key(t *testing.T, randomByte byte, deadline, rideThrou
 			fixThreshold(1)(station, config)
 		}
 		if !config.Recovered.DiskLost {
-			config.Recovered.Unfinished = stored[station]
+			config.Recovered.Unfinished, config.Archive = stored[station], archiveWithRecords{config.Archive, stored[station]}
 		}
 	})
 	members := listIndexes(3)
@@ -88,7 +114,7 @@ func TestKeyOfFormat1SwitchesOnceIfItsDecisionIsStillLive(t *testing.T) {
 }
 
 func TestKeyOfFormat1OpensNothingWhileItsInitiatorIsDown(t *testing.T) {
-	f, _ := startFleetWithFormat1Key(t, 0x01, testDeadline, 0, func(record *decision.Record) { record.Spec.CommitAt = 0 })
+	f, firstID := startFleetWithFormat1Key(t, 0x01, testDeadline, 0, func(record *decision.Record) { record.Spec.CommitAt = 0 })
 	f.ApplyFault(scenario.Fault{FaultSpec: scenario.FaultSpec{Kind: scenario.FaultKill, For: time.Minute, Disk: scenario.DiskKeep}, Stations: []int{0}})
 	f.advance(30 * time.Second)
 	request := f.buildRequest(0, 1, 2)
@@ -98,9 +124,7 @@ func TestKeyOfFormat1OpensNothingWhileItsInitiatorIsDown(t *testing.T) {
 	require.ErrorContains(t, err, "only its initiator has its key")
 
 	f.advance(2 * time.Minute)
-	repeatID := f.open(1, request)
-	f.advance(time.Minute)
-	f.requireNoGo(1, repeatID, decision.ReasonDuplicate, 0)
+	require.Equal(t, firstID, f.open(1, request), "result of a repeat once the initiator answers")
 	request.IdempotencyKey = "order-8"
 	distinctID := f.open(1, request)
 	f.advance(time.Minute)

@@ -63,7 +63,8 @@ func TestRetrySumsBoundsAndWaitsForProof(t *testing.T) {
 	requireCode(t, "a retry of an executed attempt", err, decision.CodeConflict)
 	request.Members = f.world.GetStationNames([]int{1, 3})
 	_, err = f.tryOpen(3, request)
-	requireCode(t, "a retry at a station outside the first group", err, decision.CodeInvalid)
+	requireCode(t, "a retry at a station outside the first group", err, decision.CodeConflict)
+	require.ErrorContains(t, err, "not a known member")
 }
 
 // The initiator is one level below the threshold and cut off, so the other member may have GO.

@@ -45,6 +45,7 @@ func (e *Engine) admit(now clock.Now, request *decision.Request, createdAt clock
 		parameters.Deadline = min(parameters.Deadline+roundTime, decision.MaxDeadline)
 		plan, err = e.network.Plan(parameters.buildPlanRequest(request))
 	}
+	plan.Start.PlannedAt, plan.Pace.OfferTime = roundTime, min(plan.Pace.OfferTime+roundTime, wire.MaxOfferTime)
 	return plan, err
 }
 
@@ -83,11 +84,8 @@ func (c *openCall) startDecision(now clock.Now, id decision.ID, plan *planner.Pl
 	}
 	offer.Spec, offer.Sealed = *spec, protocol.AllMembers(len(offer.Seals))
 	e.network.Debit(offer)
-	if c.action == nil {
-		c.action = e.actions.AcquireNew(spec.GetActionID())
-	}
 	m := e.addLiveDecision(now, record, false)
-	m.route.unsentOffer, m.route.openedAt, m.route.waitedTime = offer, now.Mono, now.Mono-c.startedAt
+	m.route.unsentOffer, m.route.waitedTime = offer, now.Mono-c.startedAt
 	m.start, m.plannedUnreachable = &plan.Start, plan.Unreachable
 	if m.isAwaitingReservation = !m.member.IsClosed(); m.isAwaitingReservation && request.Vote == protocol.VoteNo {
 		m.castVeto(now, request.Note)

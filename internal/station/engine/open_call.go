@@ -7,14 +7,13 @@ import (
 	"github.com/pelham-grid/gonogo/internal/base/clock"
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
 	"github.com/pelham-grid/gonogo/internal/domain/fleet"
-	"github.com/pelham-grid/gonogo/internal/overlay/rpc"
 	"github.com/pelham-grid/gonogo/internal/station/action"
 	"github.com/pelham-grid/gonogo/internal/station/actionsync"
 )
 
 const (
 	// maxDraftAge is the age at which a retry is no longer opened, because the process has paused or its clock has stepped.
-	maxDraftAge = 2 * action.RoundTimeout
+	maxDraftAge = action.RoundTimeout + time.Second
 	// draftSpreadTime is how long the round of a retry goes on after its caller's answer, for the silent nodes.
 	draftSpreadTime = time.Minute
 )
@@ -110,7 +109,7 @@ func (c *openCall) findLineage(now clock.Now) (next step, err error) {
 		return c.refuse(err), nil
 	}
 	c.lineage = lineage
-	e.actions.AddSpec(c.action, c.previous)
+	e.actions.AddUnsaved(c.action, action.FromSpec(c.previous))
 	return c.checkAction, nil
 }
 
@@ -181,7 +180,7 @@ func (c *openCall) allowsShorthand() bool {
 }
 
 func (c *openCall) startRound(now clock.Now, question actionsync.Question) {
-	question.Priority = rpc.PriorityNormal
+	question.Priority = c.engine.chooseRoundPriority()
 	c.engine.setRound(c.Call, c.engine.actions.StartRound(now, c.action, question))
 }
 
@@ -298,9 +297,9 @@ func (c *openCall) judgeRefusal(now clock.Now) (step, error) {
 		return nil, decision.NewError(decision.CodeTimeout, "", "this request has opened nothing (%v), but %v", c.refusal, err)
 	case err != nil:
 		return nil, err
-	case other.IsZero() && c.round.HasOutstandingRequests() && c.listRenamingCandidates() != nil && c.request.MayBeRepeat() && !c.hasIntactMember(0):
+	case other.IsZero() && c.mayMissRenamedMember(now):
 		return nil, decision.NewError(decision.CodeTimeout, "",
-			"this request has opened nothing (%v), but no known member answers from an intact disk, and a silent station may be a renamed member with an earlier decision of its key", c.refusal)
+			"this request has opened nothing (%v), but a silent station may be a renamed member with an earlier decision of its key", c.refusal)
 	case other.IsZero():
 		return nil, c.refusal
 	default:

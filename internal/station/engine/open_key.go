@@ -31,7 +31,7 @@ type keyState struct {
 	boundID decision.ID
 	// hasDuplicate means that a decision of the key has yielded to another, which this station may lack.
 	hasDuplicate bool
-	// format1 has the GO decisions of disk format 1 with the request's action text and group, whose keys this station lacks.
+	// format1 has the GO decisions of disk format 1 with the request's action text and group, whose keys this station lacks, oldest first.
 	format1 []decision.ID
 }
 
@@ -145,18 +145,11 @@ func (c *openCall) judgeLookup(now clock.Now) (step, error) {
 		return next, nil
 	}
 	silent, elapsed := c.round.ListSilent(), c.round.GetElapsed(now)
-	// Only its initiator has the key of a decision of disk format 1. Without that vote a repeat would end as an ordinary NO-GO,
-	// whose retry could leave the initiator out.
-	for _, id := range c.key.format1 {
-		switch isSilent := slices.Contains(silent, id.Initiator()); {
-		case isSilent && elapsed < action.RoundTimeout:
+	if index := slices.IndexFunc(c.key.format1, func(id decision.ID) bool { return !c.round.HasReply(id.Initiator()) }); index >= 0 {
+		if elapsed < action.RoundTimeout {
 			return nil, decision.ErrPending
-		case isSilent:
-			return nil, decision.NewError(decision.CodeTimeout, "", "decision %s had this action and group, and may have switched; only its initiator has its key, and does not answer", id)
-		case c.round.MayHaveLost(id.Initiator(), id):
-			return nil, decision.NewError(decision.CodeConflict, "idempotency_key",
-				"decision %s had this action and group, and may have switched; its initiator has lost its key; if this is another order, send it with a generated key", id)
 		}
+		return nil, newFormat1Error(decision.CodeTimeout, c.key.format1[index], "only its initiator has its key, and does not answer")
 	}
 	hasWitness := !c.key.hasDuplicate && c.hasIntactMember(c.engine.self.ID)
 	// The centres matter if every disk is new. A silent member's own vote stops a repeat.
@@ -165,14 +158,42 @@ func (c *openCall) judgeLookup(now clock.Now) (step, error) {
 	}
 	c.hasAskedMembers = true
 	c.engine.setRound(c.Call, nil)
-	return c.checkAction, nil
+	return c.checkFormat1Keys, nil
+}
+
+// checkFormat1Keys asks whether the initiators of keyState.format1, whose replies have not shown the key, still have their keys.
+// Without its initiator's NO a repeat would end as an ordinary NO-GO, whose retry could leave that station out.
+func (c *openCall) checkFormat1Keys(now clock.Now) (step, error) {
+	if len(c.key.format1) == 0 {
+		return c.checkAction, nil
+	}
+	e, oldest := c.engine, c.key.format1[0]
+	isLost := e.reconciler.MayHaveErasedRecord(e.correctClock(now), oldest)
+	if oldest.Initiator() != e.self.ID {
+		if c.search == nil || c.search.id != oldest {
+			e.startSearch(now, c.Call, oldest, nil)
+		}
+		if isLost = c.search.isLostByInitiator; !c.search.hasEnded {
+			return nil, decision.ErrPending
+		} else if !c.search.hasInitiatorReply {
+			return nil, newFormat1Error(decision.CodeTimeout, oldest, "only its initiator has its key, and does not answer")
+		}
+	}
+	if isLost {
+		return nil, newFormat1Error(decision.CodeConflict, oldest, "its initiator has lost its key; if this is another order, send it with a generated key")
+	}
+	c.key.format1 = slices.DeleteFunc(c.key.format1, func(id decision.ID) bool { return id.Initiator() == oldest.Initiator() })
+	return c.checkFormat1Keys, nil
+}
+
+func newFormat1Error(code decision.ErrorCode, id decision.ID, cause string) error {
+	return decision.NewError(code, "idempotency_key", "decision %s had this action and group, and may have switched; %s", id, cause)
 }
 
 // hasIntactMember reports whether a named member other than excluded has replied to the round from a disk with no known loss.
 func (c *openCall) hasIntactMember(excluded fleet.StationID) bool {
-	silent := c.round.ListSilent()
 	return slices.ContainsFunc(c.members, func(member fleet.StationID) bool {
-		return member != excluded && !slices.Contains(silent, member) && !c.round.MayHaveLost(member, decision.ID{})
+		return member != excluded && c.round.HasIntactReply(member)
 	})
 }
 
@@ -196,6 +217,17 @@ func (c *openCall) listRenamingCandidates() []fleet.StationID {
 	}
 	nearest := placement.ListNearestMembers(e.fleet, e.fleet.FindByID(c.members[0]), protocol.MaxMembers)
 	return slices.DeleteFunc(slices.Clone(nearest), func(station fleet.StationID) bool { return slices.Contains(c.members, station) })
+}
+
+// mayMissRenamedMember reports whether a station that is silent in the round may be the only holder of a decision of the key.
+// A disk loss can look like a first boot, so a young disk needs a centre's reply too.
+func (c *openCall) mayMissRenamedMember(now clock.Now) bool {
+	e := c.engine
+	if !c.request.MayBeRepeat() || !slices.ContainsFunc(c.listRenamingCandidates(), func(station fleet.StationID) bool { return !c.round.HasReply(station) }) {
+		return false
+	}
+	hasCentreReply := slices.ContainsFunc(e.fleet.ListCentres(), func(centre *fleet.Station) bool { return c.round.HasReply(centre.ID) })
+	return !c.hasIntactMember(0) || !hasCentreReply && !e.reconciler.GetDiskLoss(e.correctClock(now)).Until.IsZero()
 }
 
 // findRepeat returns the step that answers with the attempt of the request's key in the action's state, or nil if there is none.
@@ -256,7 +288,7 @@ func (c *openCall) compareRepeat(spec *decision.Spec) step {
 			return nil, newKeyConflictError(spec.ID)
 		}
 		c.IsRepeat = true
-		if c.key.scope != decision.KeyScopeInitiator || c.key.key == "" || c.key.boundID == spec.ID || spec.GetOwnTag() == decision.NewKeyTag(c.key.key, c.key.scope, c.engine.self.ID) {
+		if m := c.engine.live[spec.ID]; c.key.scope != decision.KeyScopeInitiator || c.key.key == "" || c.key.boundID == spec.ID || m != nil && m.record.IdempotencyKey == c.key.key {
 			return c.awaitAdmission(spec), nil
 		}
 		return c.bindKey(spec), nil
@@ -295,7 +327,7 @@ func (c *openCall) isSameRequest(now clock.Now, spec *decision.Spec) (isSame boo
 	}), nil
 }
 
-// bindKey returns the step that saves that the station has answered the key with another node's decision, so that it
+// bindKey returns the step that saves that the station has answered the key with a decision that it has not stored under that key, so that it
 // refuses the key for any other request. A faulty disk delays the answer only briefly.
 func (c *openCall) bindKey(spec *decision.Spec) step {
 	w, binding := &c.engine.writer, decision.KeyBinding{Key: c.key.key, ID: spec.ID}

@@ -39,9 +39,13 @@ type actionLink struct {
 
 // acquireAction links a new live decision to its action.
 func (m *liveDecision) acquireAction() {
-	table := m.engine.actions
-	m.action = actionLink{Action: table.Acquire(m.record.Spec.GetActionID()), attempt: action.NewAttempt(&m.record.Spec), refreshInterval: minStatusInterval}
-	if table.AddSpec(m.action.Action, &m.record.Spec); m.isRestored {
+	table, spec := m.engine.actions, &m.record.Spec
+	acquire := table.Acquire
+	if !m.isRestored && spec.Lineage.IsZero() && !spec.ID.HasKey() {
+		acquire = table.AcquireNew
+	}
+	m.action = actionLink{Action: acquire(spec.GetActionID()), attempt: action.NewAttempt(spec), refreshInterval: minStatusInterval}
+	if table.AddUnsaved(m.action.Action, action.FromSpec(spec)); m.isRestored {
 		table.AddRecord(m.action.Action, &m.record)
 	}
 }

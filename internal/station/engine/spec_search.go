@@ -22,11 +22,14 @@ type specReply struct {
 	spec string
 	// requestDigest is that of the record.
 	requestDigest uint64
+	// isLost means that the station may have lost its own record with a disk.
+	isLost bool
 }
 
 func (r *specReply) code(c *codec.Coder) {
 	c.Text(&r.spec, rpc.MaxBodyBytes)
 	codec.Unsigned(c, &r.requestDigest, math.MaxUint64)
+	c.Flags(&r.isLost)
 }
 
 // specSearch asks other stations for the spec of a decision. Unlike recovery it gets one before the deadline.
@@ -38,8 +41,8 @@ type specSearch struct {
 	spec   *decision.Spec
 	source fleet.StationID
 	// requestDigest is the initiator's, or zero.
-	requestDigest               uint64
-	hasInitiatorReply, hasEnded bool
+	requestDigest                                  uint64
+	hasInitiatorReply, isLostByInitiator, hasEnded bool
 }
 
 // startSearch asks the initiator of id and peers.
@@ -91,7 +94,7 @@ func (s *specSearch) addReply(peer fleet.StationID, body []byte) {
 		return
 	}
 	if peer == s.id.Initiator() {
-		s.hasInitiatorReply, s.requestDigest = true, reply.requestDigest
+		s.hasInitiatorReply, s.requestDigest, s.isLostByInitiator = true, reply.requestDigest, reply.isLost
 	}
 	reader := codec.NewReader([]byte(reply.spec))
 	if spec := decision.ReadSpec(&reader, s.id); reader.Err() == nil && s.spec == nil {
@@ -105,7 +108,7 @@ func (e *Engine) answerSpecRequest(now clock.Now, request rpc.Request, id decisi
 	if m := e.live[id]; err != nil || e.calls.drafts[id] || m != nil && !m.isSpecSaved {
 		return err
 	}
-	var reply specReply
+	reply := specReply{isLost: e.reconciler.MayHaveErasedRecord(e.correctClock(now), id)}
 	if peer := e.fleet.FindByID(request.Peer); record != nil && peer != nil {
 		spec := record.Spec
 		if _, isMember := spec.FindMember(peer.ID); isMember || peer.IsCentre {

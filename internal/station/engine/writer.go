@@ -79,7 +79,7 @@ func (e *Engine) takeBatch(now clock.Now) *decision.Batch {
 	clear(w.queue)
 	w.queue = w.queue[:0]
 	e.reconciler.AppendWrites(&w.batch)
-	e.observeBatch(now, &w.batch)
+	e.observeBatch(&w.batch)
 	e.actions.AppendWrites(&w.batch)
 	if len(w.batch.Records)+len(w.batch.Levels)+len(w.batch.Actions)+len(w.batch.Keys) == 0 && w.batch.LostBefore.IsZero() && w.drainMark == decision.DrainUnchanged {
 		return nil
