@@ -64,16 +64,16 @@ func (c *Centre) findReportedKeyOwner(key string, tags ...decision.Tag) (*decisi
 }
 
 // findKeyOwner returns the decision of the request's key, as far as the centre has answered with it or has a report of it, or nil.
-// previous is the spec of request.RetryOf, or nil. isUnanswered means that the centre has sent the key to a member, and does not know the result.
-func (c *Centre) findKeyOwner(ctx context.Context, request *decision.Request, previous *decision.Spec) (owner *decision.View, isUnanswered bool, err error) {
+// previous is the spec of request.RetryOf, or nil. stored is the binding of the key at this centre, or nil.
+func (c *Centre) findKeyOwner(ctx context.Context, request *decision.Request, previous *decision.Spec) (owner *decision.View, stored *database.Opening, err error) {
 	var id decision.ID
-	if err := c.db.UpdateOpening(request.IdempotencyKey, func(stored *database.Opening) *database.Opening {
-		if stored != nil {
-			id, isUnanswered = stored.ID, stored.ID.IsZero()
+	if err := c.db.UpdateOpening(request.IdempotencyKey, func(found *database.Opening) *database.Opening {
+		if stored = found; found != nil {
+			id = found.ID
 		}
-		return stored
+		return found
 	}); err != nil {
-		return nil, false, err
+		return nil, nil, err
 	}
 	tags := listKeyTags(request)
 	if previous != nil {
@@ -83,16 +83,16 @@ func (c *Centre) findKeyOwner(ctx context.Context, request *decision.Request, pr
 		id = owner.Spec.ID
 	}
 	if err != nil || id.IsZero() {
-		return nil, isUnanswered, err
+		return nil, stored, err
 	}
 	view, err := c.Get(ctx, id)
 	if err != nil {
-		return nil, false, newIndeterminateError(fmt.Sprintf("the key belongs to decision %s, which cannot be read (%v)", id, err))
+		return nil, nil, newIndeterminateError(fmt.Sprintf("the key belongs to decision %s, which cannot be read (%v)", id, err))
 	}
 	if view.Reason == decision.ReasonRefused {
-		return nil, isUnanswered, c.releaseKey(request.IdempotencyKey, id)
+		return nil, stored, c.releaseKey(request.IdempotencyKey, id)
 	}
-	return &view, isUnanswered, nil
+	return &view, stored, nil
 }
 
 // checkSameRequest compares what a spec has of its request. An expired decision has no spec, and matches.

@@ -12,6 +12,7 @@ import (
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
 	"github.com/pelham-grid/gonogo/internal/domain/fleet"
 	"github.com/pelham-grid/gonogo/internal/domain/protocol"
+	"github.com/pelham-grid/gonogo/internal/overlay/rpc"
 	"github.com/pelham-grid/gonogo/internal/station/action"
 	"github.com/pelham-grid/gonogo/internal/station/engine"
 	"github.com/pelham-grid/gonogo/internal/station/feed"
@@ -134,13 +135,20 @@ func (o *opening) run(ctx context.Context) error {
 		}
 	}
 	// The key comes first, because a change of the fleet can invalidate a request that has opened a decision.
-	owner, isUnanswered, err := o.findKeyOwner(ctx, &o.request, o.previous)
+	owner, stored, err := o.findKeyOwner(ctx, &o.request, o.previous)
 	switch {
 	case err != nil:
 		return err
-	case owner != nil && (owner.Reason != decision.ReasonDuplicate || invalid != nil || checkSameRequest(o.stations, &owner.Spec, &o.request) != nil):
+	case owner != nil && (invalid != nil || checkSameRequest(o.stations, &owner.Spec, &o.request) != nil):
 		return o.returnRepeat(owner)
-	case invalid != nil && isUnanswered:
+	case owner != nil && owner.Reason != decision.ReasonDuplicate:
+		if stored == nil {
+			if err := o.compareAtMember(ctx, call); err != nil {
+				return err
+			}
+		}
+		return o.returnRepeat(owner)
+	case invalid != nil && stored != nil && stored.ID.IsZero():
 		return newIndeterminateError(fmt.Sprintf("%v; a member may have taken an earlier request with this key", invalid))
 	case invalid != nil:
 		return o.confirmRefusal(ctx, invalid)
@@ -166,6 +174,23 @@ func (o *opening) run(ctx context.Context) error {
 		return newIndeterminateError(fmt.Sprintf("%s: %v; a member may have taken an earlier request with this key", code, err))
 	}
 	return o.confirmRefusal(ctx, err)
+}
+
+// compareAtMember returns the conflict of a member that holds the decision of the key. Only the initiator has the whole
+// request and key, so the comparison with the spec must suffice if that is silent.
+func (o *opening) compareAtMember(ctx context.Context, call feed.Call) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	holder := o.startPingRound(ctx, o.stations, &call).findKeyHolder()
+	if holder == 0 {
+		return nil
+	}
+	call.Request.OpenedBy = o.operator
+	_, err := o.exchangeCall(ctx, call, rpc.Call{Peers: []fleet.StationID{holder}, Timeout: unreachableTimeout})
+	if refusal, isRefusal := errors.AsType[*decision.Error](err); isRefusal && refusal.Code == decision.CodeConflict && refusal.Field == "idempotency_key" {
+		return refusal
+	}
+	return nil
 }
 
 // checkSwitchEvidence refuses a retry if the reports show that its action has switched. The members may not know: a
