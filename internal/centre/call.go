@@ -15,8 +15,10 @@ import (
 )
 
 const (
+	// retransmitInterval exceeds the round trip to a station on a radio link.
+	retransmitInterval = 300 * time.Millisecond
 	// failoverInterval allows 3 transmissions before a call that any member can serve goes to one more.
-	failoverInterval = 900 * time.Millisecond
+	failoverInterval = 3 * retransmitInterval
 	maxCallPeers     = 4
 )
 
@@ -47,8 +49,9 @@ func (q replyQueue) addEvent(event *rpc.Event) {
 func (c *Centre) startCall(ctx context.Context, call feed.Call, parameters rpc.Call) replyQueue {
 	call.IssuedAt = c.config.ReadClock()
 	replies := make(replyQueue, len(parameters.Peers))
+	parameters.RetryInterval = retransmitInterval
 	parameters.Kind, parameters.Body, parameters.IsAtMostOnce, parameters.Owner = rpc.KindCentreCall, call.Encode(), call.Operation.IsWrite(), replies
-	if call.Operation != feed.OperationGet {
+	if call.Operation.IsWrite() {
 		parameters.Priority = rpc.PriorityUrgent
 	}
 	c.UseRPC(func(now clock.Now, endpoint *rpc.Endpoint) {

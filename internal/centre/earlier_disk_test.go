@@ -1,6 +1,7 @@
 package centre_test
 
 import (
+	"context"
 	"testing"
 	"time"
 
@@ -11,6 +12,20 @@ import (
 
 // pastCatchUp is longer than a station repeats its catch-up after a restart, and than the age of the decisions that it lists.
 const pastCatchUp = 11 * time.Minute
+
+// requireNoQuorumAlone reruns order, which has switched, at the lower ID of its pair while the other is down. Only a disk
+// that counts as intact would be a quorum, deny the switch and allow a retry.
+func (f *virtualFleet) requireNoQuorumAlone(replaced *virtualNode, order decision.Request) {
+	f.t.Helper()
+	rerun := f.openDecision(replaced, order)
+	f.requireExecutionCount(1)
+	var err error
+	f.runCall(func(ctx context.Context) { _, err = replaced.ReadAction(ctx, rerun) })
+	f.requireCode(err, decision.CodeTimeout)
+	_, err = f.tryOpen(replaced, buildExplicitRetry(rerun, f.stations[0], replaced))
+	f.requireCode(err, decision.CodeUnavailable)
+	f.requireExecutionCount(1)
+}
 
 func TestReplacedDiskIsRememberedAfterARestart(t *testing.T) {
 	t.Parallel()
@@ -40,8 +55,7 @@ func TestReplacedDiskIsRememberedAfterARestart(t *testing.T) {
 				f.runFor(5 * time.Second)
 				f.nodes[3].cutLink(time.Hour) // A centre would answer with the first decision.
 				f.nodes[4].cutLink(time.Hour)
-				_, err := f.tryOpen(replaced, order)
-				require.Equal(f.t, decision.CodeTimeout, decision.GetErrorCode(err), "error of the rerun")
+				f.requireNoQuorumAlone(replaced, order)
 			})
 		})
 	}
@@ -66,8 +80,7 @@ func TestCentresWithoutTheDecisionDoNotRefuteAReplacedDisk(t *testing.T) {
 		f.runFor(time.Minute)
 		replaced.startProcess()
 		f.runFor(5 * time.Second)
-		_, err := f.tryOpen(replaced, order)
-		require.Equal(f.t, decision.CodeTimeout, decision.GetErrorCode(err), "error of the rerun")
+		f.requireNoQuorumAlone(replaced, order)
 	})
 }
 

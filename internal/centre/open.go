@@ -9,6 +9,7 @@ import (
 	"slices"
 
 	"github.com/pelham-grid/gonogo/internal/base/clock"
+	"github.com/pelham-grid/gonogo/internal/centre/database"
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
 	"github.com/pelham-grid/gonogo/internal/domain/fleet"
 	"github.com/pelham-grid/gonogo/internal/domain/protocol"
@@ -113,6 +114,7 @@ type opening struct {
 	stations *fleet.Fleet
 	operator string
 	request  decision.Request
+	call     feed.Call
 	// previous is the spec of request.RetryOf, or nil if that is zero or unknown.
 	previous *decision.Spec
 	// digest is feed.Call.DigestRequest, or zero for an invalid request.
@@ -124,10 +126,11 @@ type opening struct {
 }
 
 func (o *opening) run(ctx context.Context) error {
-	call, invalid := buildCall(o.stations, feed.OperationOpen, o.request)
-	if invalid == nil {
-		o.digest = call.DigestRequest()
+	var invalid error
+	if o.call, invalid = buildCall(o.stations, feed.OperationOpen, o.request); invalid == nil {
+		o.digest = o.call.DigestRequest()
 	}
+	o.call.Request.OpenedBy = o.operator
 	if !o.request.RetryOf.IsZero() {
 		// The member that opens the retry may know more.
 		if view, err := o.Get(ctx, o.request.RetryOf); err == nil && view.Spec.Rounds > 0 {
@@ -139,15 +142,9 @@ func (o *opening) run(ctx context.Context) error {
 	switch {
 	case err != nil:
 		return err
-	case owner != nil && (invalid != nil || checkSameRequest(o.stations, &owner.Spec, &o.request) != nil):
-		return o.returnRepeat(owner)
-	case owner != nil && owner.Reason != decision.ReasonDuplicate:
-		if stored == nil {
-			if err := o.compareAtMember(ctx, call); err != nil {
-				return err
-			}
-		}
-		return o.returnRepeat(owner)
+	// After a duplicate, a member may know the attempt to which that has yielded.
+	case owner != nil && (owner.Reason != decision.ReasonDuplicate || invalid != nil || checkSameRequest(o.stations, &owner.Spec, &o.request) != nil):
+		return o.returnRepeat(ctx, owner, stored)
 	case invalid != nil && stored != nil && stored.ID.IsZero():
 		return newIndeterminateError(fmt.Sprintf("%v; a member may have taken an earlier request with this key", invalid))
 	case invalid != nil:
@@ -160,7 +157,7 @@ func (o *opening) run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	reply, err := o.sendOpenCall(ctx, call)
+	reply, err := o.sendOpenCall(ctx)
 	if err == nil {
 		return o.returnReply(reply)
 	}
@@ -178,15 +175,14 @@ func (o *opening) run(ctx context.Context) error {
 
 // compareAtMember returns the conflict of a member that holds the decision of the key. Only the initiator has the whole
 // request and key, so the comparison with the spec must suffice if that is silent.
-func (o *opening) compareAtMember(ctx context.Context, call feed.Call) error {
+func (o *opening) compareAtMember(ctx context.Context) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	holder := o.startPingRound(ctx, o.stations, &call).findKeyHolder()
+	holder := o.startPingRound(ctx, o.stations, &o.call).findKeyHolder()
 	if holder == 0 {
 		return nil
 	}
-	call.Request.OpenedBy = o.operator
-	_, err := o.exchangeCall(ctx, call, rpc.Call{Peers: []fleet.StationID{holder}, Timeout: unreachableTimeout})
+	_, err := o.exchangeCall(ctx, o.call, rpc.Call{Peers: []fleet.StationID{holder}, Timeout: unreachableTimeout})
 	if refusal, isRefusal := errors.AsType[*decision.Error](err); isRefusal && refusal.Code == decision.CodeConflict && refusal.Field == "idempotency_key" {
 		return refusal
 	}
@@ -210,16 +206,15 @@ func (o *opening) checkSwitchEvidence() error {
 }
 
 // sendOpenCall returns a refusal only if this call has opened nothing, and never will.
-func (o *opening) sendOpenCall(ctx context.Context, call feed.Call) (*feed.Reply, error) {
+func (o *opening) sendOpenCall(ctx context.Context) (*feed.Reply, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	pings := o.startPingRound(ctx, o.stations, &call)
+	pings := o.startPingRound(ctx, o.stations, &o.call)
 	initiator, err := pings.waitForInitiator()
 	if err != nil {
 		return nil, err
 	}
-	call.Request.OpenedBy = o.operator
-	switch reply, err := o.callStations(ctx, writeTimeout, call, initiator.ID); {
+	switch reply, err := o.callStations(ctx, writeTimeout, o.call, initiator.ID); {
 	case errors.Is(err, errNoAnswer) || err == nil && reply.Entry == nil:
 		return nil, newIndeterminateError(fmt.Sprintf("member %q was asked to open the decision, and has not answered", initiator.Name))
 	case reply == nil:
@@ -243,13 +238,19 @@ func (o *opening) returnReply(reply *feed.Reply) (err error) {
 	return err
 }
 
-// returnRepeat binds the key too, so that it cannot open another request at this centre.
-func (o *opening) returnRepeat(owner *decision.View) error {
-	err := checkSameRequest(o.stations, &owner.Spec, &o.request)
+// returnRepeat answers with owner if the request matches it. It binds the key too, which then opens no other request at this
+// centre. stored is the key's binding, or nil.
+func (o *opening) returnRepeat(ctx context.Context, owner *decision.View, stored *database.Opening) (err error) {
+	o.view, o.isRepeat = *owner, true
+	if stored != nil && stored.ID == owner.Spec.ID && o.digest != 0 && stored.Digest == o.digest {
+		return nil
+	}
+	if err = checkSameRequest(o.stations, &owner.Spec, &o.request); err == nil && o.digest != 0 {
+		err = o.compareAtMember(ctx)
+	}
 	if err == nil {
 		_, err = o.bindKey(o.request.IdempotencyKey, o.digest, owner.Spec.ID)
 	}
-	o.view, o.isRepeat = *owner, true
 	return err
 }
 
@@ -268,7 +269,7 @@ func (o *opening) confirmRefusal(ctx context.Context, refusal error) error {
 	if err != nil || owner.Spec.Rounds == 0 {
 		return newIndeterminateError(fmt.Sprintf("this request has opened nothing (%v), but a member holds decision %s with its key", refusal, call.ID))
 	}
-	return o.returnRepeat(&owner)
+	return o.returnRepeat(ctx, &owner, nil)
 }
 
 func newIndeterminateError(cause string) error {

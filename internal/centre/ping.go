@@ -17,7 +17,7 @@ const (
 	// preferenceTimeout is how long only the preferred member can become the initiator.
 	preferenceTimeout = failoverInterval
 	// unreachableTimeout allows 7 transmissions before a silent member is named as unreachable.
-	unreachableTimeout = 2100 * time.Millisecond
+	unreachableTimeout = 7 * retransmitInterval
 	// pingTimeout allows 11 transmissions, and leaves feed.CallLifetime of the 10 s that the API gives a call.
 	pingTimeout = 3500 * time.Millisecond
 )
@@ -41,7 +41,11 @@ func (c *Centre) startPingRound(ctx context.Context, stations *fleet.Fleet, call
 		ping.KeyTags = listKeyTags(&call.Request)
 	}
 	round := &pingRound{stations: stations, startedAt: time.Now(), members: c.rankInitiators(call), answers: map[fleet.StationID]*feed.Reply{}}
-	round.replies = c.startCall(ctx, ping, rpc.Call{Peers: round.members, Timeout: pingTimeout})
+	parameters := rpc.Call{Peers: round.members, Timeout: pingTimeout}
+	if call.Operation.IsWrite() {
+		parameters.Priority = rpc.PriorityUrgent
+	}
+	round.replies = c.startCall(ctx, ping, parameters)
 	if ping.KeyTags != nil {
 		// The preferred member may have been down when the key opened its decision. If only the other half holds that,
 		// their votes end the new decision as a duplicate.

@@ -102,8 +102,10 @@ func runVirtualFleetOnLinks(t *testing.T, stationCount int, link fleet.Link, tes
 
 func makeVirtualKey(id fleet.StationID) fleet.PrivateKey { return fleet.PrivateKey{1: byte(id), 2: 7} }
 
-func (f *virtualFleet) startCentre(node *virtualNode) {
-	db, err := database.Open(database.Options{Directory: "centre", FS: &sizedFS{FS: vfs.NewMem()}})
+func (f *virtualFleet) startCentre(node *virtualNode) { f.startCentreOnDisk(node, vfs.NewMem()) }
+
+func (f *virtualFleet) startCentreOnDisk(node *virtualNode, disk vfs.FS) {
+	db, err := database.Open(database.Options{Directory: "centre", FS: &sizedFS{FS: disk}})
 	require.NoError(f.t, err)
 	started := centre.New(centre.Config{
 		Self: node.row.ID, Node: centreNode{node}, Database: db, Settings: engine.DefaultSettings(), ReadClock: time.Now, Logger: slog.New(slog.DiscardHandler),
