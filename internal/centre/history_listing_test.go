@@ -16,7 +16,7 @@ import (
 
 func TestCentreListsEveryDecisionThatAStationHasStored(t *testing.T) {
 	t.Parallel()
-	const station, historyRequestKind, idBytes = 2, 7, len(decision.ID{})
+	const station, historyRequestKind, idBytes = 2, 5, len(decision.ID{})
 	s := startScriptedFleet(t)
 	var expected, listed []decision.ID
 	for index := range 60 {
