@@ -3,6 +3,7 @@ package action_test
 import (
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -11,6 +12,7 @@ import (
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
 	"github.com/pelham-grid/gonogo/internal/domain/fleet"
 	"github.com/pelham-grid/gonogo/internal/domain/protocol"
+	"github.com/pelham-grid/gonogo/internal/overlay/rpc"
 	"github.com/pelham-grid/gonogo/internal/station/action"
 )
 
@@ -181,6 +183,23 @@ func TestFullSetOfCancellationsForbidsEveryAttempt(t *testing.T) {
 	require.ErrorContains(t, state.FindObstacle(retry).NewConflict(), "cancelled 16 times")
 }
 
+func TestLargestActionFitsOneMessage(t *testing.T) {
+	state := makeState()
+	for state.FindOpeningObstacle(&decision.Lineage{Number: len(state.Attempts) + 1}).Cause == action.CauseNone {
+		attempt := makeAttempt(len(state.Attempts), len(state.Attempts)+1, action.StatusNoGo, action.EndedOtherwise)
+		attempt.VoteBy = 10 * time.Second
+		state.Merge(makeState(attempt))
+	}
+	require.Greater(t, len(state.Attempts), 400)
+	for index := range decision.MaxActionCancellations {
+		state.Cancellations = append(state.Cancellations, decision.ActionCancellation{
+			ID: decision.CancellationID{byte(index)}, Caller: strings.Repeat("c", decision.MaxCallerBytes), Note: strings.Repeat("n", decision.MaxNoteBytes), At: searchEpoch,
+		})
+	}
+	const concurrentAttemptBytes = 1500
+	require.Less(t, len(state.Encode())+concurrentAttemptBytes, rpc.MaxBodyBytes)
+}
+
 func TestOpening(t *testing.T) {
 	first, withdrawn, retry := makeAttempt(1, 1, action.StatusNoGo, action.EndedOtherwise), makeAttempt(2, 1, action.StatusNoGo, action.EndedAsRefused), makeAttempt(3, 2, action.StatusNoGo, action.EndedOtherwise)
 	first.ID, withdrawn.ID = makeID(1, "first"), makeID(2, "withdrawn")
@@ -196,6 +215,9 @@ func TestOpening(t *testing.T) {
 	state.Closed = 2
 	_, isFound = state.FindRepeat("withdrawn", 1)
 	require.True(t, isFound, "a closed number leaves no key free")
+	retry.Endings |= action.EndedAsRefused
+	state.Merge(makeState(retry))
+	require.Equal(t, retry.ID, state.FindOpeningObstacle(&decision.Lineage{Number: 2}).Attempt, "the only attempt with the closed number")
 	state = addCancellation(state)
 	conflict := state.FindOpeningObstacle(&decision.Lineage{Number: 3}).NewConflict()
 	require.ErrorContains(t, conflict, cancellation.ID.String()+` by crew, with note "still on the line"`)

@@ -9,6 +9,10 @@ import (
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
 )
 
+// maxAttemptBytes is the encoded size from which an action has no further attempt: over 400 attempts of one group, or 40 if each
+// has another group of the largest size. With every cancellation and some concurrent attempts the state then still fits one message.
+const maxAttemptBytes = 10_000
+
 // Cause says why an attempt is not runnable.
 type Cause uint8
 
@@ -26,6 +30,8 @@ const (
 	CauseGo
 	// CauseSuperseded means that another open attempt takes precedence.
 	CauseSuperseded
+	// CauseFull means that the action has no room for another attempt. It stops only an opening.
+	CauseFull
 	// CauseAwaited means that only open attempts that must yield are in the way. The member votes no in those if it can,
 	// and otherwise waits for their status until vote_by.
 	CauseAwaited
@@ -56,7 +62,7 @@ func (s *State) FindObstacle(candidate Attempt) Obstacle {
 		return Obstacle{Cause: CauseCancelled, Cancellations: unlisted}
 	}
 	if held, _ := s.FindAttempt(candidate.ID); candidate.Number <= s.Closed || held.Status.PermitsOthers() {
-		return Obstacle{Cause: CauseClosed, Attempt: findOther(func(other *Attempt) bool { return !other.Endings.IsWithdrawn() })}
+		return Obstacle{Cause: CauseClosed, Attempt: s.findLatest(candidate.ID)}
 	}
 	if id := findOther(func(other *Attempt) bool { return other.Status == StatusGo }); !id.IsZero() {
 		return Obstacle{Cause: CauseGo, Attempt: id}
@@ -71,6 +77,16 @@ func (s *State) FindObstacle(candidate Attempt) Obstacle {
 		return Obstacle{Cause: CauseAwaited, Attempt: id}
 	}
 	return Obstacle{}
+}
+
+// findLatest returns the attempt, other than excluded, that the next retry must name. It is a withdrawn one only if no other has the
+// closed number.
+func (s *State) findLatest(excluded decision.ID) decision.ID {
+	latest := s.findGreatest(func(other *Attempt) bool { return other.ID != excluded && !other.Endings.IsWithdrawn() })
+	if latest == nil || latest.Number < s.Closed {
+		latest = cmp.Or(s.findGreatest(func(other *Attempt) bool { return other.ID != excluded && other.Number == s.Closed }), latest, &Attempt{})
+	}
+	return latest.ID
 }
 
 // listUnlisted returns every cancellation if the set is full, since it may then have dropped one.
@@ -113,6 +129,8 @@ func (o Obstacle) NewConflict() error {
 		}
 		err = decision.NewError(decision.CodeConflict, "after_cancellations", "the action is cancelled, and only a retry that names each cancellation can run: %s", strings.Join(descriptions, "; "))
 		err.Cancellations = o.Cancellations
+	case o.Cause == CauseFull:
+		err = decision.NewError(decision.CodeConflict, "retry_of", "the action has had too many attempts for another; confirm that none may switch, and open a new action")
 	case o.Cause == CauseSwitched:
 		err = decision.NewError(decision.CodeConflict, "", "attempt %s of this action has switched", o.Attempt)
 	case o.Cause == CauseClosed && o.Attempt.IsZero():
@@ -149,11 +167,11 @@ func (s *State) FindOpeningObstacle(lineage *decision.Lineage) Obstacle {
 		return other.Number >= lineage.Number && !other.Endings.IsWithdrawn() && other.Status != StatusOpen
 	}) != nil:
 		// A second key for one retry would leave an attempt out of the summed risk.
-		return Obstacle{Cause: CauseClosed, Attempt: s.findGreatest(func(other *Attempt) bool { return !other.Endings.IsWithdrawn() }).ID}
+		return Obstacle{Cause: CauseClosed, Attempt: s.findLatest(decision.ID{})}
 	case obstacle.Cause == CauseSuperseded:
 		obstacle.Cause = CauseAwaited
-	case obstacle.Cause == CauseNone && len(s.Attempts) >= decision.MaxAttempts:
-		obstacle.Cause = CauseClosed
+	case obstacle.Cause == CauseNone && len(s.Attempts) > 0 && len((State{FirstGroups: s.FirstGroups, Attempts: s.Attempts}).Encode()) > maxAttemptBytes:
+		obstacle.Cause = CauseFull
 	}
 	return obstacle
 }

@@ -47,8 +47,8 @@ func (s *search) listRequests(w *world) (requests []request) {
 	if !s.isKeyless || w.attemptCount == 0 {
 		requests = append(requests, request{number: 1, group: s.firstGroup})
 	}
-	// The other searches have the retries that list nothing.
-	if s.hasShorthand && w.shorthandRequest.listed != 0 {
+	// The other searches have the retries that get no shorthand.
+	if s.hasShorthand && w.shorthand.hasSucceeded {
 		return append(requests, w.shorthandRequest)
 	} else if s.hasShorthand {
 		return requests
@@ -315,6 +315,8 @@ func (s *search) saveEndings(w *world, emit emitStep) {
 				next.shorthandRequest = request{number: 2, group: group, known: onlyIndex(int(w.endedBy[station])) >> 2}
 				next.shorthand.roundState = roundState{isRunning: true, initial: knowledge{attempts: onlyIndex(0)}}
 				emit(&next, step{"a caller reads the NO-GO at station %d, and sends a retry with the group %04b", station, int(group)})
+				next.shorthandRequest.listed, next.shorthand.listed = next.shorthandRequest.known, next.shorthandRequest.known
+				emit(&next, step{"a caller reads the NO-GO at station %d, and sends a retry that names the cancellations %02b", station, int(next.shorthand.listed)})
 			}
 		}
 	}
@@ -325,12 +327,12 @@ func (s *search) advanceShorthand(w *world, emit emitStep) {
 		return
 	}
 	s.deliverMessages(w, func(w *world) *roundState { return &w.shorthand.roundState }, "station %d gets the shorthand's round; replies: %d", emit)
-	if result := s.judgeRound(w, shorthandRound, w.shorthand.roundState); result.listed != 0 && result.isSuccess {
+	if result := s.judgeRound(w, shorthandRound, w.shorthand.roundState); result.listed != w.shorthand.listed && result.isSuccess {
 		if s.weakened == shorthandListsSeveral {
 			result.listed = w.shorthand.merged.cancellations
 		}
 		next := *w
-		next.shorthand, next.shorthandRequest.listed = callState{}, result.listed
+		next.shorthand, next.shorthandRequest.listed = callState{hasSucceeded: true}, result.listed
 		emit(&next, step{"the shorthand lists the cancellations %02b of %02b", int(result.listed), int(w.shorthand.merged.cancellations)})
 	}
 }

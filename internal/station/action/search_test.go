@@ -242,7 +242,7 @@ func TestSearchFindsNoViolation(t *testing.T) {
 		{"2 members, read, withdrawals", bounds{firstGroup: pair, retryGroups: pairGroups, attemptLimit: 2, hasRead: true, withdrawals: withdrawn}, []goal{switchFollowsDenial}, false},
 		{"2 members, refusal, failures", bounds{firstGroup: pair, retryGroups: pairGroups, attemptLimit: 2, hasRefusal: true, hasFailures: true}, []goal{switchFollowsRefusal}, false},
 		{"3 members, failures", bounds{firstGroup: triple, retryGroups: tripleGroups, attemptLimit: 2, hasFailures: true}, []goal{switchFollowsFailure}, false},
-		{"2 members, shorthand", bounds{firstGroup: pair, retryGroups: pairGroups, attemptLimit: 2, cancellationLimit: 1, hasShorthand: true}, []goal{switchFollowsCancel}, false},
+		{"2 members, no key, 2 cancellations, shorthand", bounds{firstGroup: pair, retryGroups: []indexSet{0b01}, attemptLimit: 2, cancellationLimit: 2, hasShorthand: true, isKeyless: true}, []goal{switchFollowsCancel}, false},
 
 		{"3 members, 3 attempts, disk loss", bounds{firstGroup: triple, retryGroups: tripleGroups, attemptLimit: 3, diskLoss: detectedLoss}, []goal{switchFollowsLoss}, true},
 		{"3 members, 3 attempts, no key, disk loss", bounds{firstGroup: triple, retryGroups: tripleGroups, attemptLimit: 3, diskLoss: detectedLoss, isKeyless: true}, []goal{switchFollowsLoss}, true},

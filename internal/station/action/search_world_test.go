@@ -73,7 +73,8 @@ type roundState struct {
 	initial, merged knowledge
 	// subject is the index of the attempt that the call names.
 	subject uint8
-	named   indexSet
+	// named is the members of a refused request, and listed the cancellations that a retry names.
+	named, listed indexSet
 	// replaced is those of replied whose disk was a known replacement.
 	replied, replaced indexSet
 	repliedClosed     [maxStations]uint8
@@ -108,7 +109,7 @@ type world struct {
 
 	cancellations            [maxCancellations]callState
 	read, refusal, shorthand callState
-	// shorthandRequest retries attempt 0 and names no cancellation.
+	// shorthandRequest retries attempt 0.
 	shorthandRequest request
 	// endedBy is 0 until a member saves its NO-GO of attempt 0, 1 for another reason, and 2+i for cancellation i.
 	endedBy [maxStations]uint8
@@ -295,7 +296,7 @@ func (s *search) judgeRound(w *world, kind roundKind, state roundState) verdict 
 			maySwitch, err = round.JudgeRefusal(action.RoundTimeout)
 		case shorthandRound:
 			var listed []decision.CancellationID
-			listed, err = round.JudgePreparation(subject, decision.Lineage{Number: 2}, true, action.RoundTimeout)
+			listed, err = round.JudgePreparation(subject, decision.Lineage{Number: 2, Listed: state.listed.listCancellations()}, true, action.RoundTimeout)
 			for _, id := range listed {
 				result.listed |= onlyIndex(int(id[0]))
 			}

@@ -23,12 +23,13 @@ func failAtTimeout(elapsed time.Duration, err error) error {
 // JudgePreparation judges the round that precedes the opening of a retry of previous, if State.FindOpeningObstacle has
 // found an obstacle that a round may remove. It returns the cancellations that the retry lists, or a conflict.
 //
-// With allowsShorthand it adds the one unlisted cancellation, if every member of previous replies from an intact disk and none
-// ended that attempt for another reason. A caller that saw the attempt end has then seen it cancelled. An automatic
-// retry gets no shorthand.
+// With allowsShorthand it adds the only cancellation that previous does not list, if every member of previous replies from an
+// intact disk and none ended that attempt for another reason. A caller that saw the attempt end has then seen that
+// cancellation. An automatic retry gets no shorthand.
 func (r *Round) JudgePreparation(previous decision.ID, lineage decision.Lineage, allowsShorthand bool, elapsed time.Duration) (listed []decision.CancellationID, err error) {
 	obstacle := r.State.FindOpeningObstacle(&lineage)
-	if attempt, isFound := r.State.FindAttempt(previous); allowsShorthand && isFound && len(obstacle.Cancellations) == 1 && attempt.Endings&^EndedAsCancelled == 0 {
+	attempt, isFound := r.State.FindAttempt(previous)
+	if allowsShorthand && isFound && len(obstacle.Cancellations) > 0 && len(r.State.listUnlisted(attempt.Listed)) == 1 && attempt.Endings&^EndedAsCancelled == 0 {
 		if !holdsForAll(attempt.Members, r.hasReplied) {
 			return nil, failAtTimeout(elapsed, obstacle.NewConflict())
 		}
