@@ -3,6 +3,7 @@ package centre_test
 import (
 	"cmp"
 	"context"
+	"errors"
 	"flag"
 	"fmt"
 	"math/rand/v2"
@@ -22,26 +23,6 @@ var (
 	actionSeedCount = flag.Uint64("action-seeds", 150, "number of seeds of TestRandomOperatorsAndFaults")
 )
 
-// assuranceKind is a type of answer that rules out some executions.
-type assuranceKind string
-
-const (
-	assuredNoGo            assuranceKind = "NO-GO for its key"
-	assuredRefusal         assuranceKind = "a refusal of its key"
-	assuredCancellation    assuranceKind = "a cancellation"
-	assuredNothingSwitched assuranceKind = "the answer that no attempt has switched"
-)
-
-type assurance struct {
-	kind assuranceKind
-	node operatorAPI
-	// at is the start of the call.
-	at  time.Time
-	key string
-	// isUnknownRetry marks the refusal of a retry_of that the station lacks. Its exit code, 9, denies no switch.
-	isUnknownRetry bool
-}
-
 // actionRun is one action, with concurrent operators who repeat, retry, cancel and resolve it at any node.
 type actionRun struct {
 	*virtualFleet
@@ -52,23 +33,34 @@ type actionRun struct {
 	requests  []decision.Request
 	operators sync.WaitGroup
 	// diskLostAt has the last disk loss of each station. The last station, which is in every group, has none.
-	diskLostAt         map[operatorAPI]time.Time
+	diskLostAt         map[*virtualNode]time.Time
 	partialSwitchCount int
 
 	logMutex sync.Mutex
 	shownIDs []decision.ID
-	// requestedAt has the start of the latest call that can have opened each of shownIDs.
-	requestedAt map[decision.ID]time.Time
-	assurances  []assurance
-	// lateCancellations has the time of each too_late that names no other attempt.
+	// openedAt has the end of the first call that returned each of shownIDs.
+	openedAt map[decision.ID]time.Time
+	// namedCancellations has those of the request with each key.
+	namedCancellations map[string][]decision.CancellationID
+	assurances         []assurance
+	// lateCancellations has the time of the first too_late that names each attempt.
 	lateCancellations map[decision.ID]time.Time
 }
 
+func newActionRun(f *virtualFleet, seed, stream uint64) *actionRun {
+	return &actionRun{
+		virtualFleet: f, choices: rand.New(rand.NewPCG(seed, stream)), diskLostAt: map[*virtualNode]time.Time{}, lateCancellations: map[decision.ID]time.Time{},
+		openedAt: map[decision.ID]time.Time{}, namedCancellations: map[string][]decision.CancellationID{},
+	}
+}
+
+// TestRandomOperatorsAndFaults checks the guarantees of actions on real engines and centres, and that the action goes on once the faults end.
 func TestRandomOperatorsAndFaults(t *testing.T) {
 	t.Parallel()
 	t.Run("ordinary", func(t *testing.T) { runActionSeeds(t, 5, 1.0/4, (*actionRun).runSteps) })
 	t.Run("frequent cancellations", func(t *testing.T) { runActionSeeds(t, 3, 1.0/8, (*actionRun).runSteps) })
 	t.Run("partitions", func(t *testing.T) { runActionSeeds(t, 8, 1.0/8, (*actionRun).runPartitionSteps) })
+	t.Run("failed equipment", func(t *testing.T) { runActionSeeds(t, 8, 1.0/8, (*actionRun).runFailureSteps) })
 	t.Run("clock offsets and delayed calls", runOrderSeeds)
 }
 
@@ -76,28 +68,34 @@ func TestRandomOperatorsAndFaults(t *testing.T) {
 func runActionSeeds(t *testing.T, cancelPeriod int, minSwitchedShare float64, runSteps func(*actionRun)) {
 	t.Parallel()
 	var countMutex sync.Mutex
-	var switchedCount, partialSwitchCount, seedCount int
+	var switchedCount, partialSwitchCount, retriedCount, seedCount int
 	assuranceCounts := map[assuranceKind]int{}
 	// A cleanup runs after the parallel subtests.
 	t.Cleanup(func() {
-		t.Logf("%d of %d actions switched, %d of them in part; assurances: %v", switchedCount, seedCount, partialSwitchCount, assuranceCounts)
-		if seedCount >= 100 && (float64(switchedCount) < minSwitchedShare*float64(seedCount) || len(assuranceCounts) < 4) {
-			t.Errorf("expected a share of %v of the actions to switch, and assurances of all 4 kinds", minSwitchedShare)
+		t.Logf("%d of %d actions switched, %d of them in part, and %d more after the faults; assurances: %v", switchedCount, seedCount, partialSwitchCount, retriedCount, assuranceCounts)
+		if seedCount >= 100 && (float64(switchedCount) < minSwitchedShare*float64(seedCount) || retriedCount < seedCount/10 || len(assuranceCounts) < 3) {
+			t.Errorf("expected a share of %v of the actions to switch, a tenth to switch after the faults, and assurances of all 3 kinds", minSwitchedShare)
 		}
 	})
 	for seed := *firstActionSeed; seed < *firstActionSeed+*actionSeedCount; seed++ {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			t.Parallel()
 			runVirtualFleet(t, 5, func(f *virtualFleet) {
-				r := &actionRun{virtualFleet: f, choices: rand.New(rand.NewPCG(seed, 26)), cancelPeriod: cancelPeriod, opensOnlyAtCentres: seed%2 == 0, diskLostAt: map[operatorAPI]time.Time{}}
-				r.lateCancellations, r.requestedAt = map[decision.ID]time.Time{}, map[decision.ID]time.Time{}
+				r := newActionRun(f, seed, 26)
+				r.cancelPeriod, r.opensOnlyAtCentres = cancelPeriod, seed%2 == 0
+				defer r.logRecordsAfterFailure()
 				runSteps(r)
 				r.checkLateCancellations()
 				r.checkPartialSwitches()
-				r.checkExecutions()
+				executedCount := len(r.executed)
+				isRetried := r.checkLiveness()
+				r.checkGuarantees()
 				countMutex.Lock()
 				defer countMutex.Unlock()
-				switchedCount, seedCount = switchedCount+len(r.executed), seedCount+1
+				switchedCount, seedCount = switchedCount+min(executedCount, 1), seedCount+1
+				if isRetried {
+					retriedCount++
+				}
 				partialSwitchCount += r.partialSwitchCount
 				for _, given := range r.assurances {
 					assuranceCounts[given.kind]++
@@ -159,8 +157,8 @@ func (r *actionRun) applyFault(station *virtualNode) {
 		station.vote = protocol.VoteNo
 	default:
 		if station != r.stations[len(r.stations)-1] {
-			station.disk, r.diskLostAt[station] = newVirtualDisk(), time.Now()
-			station.startProcess()
+			r.diskLostAt[station] = time.Now()
+			station.replaceDisk()
 		}
 	}
 }
@@ -192,26 +190,50 @@ func (r *actionRun) operateOnShownDecision(hasRetries bool) {
 		lastIndex := len(r.stations) - 1
 		retry := buildOrder(drawItem(r, r.stations, []*virtualNode{drawItem(r, r.stations[:lastIndex]...), r.stations[lastIndex]})...)
 		retry.RetryOf, retry.IdempotencyKey = id, fmt.Sprint("retry-", len(r.requests))
-		r.requests = append(r.requests, retry)
-		r.startProposal(retry)
+		r.startProposal(r.addRetry(retry))
 	case step == 3:
+		// An operator who wrongly finds nothing switched is stopped only by a member with the evidence.
+		if _, isExecuted := r.executed[id]; isExecuted && !slices.Contains(r.stations[len(r.stations)-1].executedIDs, id) {
+			return
+		}
 		node, resolution := drawItem(r, r.centres...), decision.Resolution{Note: "checked on site", Failed: protocol.AllMembers(len(r.stations))}
 		r.operators.Go(func() { _, _ = node.Resolve(ctx, id, resolution, 0, nil, "operator") }) // Most decisions have no alarm to resolve.
 	default:
-		node := r.drawNode(r.requests[0].Members)
-		r.operators.Go(func() { r.cancelDecision(ctx, node, id) })
+		r.startCancellation(r.drawNode(r.requests[0].Members), id)
 	}
 }
 
-func (r *actionRun) cancelDecision(ctx context.Context, node operatorAPI, id decision.ID) {
+// addRetry lets most retries name the cancellations that have succeeded so far.
+func (r *actionRun) addRetry(retry decision.Request) decision.Request {
+	r.logMutex.Lock()
+	defer r.logMutex.Unlock()
+	if len(r.requests)%3 != 0 && retry.IdempotencyKey != decision.FormatAutomaticRetryKey(retry.RetryOf.String()) {
+		for _, given := range r.assurances {
+			if given.kind == assuredCancellation && len(retry.AfterCancellations) < decision.MaxActionCancellations/2 {
+				retry.AfterCancellations = append(retry.AfterCancellations, given.cancellation.ID)
+			}
+		}
+	}
+	r.requests = append(r.requests, retry)
+	return retry
+}
+
+func (r *actionRun) cancelDecision(ctx context.Context, node operatorAPI, id decision.ID) (decision.CancelResult, error) {
 	startedAt := time.Now()
-	if _, err := node.Cancel(ctx, id, cancellationNote, "operator"); err == nil {
-		r.addAssurance(assurance{kind: assuredCancellation, node: node, at: startedAt})
-	} else if decision.GetErrorCode(err) == decision.CodeTooLate && !strings.Contains(err.Error(), "attempt of the same action") {
+	_, result, err := node.Cancel(ctx, id, cancellationNote, "operator")
+	if err == nil {
+		r.addAssurance(assurance{kind: assuredCancellation, node: node, at: startedAt, cancellation: result})
+	} else if refusal, _ := errors.AsType[*decision.Error](err); refusal != nil && refusal.Code == decision.CodeTooLate {
 		r.logMutex.Lock()
 		defer r.logMutex.Unlock()
-		r.lateCancellations[id] = cmp.Or(r.lateCancellations[id], time.Now())
+		lateID := cmp.Or(refusal.Attempt, id)
+		r.lateCancellations[lateID] = cmp.Or(r.lateCancellations[lateID], time.Now())
 	}
+	return result, err
+}
+
+func (r *actionRun) startCancellation(node operatorAPI, id decision.ID) {
+	r.operators.Go(func() { _, _ = r.cancelDecision(r.t.Context(), node, id) }) // It records the result.
 }
 
 // checkLateCancellations allows a too_late before commit_at only if a member has restarted since the opening.
@@ -265,114 +287,57 @@ func (r *actionRun) startProposalAt(node operatorAPI, request decision.Request, 
 				return
 			}
 			time.Sleep(2 * time.Second)
-			request.RetryOf, request.IdempotencyKey = id, "retry-of-"+id.String()
+			request.RetryOf, request.IdempotencyKey, request.AfterCancellations = id, decision.FormatAutomaticRetryKey(id.String()), nil
 		}
 	})
+}
+
+// sendRequest records the request and its answer.
+func (r *actionRun) sendRequest(ctx context.Context, node operatorAPI, request decision.Request) (decision.View, error) {
+	r.logMutex.Lock()
+	r.namedCancellations[request.IdempotencyKey] = request.AfterCancellations
+	r.logMutex.Unlock()
+	startedAt := time.Now()
+	view, _, err := node.Open(ctx, request)
+	if code := decision.GetErrorCode(err); code == decision.CodeInvalid || code == decision.CodeInfeasible || code == decision.CodeBusy && request.KeyUse == decision.KeyUseRepeat {
+		r.addAssurance(assurance{kind: assuredRefusal, node: node, at: startedAt, key: request.IdempotencyKey, isUnknownRetry: strings.HasPrefix(err.Error(), "retry_of:")})
+	}
+	if id := view.Spec.ID; err == nil {
+		r.logMutex.Lock()
+		defer r.logMutex.Unlock()
+		r.shownIDs, r.openedAt[id] = append(r.shownIDs, id), cmp.Or(r.openedAt[id], time.Now())
+	}
+	return view, err
 }
 
 // runAttempt has canceller, unless nil, cancel the decision a second after its opening.
 func (r *actionRun) runAttempt(ctx context.Context, node, canceller operatorAPI, request decision.Request) (id decision.ID, isRetryable bool) {
 	startedAt := time.Now()
 	request.KeyUse = decision.KeyUseRepeat
-	view, _, err := node.Open(ctx, request)
-	if decision.GetErrorCode(err) == "timeout" {
+	view, err := r.sendRequest(ctx, node, request)
+	if decision.GetErrorCode(err) == decision.CodeTimeout {
 		startedAt = time.Now()
-		view, _, err = node.Open(ctx, request)
-	}
-	if slices.Contains([]decision.ErrorCode{decision.CodeInvalid, decision.CodeBusy, decision.CodeInfeasible}, decision.GetErrorCode(err)) {
-		r.addAssurance(assurance{assuredRefusal, node, startedAt, request.IdempotencyKey, strings.HasPrefix(err.Error(), "retry_of:")})
+		view, err = r.sendRequest(ctx, node, request)
 	}
 	if id = view.Spec.ID; err != nil {
 		return id, false
 	}
-	r.logMutex.Lock()
-	r.shownIDs = append(r.shownIDs, id)
-	if !startedAt.After(id.CreatedAt()) && startedAt.After(r.requestedAt[id]) {
-		r.requestedAt[id] = startedAt
-	}
-	r.logMutex.Unlock()
+	number := view.Spec.GetLineage().Number
 	if canceller != nil {
 		time.Sleep(time.Second)
-		r.cancelDecision(ctx, canceller, id)
+		_, _ = r.cancelDecision(ctx, canceller, id) // It records the result.
 	}
 	for err == nil && !view.Status.IsSaved() && time.Since(startedAt) < orderDuration {
 		time.Sleep(time.Second)
 		view, err = node.Get(ctx, id)
 	}
-	if err != nil || view.Group != protocol.GroupAllNoGo || view.Reason == decision.ReasonDuplicate {
+	if err != nil || view.Group != protocol.GroupAllNoGo {
 		return id, false
 	}
 	startedAt = time.Now()
-	if other, err := node.FindSwitchingAttempt(ctx, id); err == nil && other.IsZero() {
-		r.addAssurance(assurance{kind: assuredNothingSwitched, node: node, at: startedAt})
-		if view.Reason != decision.ReasonRefused {
-			r.addAssurance(assurance{kind: assuredNoGo, node: node, at: startedAt, key: request.IdempotencyKey})
-		}
+	if status, err := node.ReadAction(ctx, id); err == nil && !status.MaySwitch {
+		r.addAssurance(assurance{kind: assuredNothingSwitched, node: node, at: startedAt, attempt: id, number: number})
 	}
-	return id, view.Status == decision.StatusNoGo && view.Reason != decision.ReasonCancelled && view.CancelledBy == ""
-}
-
-func hasKey(id decision.ID, key string) bool {
-	return id == decision.NewID(id.CreatedAt(), id.Initiator(), decision.DeriveIDSuffix(key, [decision.IDRandomBytes]byte{}))
-}
-
-// findRequestedAttempt returns spec, or the attempt that its series of automatic retries started from.
-func (r *actionRun) findRequestedAttempt(spec decision.Spec) decision.Spec {
-	for _, station := range r.stations {
-		if previous, isStored := station.disk.records[spec.RetryOf]; isStored && hasKey(spec.ID, "retry-of-"+spec.RetryOf.String()) {
-			return r.findRequestedAttempt(previous.Spec)
-		}
-	}
-	return spec
-}
-
-// mayBeLost reports whether a disk that may have held the only record behind given has been lost since.
-func (r *actionRun) mayBeLost(given assurance) bool {
-	_, isFromStation := given.node.(*virtualNode)
-	for station, lostAt := range r.diskLostAt {
-		if !lostAt.Before(given.at) && (station == given.node || !isFromStation) {
-			return true
-		}
-	}
-	return false
-}
-
-func (r *actionRun) isRuledOut(executed execution, given assurance) bool {
-	id := executed.spec.ID
-	switch given.kind {
-	case assuredNoGo:
-		return hasKey(id, given.key) && !r.mayBeLost(given)
-	case assuredRefusal:
-		return hasKey(id, given.key) && id.CreatedAt().Before(given.at) || executed.at.Before(given.at) && len(r.diskLostAt) < 2 && !given.isUnknownRetry
-	case assuredCancellation:
-		requested := r.findRequestedAttempt(executed.spec)
-		// An ID has the time at which the opening call stopped waiting.
-		requestedAt := cmp.Or(r.requestedAt[requested.ID], requested.ID.CreatedAt())
-		return (requested.RetryOf.IsZero() || requestedAt.Before(given.at)) && !r.mayBeLost(given)
-	default:
-		requestedAt, isRequested := r.requestedAt[id]
-		isEarlierRetry := isRequested && requestedAt.Before(given.at) && !executed.spec.RetryOf.IsZero() && !executed.spec.IsAutomaticRetry()
-		return executed.at.Before(given.at) || isEarlierRetry && len(r.diskLostAt) == 0
-	}
-}
-
-func (r *actionRun) checkExecutions() {
-	if len(r.executed) > 1 {
-		r.t.Errorf("%d attempts were executed, expected at most 1", len(r.executed))
-	}
-	for id, executed := range r.executed {
-		for _, given := range r.assurances {
-			if r.isRuledOut(executed, given) {
-				r.t.Errorf("decision %s (retry: %t, opened earlier: %t) was executed despite %s from a %T at %v",
-					id, !executed.spec.RetryOf.IsZero(), id.CreatedAt().Before(given.at), given.kind, given.node, given.at.Sub(r.startedAt))
-			}
-		}
-	}
-	for _, station := range r.stations {
-		for _, id := range station.disk.selectIDs(func(decision.Record) bool { return r.t.Failed() }) {
-			record := station.disk.records[id]
-			r.t.Logf("%s: %s, opened by s%d at %v, retry of %s: vote %q, %s, %s, %s %q", station.row.Name, id, id.Initiator(), id.CreatedAt().Sub(r.startedAt),
-				record.Spec.RetryOf, record.Vote, record.Outcome, record.Group, record.Reason, record.Note)
-		}
-	}
+	// The retry is sent even after a cancellation that this node has not shown yet.
+	return id, view.Status == decision.StatusNoGo && view.Reason != decision.ReasonCancelled && view.Reason != decision.ReasonDuplicate && view.CancelledBy == ""
 }

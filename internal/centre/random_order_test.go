@@ -3,13 +3,14 @@ package centre_test
 import (
 	"context"
 	"fmt"
-	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
+	"github.com/pelham-grid/gonogo/internal/domain/decision"
 	"github.com/pelham-grid/gonogo/internal/domain/protocol"
-	"github.com/pelham-grid/gonogo/internal/station/feed"
 )
 
 // runOrderSeeds has cancellations and a retry follow each other within the error of the clocks.
@@ -19,13 +20,15 @@ func runOrderSeeds(t *testing.T) {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			t.Parallel()
 			runVirtualFleet(t, 5, func(f *virtualFleet) {
-				(&actionRun{virtualFleet: f, choices: rand.New(rand.NewPCG(seed, 27))}).runOrderSteps(seed%3 == 0)
+				r := newActionRun(f, seed, 27)
+				defer r.logRecordsAfterFailure()
+				r.runOrderSteps(seed%3 == 0)
 			})
 		})
 	}
 }
 
-// runOrderSteps requires that a retry switches if every cancellation has preceded it, and never if one that follows it succeeds.
+// runOrderSteps requires that a retry switches if it names every cancellation, and never if one that follows it succeeds.
 func (r *actionRun) runOrderSteps(isRetryLast bool) {
 	// A station detects a larger difference than this, and then no decision has GO.
 	lowestOffset := drawItem[time.Duration](r, -400, -200, 0)
@@ -41,6 +44,8 @@ func (r *actionRun) runOrderSteps(isRetryLast bool) {
 	pause := func() { r.runFor(drawItem[time.Duration](r, 1, 30, 100, 100, 200, 900) * time.Millisecond) }
 	order := buildOrder(group...)
 	group[2].vote = drawItem(r, protocol.VoteYes, protocol.VoteNo)
+	r.requests = []decision.Request{order}
+	isYes := group[2].vote == protocol.VoteYes
 	first := r.openDecision(drawOperator(group...), order)
 	r.runFor(time.Second)
 	r.endFaults()
@@ -48,41 +53,38 @@ func (r *actionRun) runOrderSteps(isRetryLast bool) {
 	members := drawItem(r, group, group[:2], r.stations[1:3], r.stations[1:3], r.stations[1:])
 	holders := slices.DeleteFunc(slices.Clone(members), func(member *virtualNode) bool { return !slices.Contains(group, member) })
 	opener := drawOperator(holders...)
-	lateCopies := map[*virtualNode][]feed.Envelope{}
-	r.observeCall = func(centre *virtualNode, sent feed.Envelope, call *feed.Call) {
-		if call.Operation == feed.OperationCancel {
-			call.ID++ // A centre's next try is a new call.
-			lateCopies[centre] = append(lateCopies[centre], feed.Envelope{Peer: sent.Peer, Payload: feed.Encode(call), IsUrgent: true})
-		}
+	retry := buildExplicitRetry(first, members...)
+	cancelFirst := func(node operatorAPI) (result decision.CancelResult, err error) {
+		r.runCall(func(ctx context.Context) { result, err = r.cancelDecision(ctx, node, first) })
+		return result, err
 	}
 	for range drawItem(r, 1, 1, 2, 3) {
-		node := drawItem(r, opener, drawOperator(group...))
-		if err := r.tryCancel(node, first); err != nil {
-			r.t.Fatalf("a cancellation without a fault has failed: %v", err)
-		}
+		result, err := cancelFirst(drawItem(r, opener, drawOperator(group...)))
+		require.NoError(r.t, err, "a cancellation without a fault")
+		retry.AfterCancellations = append(retry.AfterCancellations, result.ID)
 		pause()
 	}
-	r.observeCall = nil
+	if len(retry.AfterCancellations) == 1 && isYes {
+		retry.AfterCancellations = nil // The shorthand applies.
+	}
 	if delayed := drawItem(r, holders...); !isRetryLast {
 		cutAfterOpening := func() { holders[0].cutAfterOpening = 8 * time.Second }
 		drawItem(r, cutAfterOpening, cutAfterOpening, func() {}, func() { delayed.cutLink(2 * time.Second) },
 			func() { r.nodes[len(r.stations)].cutLink(2 * time.Second) })()
 	}
 	var openErr error
-	r.operators.Go(func() { _, _, openErr = opener.Open(r.t.Context(), buildExplicitRetry(first, members...)) })
+	r.operators.Go(func() { _, openErr = r.sendRequest(r.t.Context(), opener, retry) })
 	pause()
 	isCancelled := false
 	if !isRetryLast {
 		node := drawOperator(group...)
-		isCancelled = r.tryCancel(node, first) == nil
+		_, err := cancelFirst(node)
+		isCancelled = err == nil
 		if canceller, _ := node.(*virtualNode); canceller != nil && r.choices.IntN(4) > 0 && node != opener {
 			canceller.stopProcess()
 		}
 	}
 	r.runFor(drawItem(r, virtualLinkDelay, 2*time.Second))
-	for centre, copies := range lateCopies {
-		centreNode{centre}.SendMessages(copies)
-	}
 	r.runCall(func(context.Context) { r.operators.Wait() })
 	r.runFor(orderDuration)
 	switch {
@@ -91,5 +93,5 @@ func (r *actionRun) runOrderSteps(isRetryLast bool) {
 	case isRetryLast && len(r.executed) != 1:
 		r.t.Errorf("a retry that was requested at a %T after every cancellation has not switched; error: %v", opener, openErr)
 	}
-	r.checkExecutions()
+	r.checkGuarantees()
 }

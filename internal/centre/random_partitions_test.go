@@ -36,6 +36,17 @@ func (r *actionRun) runPartitionSteps() {
 	r.runFor(orderDuration)
 }
 
+// runFailureSteps is runPartitionSteps with equipment that fails, until a restart or the end of the steps repairs it.
+func (r *actionRun) runFailureSteps() {
+	for _, station := range r.stations {
+		station.result = decision.ResultFailed
+	}
+	r.runPartitionSteps()
+	for _, station := range r.stations {
+		station.result = decision.ResultSwitched
+	}
+}
+
 // splitFleet separates the first two of group, and puts each other node on either side.
 func (r *actionRun) splitFleet(group []*virtualNode) {
 	for _, node := range r.nodes {
@@ -67,8 +78,8 @@ func (r *actionRun) applyPartitionFault(group []*virtualNode) {
 		member.vote = protocol.VoteNo
 	default:
 		if len(r.diskLostAt) == 0 && len(group) > 2 {
-			member.disk, r.diskLostAt[member] = newVirtualDisk(), time.Now()
-			member.startProcess()
+			r.diskLostAt[member] = time.Now()
+			member.replaceDisk()
 		}
 	}
 }
@@ -85,7 +96,7 @@ func (r *actionRun) operateAtMember(member *virtualNode) {
 	}
 	id := drawItem(r, ids[len(ids)-1], drawItem(r, ids...))
 	if step < 5 {
-		r.operators.Go(func() { r.cancelDecision(r.t.Context(), node, id) })
+		r.startCancellation(node, id)
 		return
 	}
 	reachable := slices.DeleteFunc(slices.Clone(r.stations), func(other *virtualNode) bool {
@@ -99,6 +110,5 @@ func (r *actionRun) operateAtMember(member *virtualNode) {
 	if step == 5 {
 		retry.IdempotencyKey = decision.FormatAutomaticRetryKey(id.String())
 	}
-	r.requests = append(r.requests, retry)
-	r.startProposalAt(node, retry, drawItem(r, 1, 1, 3))
+	r.startProposalAt(node, r.addRetry(retry), drawItem(r, 1, 1, 3))
 }
