@@ -15,8 +15,7 @@ import (
 // maxHeldRequests of one action allow two rounds of each member at once. A sender repeats one that gives way.
 const maxHeldRequests = 2 * protocol.MaxMembers
 
-// requestBody is the body of a request of rpc.KindActionState. The body of its reply is an action.Reply. Later versions
-// may append fields to both.
+// requestBody is the body of a request of rpc.KindActionState. Later versions may append fields to it, and to replyBody.
 type requestBody struct {
 	id decision.ActionID
 	// needsForwarding means that the sender reaches no quorum, so the receiver runs a round of its own.
@@ -30,11 +29,21 @@ func (b *requestBody) code(c *codec.Coder) {
 	b.state.Code(c)
 }
 
+type replyBody struct {
+	// isEqual means that the state is that of the request, and is left out.
+	isEqual bool
+	action.Reply
+}
+
+func (b *replyBody) code(c *codec.Coder) {
+	c.Flags(&b.isEqual)
+	b.Reply.Code(c)
+}
+
 // heldRequest waits for its action to be settled.
 type heldRequest struct {
 	rpc.Request
-	// closed is the State.Closed of a sender that may only observe.
-	closed int
+	state action.State
 }
 
 // HandleEvent takes an event of rpc.KindActionState. A malformed body changes nothing.
@@ -50,17 +59,14 @@ func (t *Table) HandleEvent(now clock.Now, event *rpc.Event) {
 	}
 	a := t.Acquire(body.id)
 	defer t.Release(a)
-	held := heldRequest{Request: event.Request}
 	if sender.CanBeMember() || sender.CanOperate {
 		t.Merge(a, body.state)
 		if body.needsForwarding && !t.fleet.FindByID(t.self).IsCentre {
 			t.Spread(now, a, Question{Change: body.state, Priority: rpc.PriorityBulk}, SpreadTime)
 		}
-	} else {
-		held.closed = body.state.Closed
 	}
-	if !slices.Contains(a.requests, held) {
-		a.requests = append(a.requests[max(len(a.requests)+1-maxHeldRequests, 0):], held)
+	if !slices.ContainsFunc(a.requests, func(held heldRequest) bool { return held.Request == event.Request }) {
+		a.requests = append(a.requests[max(len(a.requests)+1-maxHeldRequests, 0):], heldRequest{event.Request, body.state})
 		t.RequestReview(a) // An attempt may have become overdue.
 	}
 }
@@ -70,17 +76,23 @@ func (t *Table) answerRequests(now clock.Now, a *Action, loss decision.DiskLoss)
 		a.requests = nil
 	}
 	for _, request := range a.requests {
-		// An observer can close only the number of an attempt that has ended.
-		if slices.ContainsFunc(a.state.Attempts, func(attempt action.Attempt) bool { return attempt.Number == request.closed && attempt.Status.IsVoid() }) {
-			t.Merge(a, action.State{Closed: request.closed})
+		// This is all that the state of a centre that only observes can change: it closes the number of an attempt that has ended.
+		if slices.ContainsFunc(a.state.Attempts, func(attempt action.Attempt) bool {
+			return attempt.Number == request.state.Closed && attempt.Status.IsVoid()
+		}) {
+			t.Merge(a, action.State{Closed: request.state.Closed})
 		}
 	}
 	if len(a.requests) == 0 || !a.isSettled() {
 		return
 	}
-	var encoder codec.Coder
-	new(a.buildReply(loss)).Code(&encoder)
 	for _, request := range a.requests {
+		reply := replyBody{isEqual: request.state.Covers(a.state) && a.state.Covers(request.state), Reply: a.buildReply(loss)}
+		if reply.isEqual {
+			reply.State = action.State{}
+		}
+		var encoder codec.Coder
+		reply.code(&encoder)
 		t.endpoint.Reply(now, request.Request, encoder.Output)
 	}
 	a.requests = nil

@@ -8,6 +8,7 @@ import (
 	"github.com/pelham-grid/gonogo/internal/base/codec"
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
 	"github.com/pelham-grid/gonogo/internal/domain/fleet"
+	"github.com/pelham-grid/gonogo/internal/link/scheduler"
 	"github.com/pelham-grid/gonogo/internal/overlay/rpc"
 	"github.com/pelham-grid/gonogo/internal/station/action"
 )
@@ -18,6 +19,8 @@ const (
 	// pollInterval is the time between the requests for the status of an attempt that may still change. It exceeds a
 	// round trip between two radio links.
 	pollInterval = 500 * time.Millisecond
+	// messageOverheadBytes is about what the layers below add to a body.
+	messageOverheadBytes = 40
 	// SpreadTime is how long a change is resent to a silent node. It outlasts every decision.
 	SpreadTime = decision.MaxDeadline
 	// maxBackgroundRounds bounds memory, and the traffic to a member that is down. The oldest gives way.
@@ -148,11 +151,15 @@ func (t *Table) handleRoundEvent(round *Round, event *rpc.Event) {
 		}
 		return
 	}
-	round.peers[event.Peer].call = 0
-	var reply action.Reply
+	peer := round.peers[event.Peer]
+	peer.call = 0
+	var reply replyBody
 	decoder := codec.NewDecoder(event.Body)
-	if reply.Code(decoder); event.Status == rpc.StatusOK && decoder.FinishPrefix() == nil {
-		round.addReply(event.Peer, reply)
+	if reply.code(decoder); event.Status == rpc.StatusOK && decoder.FinishPrefix() == nil {
+		if reply.isEqual {
+			reply.State = *peer.sent
+		}
+		round.addReply(event.Peer, reply.Reply)
 		t.Merge(round.action, reply.State)
 	}
 }
@@ -220,6 +227,12 @@ func (t *Table) sendRequests(now clock.Now, round *Round, peers []fleet.StationI
 	var encoder codec.Coder
 	body.code(&encoder)
 	call.Body = encoder.Output
+	// On a narrow link a retransmission must not queue behind the first copies, which a relay may carry twice.
+	sendTime := clock.FromSeconds(float64(len(call.Peers)*(len(call.Body)+messageOverheadBytes)) / scheduler.GetUsableRate(t.fleet.FindByID(t.self).Link.Rate))
+	if 2*sendTime > pollInterval {
+		call.RetryInterval = min(2*sendTime, action.RoundTimeout/2)
+		round.pollAt = max(round.pollAt, now.Mono+call.RetryInterval)
+	}
 	// After an error the peers count as silent, and the next poll tries again.
 	if id, err := t.endpoint.Start(now, call); err == nil {
 		round.calls = append(round.calls, id)

@@ -268,6 +268,11 @@ func (c *openCall) fetchRepeat(attempt action.Attempt) step {
 				return c.checkAction, nil
 			}
 		}
+		if c.action != nil {
+			if obstacle := c.action.State().FindObstacle(attempt); obstacle.Cause == action.CauseSwitched || obstacle.Cause == action.CauseGo {
+				return nil, obstacle.NewConflict()
+			}
+		}
 		return nil, decision.NewError(decision.CodeTimeout, "", "the key belongs to decision %s, and no member that holds it answers", attempt.ID)
 	}
 }

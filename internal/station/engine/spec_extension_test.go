@@ -21,9 +21,9 @@ func TestMemberVotesNoOnAnUnknownFieldOfASpec(t *testing.T) {
 			require.NotEqual(t, f.world.Stations[initiator].Tower, f.world.Stations[member].Tower)
 			var id decision.ID
 			f.callEngine(initiator, func(now clock.Now, e *engine.Engine) {
-				var err error
-				id, err = e.Open(now, f.buildRequest(initiator, member))
-				require.NoError(t, err)
+				call := e.Open(now, f.buildRequest(initiator, member))
+				require.NoError(t, call.Err)
+				id = call.ID
 				e.ExtendUnsentSpec(id, codec.Fields("").With(60_000, []byte("later")), isSealed)
 			})
 			f.advance(2 * testDeadline)
