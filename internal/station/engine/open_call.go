@@ -136,8 +136,7 @@ func (c *openCall) checkAction(now clock.Now) (step, error) {
 	case err != nil:
 		return c.refuse(err), nil
 	case needsRound && c.previous == nil:
-		c.startRound(now, actionsync.Question{Named: c.members})
-		return c.judgeLookup, nil
+		return c.startLookup(now), nil
 	case needsRound:
 		c.startRound(now, actionsync.Question{Change: action.FromSpec(c.previous)})
 		return c.judgePreparation, nil

@@ -67,10 +67,9 @@ func (c *openCall) findKeyOwner(now clock.Now) (step, error) {
 			owners = append(owners, &m.record)
 		}
 	}
-	format1Tag := (&decision.Spec{Members: c.members, Action: request.Action, Test: request.Test}).GetFormat1Tag()
 	tags, stationKey := []decision.Tag{ownTag, decision.Tag(decision.NewKeyActionID(c.key.key, request.Action, request.Test))}, ""
 	if c.key.scope == decision.KeyScopeInitiator {
-		tags, stationKey = append(tags, format1Tag), c.key.key
+		tags, stationKey = append(tags, c.getFormat1Tag()), c.key.key
 	}
 	stored, err := e.reconciler.LoadKey(stationKey, tags, c.key.loadID)
 	// A faulty disk must not hide an open decision.
@@ -139,12 +138,26 @@ func (c *openCall) mayLackKey(now clock.Now) bool {
 	return c.key.hasDuplicate || c.request.MayBeRepeat() && (len(c.key.format1) > 0 || c.engine.reconciler.GetDiskLoss(c.engine.correctClock(now)).IsReplacement)
 }
 
+func (c *openCall) getFormat1Tag() decision.Tag {
+	return (&decision.Spec{Members: c.members, Action: c.request.Action, Test: c.request.Test}).GetFormat1Tag()
+}
+
+// startLookup asks the members for the key's action, and for a decision of disk format 1 whose key this station has lost.
+func (c *openCall) startLookup(now clock.Now) step {
+	e := c.engine
+	c.startRound(now, actionsync.Question{Named: c.members})
+	if e.setSearch(c.Call, nil); c.key.scope == decision.KeyScopeInitiator && e.reconciler.GetDiskLoss(e.correctClock(now)).IsReplacement {
+		e.sendSpecRequest(now, c.Call, specRequest{format1Tag: c.getFormat1Tag()}, c.members)
+	}
+	return c.judgeLookup
+}
+
 // judgeLookup ends the round of mayLackKey. A GO needs every member, so one intact disk shows that the key has had none.
 func (c *openCall) judgeLookup(now clock.Now) (step, error) {
 	if next := c.findRepeat(); next != nil {
 		return next, nil
 	}
-	silent, elapsed := c.round.ListSilent(), c.round.GetElapsed(now)
+	elapsed := c.round.GetElapsed(now)
 	if index := slices.IndexFunc(c.key.format1, func(id decision.ID) bool { return !c.round.HasReply(id.Initiator()) }); index >= 0 {
 		if elapsed < action.RoundTimeout {
 			return nil, decision.ErrPending
@@ -152,8 +165,14 @@ func (c *openCall) judgeLookup(now clock.Now) (step, error) {
 		return nil, newFormat1Error(decision.CodeTimeout, c.key.format1[index], "only its initiator has its key, and does not answer")
 	}
 	hasWitness := !c.key.hasDuplicate && c.hasIntactMember(c.engine.self.ID)
+	if search := c.search; search != nil {
+		if search.spec != nil && !slices.Contains(c.key.format1, search.spec.ID) {
+			c.key.format1 = append(c.key.format1, search.spec.ID)
+		}
+		hasWitness = hasWitness && slices.ContainsFunc(search.responders, c.round.HasIntactReply)
+	}
 	// The centres matter if every disk is new. A silent member's own vote stops a repeat.
-	if !hasWitness && (len(silent) > 0 || c.round.HasOutstandingRequests()) && elapsed < c.engine.getLookupTimeout(c.members) {
+	if !hasWitness && (len(c.round.ListSilent()) > 0 || c.round.HasOutstandingRequests() || c.search != nil && !c.search.hasEnded) && elapsed < c.engine.getLookupTimeout(c.members) {
 		return nil, decision.ErrPending
 	}
 	c.hasAskedMembers = true

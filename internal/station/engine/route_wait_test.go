@@ -123,7 +123,7 @@ func measureRefusalAfterDiskLoss(t *testing.T, keyUse decision.KeyUse) time.Dura
 		// The shortest feasible deadline leaves a delayed offer no time.
 		request.Deadline, request.KeyUse = f.findShortestDeadline(initiator, *request), keyUse
 	})
-	requireCode(t, "the opening call", err, decision.CodeBusy)
+	requireCode(t, fmt.Sprintf("the opening call with the key use %q", keyUse), err, decision.CodeBusy)
 	return elapsed
 }
 

@@ -16,8 +16,21 @@ import (
 // searchedNeighborCount of the nearest stations are asked beside a decision's initiator, if its members are unknown.
 const searchedNeighborCount = 3
 
-// specReply is the body of a reply of rpc.KindSpec, whose request is a decision ID. Later versions may append fields to both.
+// specRequest is the body of a request of rpc.KindSpec. Later versions may append fields to it, and to specReply.
+type specRequest struct {
+	id decision.ID
+	// format1Tag, if id is zero, asks for the first decision under that tag which the sender has opened.
+	format1Tag decision.Tag
+}
+
+func (r *specRequest) code(c *codec.Coder) {
+	if c.Fixed(r.id[:]); r.id.IsZero() {
+		c.Fixed(r.format1Tag[:])
+	}
+}
+
 type specReply struct {
+	id decision.ID
 	// spec is the result of Spec.AppendBody, or empty if the station has no record.
 	spec string
 	// requestDigest is that of the record.
@@ -27,6 +40,7 @@ type specReply struct {
 }
 
 func (r *specReply) code(c *codec.Coder) {
+	c.Fixed(r.id[:])
 	c.Text(&r.spec, rpc.MaxBodyBytes)
 	codec.Unsigned(c, &r.requestDigest, math.MaxUint64)
 	c.Flags(&r.isLost)
@@ -40,6 +54,7 @@ type specSearch struct {
 	// spec is nil until source has sent it.
 	spec   *decision.Spec
 	source fleet.StationID
+	responders []fleet.StationID
 	// requestDigest is the initiator's, or zero.
 	requestDigest                                  uint64
 	hasInitiatorReply, isLostByInitiator, hasEnded bool
@@ -47,10 +62,18 @@ type specSearch struct {
 
 // startSearch asks the initiator of id and peers.
 func (e *Engine) startSearch(now clock.Now, call *Call, id decision.ID, peers []fleet.StationID) {
-	search := &specSearch{id: id, startedAt: now.Mono, hasInitiatorReply: id.Initiator() == e.self.ID || e.fleet.FindByID(id.Initiator()) == nil}
-	peers = slices.DeleteFunc(append(slices.Clone(peers), id.Initiator()), func(peer fleet.StationID) bool { return peer == e.self.ID || e.fleet.FindByID(peer) == nil })
+	e.sendSpecRequest(now, call, specRequest{id: id}, append(slices.Clone(peers), id.Initiator()))
+}
+
+func (e *Engine) sendSpecRequest(now clock.Now, call *Call, request specRequest, peers []fleet.StationID) {
+	isSkipped := func(peer fleet.StationID) bool { return peer == e.self.ID || e.fleet.FindByID(peer) == nil }
+	search := &specSearch{id: request.id, startedAt: now.Mono, hasInitiatorReply: isSkipped(request.id.Initiator())}
+	var encoder codec.Coder
+	request.code(&encoder)
 	var err error
-	search.call, err = e.RPC().Start(now, rpc.Call{Kind: rpc.KindSpec, Peers: peers, Body: id[:], Priority: rpc.PriorityUrgent, Timeout: action.RoundTimeout, Owner: search})
+	search.call, err = e.RPC().Start(now, rpc.Call{
+		Kind: rpc.KindSpec, Peers: slices.DeleteFunc(slices.Clone(peers), isSkipped), Body: encoder.Output, Priority: rpc.PriorityUrgent, Timeout: action.RoundTimeout, Owner: search,
+	})
 	search.hasEnded = err != nil
 	e.setSearch(call, search)
 }
@@ -76,8 +99,10 @@ func (e *Engine) handleSpecEvent(now clock.Now, event rpc.Event) {
 	search, _ := event.Owner.(*specSearch)
 	switch event.Type {
 	case rpc.EventRequest:
-		if len(event.Body) >= len(decision.ID{}) {
-			e.runOrDefer(now, func(now clock.Now) error { return e.answerSpecRequest(now, event.Request, decision.ID(event.Body)) })
+		var request specRequest
+		decoder := codec.NewDecoder(event.Body)
+		if request.code(decoder); decoder.FinishPrefix() == nil {
+			e.runOrDefer(now, func(now clock.Now) error { return e.answerSpecRequest(now, event.Request, request) })
 		}
 	case rpc.EventReply:
 		search.addReply(event.Peer, event.Body)
@@ -93,22 +118,32 @@ func (s *specSearch) addReply(peer fleet.StationID, body []byte) {
 	if reply.code(decoder); decoder.FinishPrefix() != nil {
 		return
 	}
-	if peer == s.id.Initiator() {
+	if s.responders = append(s.responders, peer); peer == s.id.Initiator() {
 		s.hasInitiatorReply, s.requestDigest, s.isLostByInitiator = true, reply.requestDigest, reply.isLost
 	}
 	reader := codec.NewReader([]byte(reply.spec))
-	if spec := decision.ReadSpec(&reader, s.id); reader.Err() == nil && s.spec == nil {
+	if spec := decision.ReadSpec(&reader, reply.id); reader.Err() == nil && s.spec == nil && (s.id.IsZero() || s.id == reply.id) {
 		s.spec, s.source = &spec, peer
 	}
 }
 
 // answerSpecRequest leaves the request unanswered while the station may be about to save the decision.
-func (e *Engine) answerSpecRequest(now clock.Now, request rpc.Request, id decision.ID) error {
+func (e *Engine) answerSpecRequest(now clock.Now, request rpc.Request, body specRequest) error {
+	id := body.id
+	if id.IsZero() {
+		records, err := e.reconciler.ListTagged([]decision.Tag{body.format1Tag})
+		if err != nil {
+			return err
+		}
+		if index := slices.IndexFunc(records, func(record *decision.Record) bool { return record.Spec.ID.Initiator() == request.Peer }); index >= 0 {
+			id = records[index].Spec.ID
+		}
+	}
 	record, err := e.findRecord(now, id)
 	if m := e.live[id]; err != nil || e.calls.drafts[id] || m != nil && !m.isSpecSaved {
 		return err
 	}
-	reply := specReply{isLost: e.reconciler.MayHaveErasedRecord(e.correctClock(now), id)}
+	reply := specReply{id: id, isLost: e.reconciler.MayHaveErasedRecord(e.correctClock(now), id)}
 	if peer := e.fleet.FindByID(request.Peer); record != nil && peer != nil {
 		spec := record.Spec
 		if _, isMember := spec.FindMember(peer.ID); isMember || peer.IsCentre {
