@@ -221,7 +221,7 @@ func (t *Table) sendRequests(now clock.Now, round *Round, peers []fleet.StationI
 			round.required = nil
 		}
 	}
-	if len(call.Peers) == 0 || call.Priority == rpc.PriorityBulk && round.endAt == clock.Never {
+	if len(call.Peers) == 0 || call.Timeout <= 0 || call.Priority == rpc.PriorityBulk && round.endAt == clock.Never {
 		return
 	}
 	var encoder codec.Coder
