@@ -27,7 +27,7 @@ const (
 
 var errStoppedWhileOpening = errors.New("stopped before the centre's history was open")
 
-// openCentre makes the node a control centre. Its engine then only carries messages.
+// openCentre makes the node a control centre. Its engine then only carries messages and runs the rounds about actions.
 func (d *daemon) openCentre(ctx context.Context, recovered *decision.Recovered) (err error) {
 	if os.Getenv("GOMAXPROCS") == "" {
 		// TuneRuntime leaves one processor, on which an export would delay every alarm.
@@ -39,7 +39,6 @@ func (d *daemon) openCentre(ctx context.Context, recovered *decision.Recovered) 
 	d.driver.centre = centre.New(centre.Config{
 		Self: d.self, Node: d.driver, Database: d.history, Settings: d.config.getSettings(), ReadClock: d.readWallClock, Logger: d.logger,
 	})
-	d.driver.engine.SetActionHistory(d.driver.centre)
 	if err := d.saveCentreNames(); err != nil {
 		return err
 	}

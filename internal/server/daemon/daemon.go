@@ -126,6 +126,9 @@ func (d *daemon) openComponents(ctx context.Context, logs *logQueue) error {
 	if err != nil {
 		return err
 	}
+	if member.self.IsCentre {
+		d.driver.engine.SetActionHistory(d.driver.centre)
+	}
 
 	d.logger.Info("started", "version", getVersion(), "udp_address", d.driver.socket.getLocalAddress(),
 		"api_address", d.server.getLocalAddress(), "token_file", d.config.GetTokenFile(), "unfinished_decisions", len(recovered.Unfinished))
