@@ -52,8 +52,8 @@ type specSearch struct {
 	call      rpc.CallID
 	startedAt time.Duration
 	// spec is nil until source has sent it.
-	spec   *decision.Spec
-	source fleet.StationID
+	spec       *decision.Spec
+	source     fleet.StationID
 	responders []fleet.StationID
 	// requestDigest is the initiator's, or zero.
 	requestDigest                                  uint64
