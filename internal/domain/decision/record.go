@@ -149,6 +149,8 @@ type Record struct {
 	// IdempotencyKey and RequestDigest are set at the initiator only, and the key only for KeyScopeInitiator.
 	IdempotencyKey string
 	RequestDigest  uint64
+	// HasNewKey is set at the initiator of a request with KeyUseFirst.
+	HasNewKey bool
 	// MaxWallTime is set by Archive.ScanRecords and never stored. It is the latest time that the station had
 	// sampled from its wall clock when it stored this version, or zero.
 	MaxWallTime time.Time

@@ -46,7 +46,7 @@ func drawState(random *rand.Rand) (state action.State) {
 		index := 1 + random.IntN(6)
 		attempt := makeAttempt(index, 1+index/2, action.Status(random.IntN(int(action.StatusSwitched)+1)), action.Endings(random.IntN(16)))
 		attempt.Members, attempt.FailedBy, attempt.Rounds = group[:2+index%2], protocol.MemberSet(random.IntN(4)), 10*random.IntN(2)
-		if index > 3 {
+		if attempt.HasNewKey = random.IntN(9) == 0; index > 3 {
 			attempt.Listed = []decision.CancellationID{cancellation.ID}
 		}
 		state.Merge(action.State{
@@ -291,6 +291,27 @@ func TestRoundResendsWhatChanges(t *testing.T) {
 	round.AddReply(3, action.Reply{State: makeState(first)})
 	require.Equal(t, []fleet.StationID{1, 2, 4}, round.ListTargets(false))
 	require.Equal(t, []fleet.StationID{1, 2, 3, 4}, round.ListTargets(true))
+}
+
+func TestReplacedDiskCountsOnlyInAnActionThatProvablyBeganLater(t *testing.T) {
+	for name, test := range map[string]struct {
+		key        string
+		hasNewKey  bool
+		lossAge    time.Duration
+		isComplete bool
+	}{
+		"no key":                  {"", false, time.Second, true},
+		"no key, later loss":      {"", false, -time.Second, false},
+		"new key":                 {"order-7", true, time.Hour, true},
+		"new key, during resends": {"order-7", true, time.Second, false},
+		"caller's key":            {"order-7", false, time.Hour, false},
+	} {
+		record := decision.Record{Spec: decision.Spec{ID: makeID(0, test.key), Members: group, Rounds: 10}, HasNewKey: test.hasNewKey}
+		round := action.NewRound(action.FromSpec(&record.Spec), nil, nil)
+		round.AddReply(1, action.Reply{State: action.FromRecord(&record, 1)})
+		round.AddReply(2, action.Reply{LostBefore: searchEpoch.Add(-test.lossAge)})
+		require.Equal(t, test.isComplete, round.IsComplete(action.State{}), name)
+	}
 }
 
 func TestQuorumOfUpgradedAndRepeatedGroups(t *testing.T) {

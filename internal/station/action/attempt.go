@@ -80,6 +80,8 @@ type Attempt struct {
 	Endings Endings
 	// FailedBy is, from StatusFailed on, the members that had GO.
 	FailedBy protocol.MemberSet
+	// HasNewKey is that of the initiator's record.
+	HasNewKey bool
 }
 
 // NewAttempt returns the open attempt of spec.
@@ -99,8 +101,10 @@ func (a *Attempt) HasMember(station fleet.StationID) bool {
 // merge adds what other, which has the same ID, knows.
 func (a *Attempt) merge(other *Attempt) (isChanged bool) {
 	status, endings, failedBy := max(a.Status, other.Status), a.Endings|other.Endings, a.FailedBy|other.FailedBy
-	isChanged = status != a.Status || endings != a.Endings || failedBy != a.FailedBy || other.VoteBy > a.VoteBy || other.Rounds > a.Rounds
-	a.Status, a.Endings, a.FailedBy, a.VoteBy, a.Rounds = status, endings, failedBy, max(a.VoteBy, other.VoteBy), max(a.Rounds, other.Rounds)
+	isChanged = status != a.Status || endings != a.Endings || failedBy != a.FailedBy ||
+		other.VoteBy > a.VoteBy || other.Rounds > a.Rounds || other.HasNewKey && !a.HasNewKey
+	a.Status, a.Endings, a.FailedBy = status, endings, failedBy
+	a.VoteBy, a.Rounds, a.HasNewKey = max(a.VoteBy, other.VoteBy), max(a.Rounds, other.Rounds), a.HasNewKey || other.HasNewKey
 	return isChanged
 }
 
@@ -125,7 +129,7 @@ func FromSpec(spec *decision.Spec) State {
 func FromRecord(record *decision.Record, self fleet.StationID) State {
 	state := FromSpec(&record.Spec)
 	attempt := &state.Attempts[0]
-	attempt.Status, attempt.Endings = inferStatus(record, self), NewEndings(record.Reason)
+	attempt.Status, attempt.Endings, attempt.HasNewKey = inferStatus(record, self), NewEndings(record.Reason), record.HasNewKey
 	if attempt.Status == StatusFailed {
 		attempt.FailedBy = record.Failed
 	}

@@ -70,7 +70,7 @@ func (r *Reply) Code(c *codec.Coder) {
 func (a *Attempt) code(c *codec.Coder, previous *Attempt) {
 	hasGroup, hasListed := !slices.Equal(a.Members, previous.Members), !slices.Equal(a.Listed, previous.Listed)
 	hasFailedBy, hasExtension := a.FailedBy != 0, false
-	c.Flags(&hasGroup, &hasListed, &hasFailedBy, &hasExtension)
+	c.Flags(&hasGroup, &hasListed, &hasFailedBy, &hasExtension, &a.HasNewKey)
 	c.Fixed(a.ID[:])
 	codec.Unsigned(c, &a.Number, decision.MaxAttempts)
 	codec.Unsigned(c, &a.Rounds, protocol.MaxRounds)

@@ -14,6 +14,9 @@ const (
 	// OptionalReplyTimeout is how long a round that could answer waits for silent nodes, which may know better.
 	// It covers a few retransmissions on a slow path.
 	OptionalReplyTimeout = time.Second
+	// newKeyResendTime is how long before an attempt with a new key an unanswered send of the same request can have opened
+	// another. It exceeds the time for which the client and the centres resend.
+	newKeyResendTime = time.Minute
 )
 
 // Reply is a node's state after it has merged a round's state, voted no where that is required, and synced.
@@ -89,14 +92,23 @@ func (r *Round) isIntactSince(station fleet.StationID, id decision.ID) bool {
 	return r.hasReplied(station) && (lostBefore.IsZero() || id.CreatedAt().After(lostBefore))
 }
 
-// isIntact reports whether station has replied from a disk that has lost nothing of the action. Only a first attempt
-// without a key proves when the action began: a key may have opened an earlier one that no reply names.
+// isIntact reports whether station has replied from a disk that has lost nothing of the action.
 func (r *Round) isIntact(station fleet.StationID) bool {
-	var beginning decision.ID
-	if attempts := r.State.Attempts; len(attempts) > 0 && attempts[0].Number == 1 && !attempts[0].ID.HasKey() {
-		beginning = attempts[0].ID
+	return r.isIntactSince(station, r.State.findBeginning())
+}
+
+// findBeginning returns an ID that no attempt precedes, or zero. It takes a first attempt without a key or with a new one,
+// because any other key may have opened an earlier attempt that the state lacks.
+func (s *State) findBeginning() decision.ID {
+	for _, attempt := range s.Attempts {
+		switch {
+		case attempt.Number == 1 && !attempt.ID.HasKey():
+			return s.Attempts[0].ID
+		case attempt.Number == 1 && attempt.HasNewKey:
+			return slices.MinFunc([]decision.ID{s.Attempts[0].ID, decision.GetLowestID(attempt.ID.CreatedAt().Add(-newKeyResendTime))}, decision.CompareIDs)
+		}
 	}
-	return r.isIntactSince(station, beginning)
+	return decision.ID{}
 }
 
 func countStations(stations []fleet.StationID, isCounted func(fleet.StationID) bool) (count int) {

@@ -70,7 +70,7 @@ func newUsedIDError(id decision.ID) error {
 // refuseReservation, or its end by a NO or a timeout.
 func (c *openCall) startDecision(now clock.Now, id decision.ID, plan *planner.Plan) (next step, err error) {
 	e, request, offer := c.engine, &c.request, &plan.Offer
-	record := decision.Record{Spec: plan.Spec, OpenedBy: request.OpenedBy}
+	record := decision.Record{Spec: plan.Spec, OpenedBy: request.OpenedBy, HasNewKey: request.KeyUse == decision.KeyUseFirst}
 	spec := &record.Spec
 	spec.ID, spec.Action, spec.Test, spec.KeyScope = id, request.Action, request.Test, request.KeyScope
 	if request.IdempotencyKey != "" {

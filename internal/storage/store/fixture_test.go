@@ -11,6 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
+	"github.com/pelham-grid/gonogo/internal/base/codec"
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
 	"github.com/pelham-grid/gonogo/internal/domain/fleet"
 	"github.com/pelham-grid/gonogo/internal/domain/protocol"
@@ -66,6 +67,7 @@ func makeFullRecord(index int) decision.Record {
 	record.TimeUnverifiedBy, record.Timers = 0b11, decision.SavedTimers{ClockID: 1<<64 - 1, CreatedAt: -time.Nanosecond, ExecutedAt: 9000 * time.Hour}
 	record.UnverifiedTimerMembers = 0b110
 	record.Conflicting, record.Abstained, record.FarBelowThreshold = 0b10, 0b11000, 0b10000
+	record.HasNewKey, record.Spec.Extensions = true, codec.Fields("").With(9, []byte("later"))
 	record.Spec.Lineage = decision.Lineage{
 		ActionID: decision.ActionID{8: 1}, Number: 2, Listed: []decision.CancellationID{{4: 1}}, PublishedID: decision.Tag{8: 7},
 		FirstGroup: decision.FirstGroup{Members: []fleet.StationID{testStation, 9}, NeedsAll: true},

@@ -35,7 +35,7 @@ var (
 		decision.ReasonVotesMissing, decision.ReasonBelowThreshold, decision.ReasonRestarted, decision.ReasonClockOffset,
 		decision.ReasonRiskCeiling, decision.ReasonDraining, decision.ReasonOverloaded, decision.ReasonRecovered,
 		decision.ReasonDiskLost, decision.ReasonCancelled, decision.ReasonRefused, decision.ReasonNoController,
-		decision.ReasonCloned, decision.ReasonDuplicate, decision.ReasonUnreachable,
+		decision.ReasonCloned, decision.ReasonDuplicate, decision.ReasonUnreachable, decision.ReasonUnsupported,
 	}
 	results       = []decision.Result{decision.ResultNone, decision.ResultSwitched, decision.ResultFailed}
 	confirmations = []decision.Confirmation{
@@ -60,6 +60,7 @@ func (c fieldCodec) codeOptionalFields(record *decision.Record) {
 		{spec.CutoffSpan != 0, func() { c.codeDuration(&spec.CutoffSpan) }},
 		{record.FirstCutoff != 0, func() { c.codeDuration(&record.FirstCutoff) }},
 		{!spec.Lineage.IsZero(), func() { spec.Lineage.Code(c.Coder) }},
+		{record.HasNewKey, func() { c.Flags(&record.HasNewKey) }},
 		{record.WasUncertain, func() { c.Flags(&record.WasUncertain) }},
 		{record.UnverifiedTimerMembers != 0, func() { c.codeMemberSet(&record.UnverifiedTimerMembers) }},
 		{record.TimeUnverifiedBy != 0, func() { c.codeMemberSet(&record.TimeUnverifiedBy) }},
@@ -70,6 +71,7 @@ func (c fieldCodec) codeOptionalFields(record *decision.Record) {
 		{record.Resolution != nil, func() {
 			codec.Optional(c.Coder, &record.Resolution, func(resolution *decision.Resolution) { resolution.Code(c.Coder) })
 		}},
+		{spec.Extensions != "", func() { c.Fields(&spec.Extensions, decision.MaxExtensionBytes) }},
 	}
 	var presentBits uint64
 	for index := range fields {

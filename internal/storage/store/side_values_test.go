@@ -119,7 +119,7 @@ func TestFirstAttemptCostsNoMoreThanInFormat4(t *testing.T) {
 		logBytes, tagCount int
 	}{{"", 98, 1}, {"order-7", 105, 2}} {
 		record := makeRecord(1, true)
-		record.IdempotencyKey = limit.key
+		record.IdempotencyKey, record.HasNewKey = limit.key, limit.key != ""
 		record.Spec.ID = decision.NewID(testEpoch, testStation, decision.DeriveIDSuffix(limit.key, [decision.IDRandomBytes]byte{}))
 		record.Spec.CommitAt = time.Second
 		stored, err := newChange(&decision.Batch{Records: []decision.Record{record}})
