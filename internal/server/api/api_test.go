@@ -71,7 +71,7 @@ func TestOpenPassesEveryFieldAndVoteIsReported(t *testing.T) {
 	require.Equal(t, client.Decision{
 		ID: opened.ID, Initiator: "north", CreatedAt: opened.CreatedAt, Outcome: client.OutcomePending, Vote: client.VoteNo, OpenedBy: "default",
 		Members: []string{"north", "east", "west"}, Action: "open 7", Rounds: 50, SplitBound: 0.02, TotalSplitBound: 0.02, PredictedGo: 0.995, ExecutionMode: client.ExecutionFixed,
-		CommitAt: opened.CreatedAt.Add(12 * time.Second), ActionID: "a000020010000000",
+		CommitAt: opened.CreatedAt.Add(12 * time.Second), ActionID: "a4t5jvb69f6pmd1r",
 		VoteBy: opened.CreatedAt.Add(10 * time.Second), ExecuteAt: opened.CreatedAt.Add(20 * time.Second), ExecuteNotAfter: opened.CreatedAt.Add(22 * time.Second),
 	}, voted, "decision")
 }

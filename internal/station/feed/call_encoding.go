@@ -10,7 +10,6 @@ import (
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
 	"github.com/pelham-grid/gonogo/internal/domain/fleet"
 	"github.com/pelham-grid/gonogo/internal/domain/protocol"
-	"github.com/pelham-grid/gonogo/internal/overlay/rpc"
 )
 
 // Limits of the texts and lists that the decision package does not limit.
@@ -150,14 +149,10 @@ type Reply struct {
 // IsServed reports whether the station has done what the call asked for.
 func (r *Reply) IsServed() bool { return r.Entry != nil || r.Plans != nil || r.IsAvailable }
 
-// Encode returns the bytes of r. It leaves out the last of a refusal's cancellations if they would exceed rpc.MaxBodyBytes.
+// Encode returns the bytes of r.
 func (r *Reply) Encode() []byte {
 	var c codec.Coder
-	if r.codeFields(&c); len(c.Output) > rpc.MaxBodyBytes && r.Refusal != nil && len(r.Refusal.Cancellations) > 0 {
-		refusal := *r.Refusal
-		refusal.Cancellations = refusal.Cancellations[:len(refusal.Cancellations)-1]
-		return (&Reply{Refusal: &refusal}).Encode()
-	}
+	r.codeFields(&c)
 	return c.Output
 }
 

@@ -90,7 +90,7 @@ func TestRefusalWithLongCancellationsFitsAReply(t *testing.T) {
 	require.LessOrEqual(t, len(encoded), rpc.MaxBodyBytes)
 	reply, err := DecodeReply(encoded)
 	require.NoError(t, err)
-	require.Len(t, reply.Refusal.Cancellations, 13)
+	require.Len(t, reply.Refusal.Cancellations, len(refusal.Cancellations))
 }
 
 // A centre would otherwise take the repeat of a request from before an upgrade for another request.
