@@ -70,9 +70,9 @@ func TestEveryAttemptCountsTheOneThatFailedEverywhere(t *testing.T) {
 	f := startFailingFleet(t)
 	first := f.runAttempt("first", "", 2, false)
 	failed := f.runAttempt("second", first, 2, true)
-	sibling := f.runAttempt("third", first, 2, false)
+	last := f.runAttempt("third", failed, 2, false)
 	for _, node := range []*testStation{f.members[0], f.members[1], f.centres[0]} {
-		for _, id := range []string{first, failed, sibling} {
+		for _, id := range []string{first, failed, last} {
 			state, err := node.GetActionState(t.Context(), id)
 			require.NoError(t, err)
 			require.Equal(t, client.ActionState{MaySwitch: true, Attempt: failed}, state, "action state")

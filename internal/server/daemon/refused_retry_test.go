@@ -15,6 +15,6 @@ func TestRefusalOfARetryNamesAnAttemptThatFailedEverywhere(t *testing.T) {
 	request.Members, request.IdempotencyKey, request.RetryOf = []string{"s0", "s1"}, "second", failed
 	for _, node := range []*testStation{f.members[0], f.centres[0]} {
 		_, err := node.Open(t.Context(), request)
-		require.ErrorContains(t, err, "decision "+failed+" is an attempt of the same action, and may have moved equipment")
+		require.ErrorContains(t, err, "attempt "+failed+" of its action may switch or have switched equipment")
 	}
 }

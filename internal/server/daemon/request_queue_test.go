@@ -1,7 +1,6 @@
 package daemon
 
 import (
-	"errors"
 	"runtime"
 	"sync"
 	"sync/atomic"
@@ -87,13 +86,12 @@ func TestCancellationThatOvertakesAQueuedRetryCoversIt(t *testing.T) {
 		return err == nil && shown.Group == client.GroupAllNoGo
 	})
 	request.Vote, request.RetryOf, request.IdempotencyKey = client.VoteYes, vetoed.ID, "order-2"
-	var retry client.Decision
 	var retryErr error
 	var caller sync.WaitGroup
 	func() {
 		stations[0].driver.queueMutex.Lock()
 		defer stations[0].driver.queueMutex.Unlock()
-		caller.Go(func() { retry, retryErr = stations[0].Open(t.Context(), request) })
+		caller.Go(func() { _, retryErr = stations[0].Open(t.Context(), request) })
 		testutil.WaitUntil(t, "the retry is queued", func() bool {
 			_, queuedCount := countBlockedCalls("Open")
 			return queuedCount == 1
@@ -101,8 +99,6 @@ func TestCancellationThatOvertakesAQueuedRetryCoversIt(t *testing.T) {
 		_, err = stations[1].Cancel(t.Context(), vetoed.ID, "crew on the line")
 	}()
 	caller.Wait()
-	require.NoError(t, errors.Join(err, retryErr))
-	retry, err = stations[0].Get(t.Context(), retry.ID, testTimeout)
 	require.NoError(t, err)
-	require.Equal(t, client.ReasonCancelled, retry.Reason, "the retry's reason")
+	require.ErrorContains(t, retryErr, "conflict: after_cancellations")
 }

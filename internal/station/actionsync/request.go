@@ -37,7 +37,7 @@ type replyBody struct {
 
 func (b *replyBody) code(c *codec.Coder) {
 	c.Flags(&b.isEqual)
-	b.Reply.Code(c)
+	b.Code(c)
 }
 
 // heldRequest waits for its action to be settled.

@@ -288,6 +288,3 @@ func (t *Table) GetWakeTime() time.Duration {
 	}
 	return t.timers.GetNext()
 }
-
-// Len returns the number of actions in memory.
-func (t *Table) Len() int { return len(t.actions) }

@@ -6,8 +6,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/pelham-grid/gonogo/internal/base/clock"
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
 	"github.com/pelham-grid/gonogo/internal/domain/protocol"
+	"github.com/pelham-grid/gonogo/internal/station/engine"
 	"github.com/pelham-grid/gonogo/internal/testbed/history"
 	"github.com/pelham-grid/gonogo/internal/testbed/scenario"
 	"github.com/pelham-grid/gonogo/internal/testbed/sim"
@@ -129,4 +131,55 @@ func TestStepOfAllClocksPastRetentionRepeatsNoAction(t *testing.T) {
 	}
 	f.advance(time.Minute)
 	require.Equal(t, id, f.open(1, request), "repeated decision")
+}
+
+func TestRoutesBusyIsAnsweredAtOnceAndLeavesTheKeyFree(t *testing.T) {
+	for keyUse, expected := range map[decision.KeyUse]decision.ErrorCode{decision.KeyUseRepeat: decision.CodeTimeout, decision.KeyUseFirst: decision.CodeBusy, "": decision.CodeBusy} {
+		f := startFleet(t, 3, nil)
+		request := f.buildRequest(0, 1, 2)
+		request.IdempotencyKey, request.KeyUse = "order-1", keyUse
+		var call *engine.Call
+		f.callEngine(0, func(now clock.Now, e *engine.Engine) { call = e.Open(now, request) })
+		f.callEngine(0, func(now clock.Now, e *engine.Engine) {
+			e.RefuseReservation(now, call.ID, decision.NewError(decision.CodeBusy, "", "a relay has no capacity"))
+		})
+		requireCode(t, "the opening call", call.Err, expected)
+		require.ErrorContains(t, call.Err, "a relay has no capacity")
+		f.advance(time.Second)
+		id := f.open(0, request)
+		f.advanceToDeadline(id, decision.ExecuteWindow)
+		f.requireExecuted(id, 0, 1, 2)
+	}
+}
+
+// repairedArchive has dropped the index entries of every record up to droppedUntil.
+type repairedArchive struct {
+	decision.Archive
+	droppedUntil time.Time
+}
+
+func (a repairedArchive) GetDroppedUntil() time.Time { return a.droppedUntil }
+func (repairedArchive) FindIdempotencyKey(string) (decision.ID, bool, error) {
+	return decision.ID{}, false, nil
+}
+func (repairedArchive) ListTagged(decision.Tag) ([]decision.ID, error) { return nil, nil }
+func (repairedArchive) FindAction(decision.ActionID) ([]byte, []decision.ID, error) {
+	return nil, nil, nil
+}
+
+func TestStationThatDroppedABlockAsksTheMembersForAKey(t *testing.T) {
+	var droppedUntil time.Time
+	f := startFleet(t, 3, func(_ int, config *engine.Config) {
+		if !droppedUntil.IsZero() {
+			config.Archive = repairedArchive{config.Archive, droppedUntil}
+		}
+	})
+	request := f.buildRequest(0, 1, 2)
+	request.IdempotencyKey = "order-1"
+	first := f.open(0, request)
+	f.advance(time.Minute)
+	droppedUntil = first.CreatedAt()
+	f.restartStations(time.Second, 0)
+	f.waitUntilReady(0)
+	require.Equal(t, first, f.open(0, request), "result of the repeat")
 }

@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"errors"
 	"slices"
 	"time"
 
@@ -74,6 +75,12 @@ func (e *Engine) newOpenCall(now clock.Now, request decision.Request) *openCall 
 	c.cleanUp = func(now clock.Now) {
 		c.endDraft(now)
 		c.leaveKeyQueue()
+		if conflict, isRefusal := errors.AsType[*decision.Error](c.Err); isRefusal && conflict.Code == decision.CodeConflict && conflict.Field == "" {
+			conflict.Field = "retry_of"
+			if request.RetryOf.IsZero() {
+				conflict.Field = "idempotency_key"
+			}
+		}
 	}
 	return c
 }
@@ -96,6 +103,10 @@ func (c *openCall) findLineage(now clock.Now) (next step, err error) {
 			return nil, err
 		case !c.search.hasInitiatorReply:
 			return nil, decision.NewRetryError(decision.CodeUnavailable, "this station has no record of decision %s, and its initiator does not answer", request.RetryOf)
+		case request.MayBeRepeat() && slices.ContainsFunc(c.members, func(member fleet.StationID) bool {
+			return member != e.self.ID && !slices.Contains(c.search.responders, member)
+		}):
+			return nil, decision.NewError(decision.CodeTimeout, "", "this request has opened nothing (%v), but a silent member may have opened an earlier one with its key", notMember)
 		}
 		return nil, notMember
 	}

@@ -308,3 +308,34 @@ func TestUnclearedRetryWithMissingVotesEnds(t *testing.T) {
 	n.runFor(n.deadline)
 	require.Equal(t, protocol.GroupAllNoGo, members[0].getView(retry).Group, "group")
 }
+
+func TestYesWaitsForTheProofOfAnUncertainAttempt(t *testing.T) {
+	for _, isProofReachable := range []bool{true, false} {
+		n, request := startNetwork(t, 4), decision.Request{IdempotencyKey: "key"}
+		witness, shared, initiator := n.processes[1], n.processes[2], n.processes[3]
+		first := witness.runVetoedAttempt(request, shared)
+		// The opening call was refused. The member has voted YES, has never heard of the NO, and has stopped asking.
+		for p, edit := range map[*process]func(*decision.Record){
+			witness: func(record *decision.Record) { record.Reason = decision.ReasonRefused },
+			shared: func(record *decision.Record) {
+				record.Vote, record.Group, record.Reports = protocol.VoteYes, protocol.GroupUncertain, nil
+			},
+		} {
+			record, _, _ := p.disk.FindRecord(first)
+			edit(&record)
+			p.disk.WriteBatch(&decision.Batch{Records: []decision.Record{record}})
+		}
+		witness.isDark, n.deadline, request.VoteTime = true, time.Minute, 20*time.Second
+		second := initiator.openAttempt(request, shared)
+		n.runFor(3 * time.Second)
+		view := shared.getView(second)
+		require.Equal(t, []any{decision.StatusPending, protocol.VoteNone}, []any{view.Status, view.Vote}, "status and vote without the proof")
+		witness.isDark = !isProofReachable
+		n.runFor(n.deadline + settleTime)
+		if view = initiator.getView(second); isProofReachable {
+			n.assertEventCounts(decision.EventExecute, 1, initiator, shared)
+		} else {
+			require.Equal(t, []any{decision.ReasonDuplicate, first.String()}, []any{view.Reason, view.Note}, "reason and note")
+		}
+	}
+}
