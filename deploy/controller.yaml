@@ -31,14 +31,19 @@ equipment:
           command: {holding_register: 0, value: 2}
           status: [{input_register: 0, mask: 0x3, value: 2}]
 
+# members has every station with a part in the action, this one included. Any other group gets a no.
 actions:
   close tie 14:
+    members: [north, east]
     set: {Q1: closed}
     require: {Q8: open}
   open tie 14:
+    members: [north, east]
     set: {Q1: open}
   earth tie 14:
+    members: [north, east]
     set: {Q8: closed}
     require: {Q1: open}
   unearth tie 14:
+    members: [north, east]
     set: {Q8: open}

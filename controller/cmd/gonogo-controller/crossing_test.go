@@ -23,8 +23,8 @@ const crossingConfig = `
 equipment:
   selector: {simulated: {positions: [neutral, left, right]}}
 actions:
-  left: {set: {selector: left}}
-  right: {set: {selector: right}}
+  left: {members: any, set: {selector: left}}
+  right: {members: any, set: {selector: right}}
 `
 
 // runCrossingPair opens two conflicting decisions at once, at random members, and returns the actions that completed.

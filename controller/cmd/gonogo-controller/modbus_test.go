@@ -38,7 +38,7 @@ func startBreakerServer(t *testing.T) (server *process, address string) {
 // connectBreakers gives each station a server, and a controller with the shipped configuration.
 func (g group) connectBreakers() (servers []breakerServer) {
 	t := g[0].t
-	shipped := readText(repositoryRoot + "/deploy/controller.yaml")
+	shipped := strings.ReplaceAll(readText(repositoryRoot+"/deploy/controller.yaml"), "north, east", strings.Join(g.listNames(), ", "))
 	for _, s := range g {
 		server, address := startBreakerServer(t)
 		handler := modbus.NewTCPClientHandler(address)

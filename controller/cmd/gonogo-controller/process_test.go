@@ -15,12 +15,12 @@ func TestStandbyTakesOverWithTheCurrentConfiguration(t *testing.T) {
 	const equipment = "equipment: {Q1: {simulated: {positions: [open, closed]}}, Q8: {simulated: {positions: [closed, open]}}}\n"
 	g := startStations(t, 2)
 	g[0].startController()
-	g[1].writeConfig(equipment + "actions: {close tie: {set: {Q1: closed}}}")
+	g[1].writeConfig(equipment + "actions: {close tie: {members: any, set: {Q1: closed}}}")
 	g[1].startController()
 	primary := g[1].controller
 	g[1].startController()
 	g[1].controller.waitForOutput(t, "on standby")
-	g[1].writeConfig(equipment + "actions: {close tie: {set: {Q1: closed}, require: {Q8: open}}}")
+	g[1].writeConfig(equipment + "actions: {close tie: {members: any, set: {Q1: closed}, require: {Q8: open}}}")
 	primary.kill()
 	g[1].controller.waitForOutput(t, "started")
 	g.requireRefusal(g.propose("close tie"), "Q8: the position is closed")

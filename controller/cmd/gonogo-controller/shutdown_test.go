@@ -19,7 +19,7 @@ func TestStoppingControllerExecutesOtherDecisionsUntilItExits(t *testing.T) {
 	handler.SlaveID = 2
 	stuck := breakerServer{server, modbus.NewClient(handler)}
 	stuck.writeCoil(t, stuckCoil, coilOn)
-	const actions = "\nactions: {earth: {set: {Q8: closed}}, close: {set: {Q1: closed}}}"
+	const actions = "\nactions: {earth: {members: any, set: {Q8: closed}}, close: {members: any, set: {Q1: closed}}}"
 	g[0].writeConfig("equipment: {Q1: {simulated: {positions: [open, closed]}}, Q8: {simulated: {positions: [open, closed]}}}" + actions)
 	g[0].startController()
 	g[1].writeConfig(fmt.Sprintf(`equipment:

@@ -13,7 +13,6 @@ import (
 	"time"
 
 	"go.yaml.in/yaml/v3"
-	"golang.org/x/text/unicode/norm"
 )
 
 // Defaults.
@@ -23,6 +22,9 @@ const (
 	defaultRequestTimeout = 500 * time.Millisecond
 	defaultUnit           = 1
 )
+
+// LinkTestAction is the text of a test decision that needs no action at any member.
+const LinkTestAction = "commissioning"
 
 const maxFileBytes = 4 << 20
 
@@ -37,8 +39,10 @@ type Config struct {
 	Actions   map[string]Action    `yaml:"actions"`
 }
 
-// Action is this station's part of a decision. Both fields map names of equipment to positions.
+// Action is this station's part of a decision.
 type Action struct {
+	Members Members `yaml:"members" json:"-"`
+	// Set and Require map names of equipment to positions.
 	Set     map[string]string `yaml:"set" json:"set,omitempty"`
 	Require map[string]string `yaml:"require" json:"require,omitempty"`
 }
@@ -84,7 +88,7 @@ type Command struct {
 
 // NormalizeAction makes texts equal that differ only in letter case, white space or the encoding of accents.
 func NormalizeAction(action string) string {
-	return norm.NFC.String(strings.ToLower(strings.Join(strings.Fields(action), " ")))
+	return normalizeName(strings.ToLower(action))
 }
 
 // Load reads and validates a file. The paths in it are relative to its directory.
@@ -181,11 +185,14 @@ func tagKeysAsStrings(node *yaml.Node) {
 
 func (c *Config) applyDefaults() {
 	c.API = cmp.Or(c.API, DefaultAPI)
+	namesByAddress := c.groupDevicesByAddress()
 	for name, equipment := range c.Equipment {
 		equipment.OperateTimeout = cmp.Or(equipment.OperateTimeout, defaultOperateTimeout)
 		if modbus := equipment.Modbus; modbus != nil {
 			modbus.RequestTimeout = cmp.Or(modbus.RequestTimeout, defaultRequestTimeout)
-			modbus.Unit = cmp.Or(modbus.Unit, new(Number(defaultUnit)))
+			if len(namesByAddress[modbus.Address]) == 1 {
+				modbus.Unit = cmp.Or(modbus.Unit, new(Number(defaultUnit)))
+			}
 		}
 		c.Equipment[name] = equipment
 	}

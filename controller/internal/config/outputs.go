@@ -34,9 +34,15 @@ func (c *Config) GroupCommandsByOutput() (groups [][]NamedCommand) {
 	return groups
 }
 
-// validateOutputs refuses a command of value 0 that the end of another command would send.
+// validateOutputs refuses a command that is also that of another device, and one of value 0 that the end of another command would send.
 func (c *Config) validateOutputs(problems *problemList) {
 	for _, commands := range c.GroupCommandsByOutput() {
+		for index, command := range commands {
+			for _, other := range commands[:index] {
+				problems.require(*command.Value != *other.Value, "equipment."+command.Equipment+".modbus.positions."+command.Position+".command",
+					"writing %d to %v of that unit is the command for position %q of %s", *other.Value, other.GetLocation(), other.Position, other.Equipment)
+			}
+		}
 		for _, zero := range commands {
 			for _, other := range commands {
 				problems.require(*zero.Value != 0 || other.Pulse == 0 && other.Equipment == zero.Equipment,

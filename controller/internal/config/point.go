@@ -3,6 +3,7 @@ package config
 import (
 	"fmt"
 	"math"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -73,6 +74,11 @@ func (p Point) GetLocation() Location { return p.listLocations()[0] }
 
 // IsMetBy reports whether the condition holds for the value at its location.
 func (c Condition) IsMetBy(value uint16) bool { return Number(value)&c.getMask() == *c.Value }
+
+// ListNonzeroConditions returns the conditions that the points of a dead device, which a gateway may report as 0, cannot meet.
+func ListNonzeroConditions(conditions []Condition) []Condition {
+	return slices.DeleteFunc(slices.Clone(conditions), func(c Condition) bool { return c.IsMetBy(0) })
+}
 
 func (c Condition) getMask() Number {
 	if c.Mask == nil {

@@ -42,12 +42,15 @@ func (c *Config) validate() error {
 		c.Equipment[name].validate(&problems, name)
 	}
 	if len(problems) == 0 {
+		c.validateAddressSpellings(&problems)
+		c.validateDistinctDevices(&problems)
 		c.validateOutputs(&problems)
 	}
 	spellings := map[string]string{}
 	for _, text := range listKeys(c.Actions) {
 		key, normalized := "actions."+text, NormalizeAction(text)
 		problems.require(spellings[normalized] == "", key, "differs from %q only in letter case or spacing", spellings[normalized])
+		problems.require(normalized != LinkTestAction, key, "that text is reserved for tests of the links")
 		spellings[normalized] = text
 		c.validateAction(&problems, key, c.Actions[text])
 	}
@@ -68,6 +71,7 @@ func validateValuesPresent(problems *problemList, key string, node *yaml.Node) {
 
 func (c *Config) validateAction(problems *problemList, key string, action Action) {
 	problems.require(len(action.Set)+len(action.Require) > 0, key, "needs set or require")
+	action.Members.validate(problems, key+".members")
 	requirePosition := func(key, name, position string) bool {
 		equipment, isDefined := c.Equipment[name]
 		positions := equipment.listPositions()
@@ -118,7 +122,9 @@ func (m *Modbus) validate(problems *problemList, key string, operateTimeout time
 	host, portText, _ := net.SplitHostPort(m.Address)
 	port, err := strconv.ParseUint(portText, 10, 16)
 	problems.require(host != "" && err == nil && port != 0, key+".address", "expected host:port, usually with port 502, got %q", m.Address)
-	problems.require(*m.Unit <= math.MaxUint8, key+".unit", "%d is above %d", *m.Unit, math.MaxUint8)
+	if problems.require(m.Unit != nil, key+".unit", "is required, since several devices have the address %s", m.Address) {
+		problems.require(*m.Unit <= math.MaxUint8, key+".unit", "%d is above %d", *m.Unit, math.MaxUint8)
+	}
 	problems.require(m.RequestTimeout > 0 && m.RequestTimeout <= maxRequestTimeout, key+".request_timeout", "%v is outside 0s to %v", m.RequestTimeout, maxRequestTimeout)
 	validateConditions(problems, key+".ready", m.Ready)
 	names := listKeys(m.Positions)
@@ -134,6 +140,8 @@ func (m *Modbus) validate(problems *problemList, key string, operateTimeout time
 		return
 	}
 	for index, name := range names {
+		problems.require(len(ListNonzeroConditions(m.Positions[name].Status))+len(ListNonzeroConditions(m.Ready)) > 0, key+".positions."+name+".status",
+			"a dead device whose points read 0 would match it; add a point that is not 0, such as a second contact or a health bit, here or to ready")
 		for _, other := range names[:index] {
 			a, b := m.Positions[other], m.Positions[name]
 			isDistinct := slices.ContainsFunc(a.Status, func(c Condition) bool { return slices.ContainsFunc(b.Status, c.excludes) })

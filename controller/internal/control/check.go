@@ -15,11 +15,11 @@ import (
 )
 
 // Check prints the state of the station, of each device and of each action, and operates nothing. It fails if the
-// station or a device is unusable.
+// station or a device is unusable, or if an action's members lack the station.
 func Check(ctx context.Context, station *client.Client, settings *config.Config, output io.Writer) error {
-	failureCount := 0
+	var failureCount, checkCount int
 	printResult := func(subject, state string, err error) {
-		if err != nil {
+		if checkCount++; err != nil {
 			failureCount++
 			state = "ERROR: " + err.Error()
 		}
@@ -28,6 +28,10 @@ func Check(ctx context.Context, station *client.Client, settings *config.Config,
 	token, err := station.DescribeToken(ctx)
 	if err == nil && !slices.Contains(token.Scopes, client.ScopeControl) {
 		err = fmt.Errorf("token %q lacks the scope %q", token.Name, client.ScopeControl)
+	}
+	var status client.Status
+	if err == nil {
+		status, err = station.GetStatus(ctx)
 	}
 	printResult("station "+settings.API, "accepts the token", err)
 	s := newSwitchgear(settings)
@@ -47,6 +51,10 @@ func Check(ctx context.Context, station *client.Client, settings *config.Config,
 		printResult("equipment "+name, state.Position, err)
 	}
 	for _, text := range slices.Sorted(maps.Keys(s.actions)) {
+		if status.Station != "" && !s.actions[text].Members.Includes(status.Station) {
+			printResult(fmt.Sprintf("action %q", text), "", fmt.Errorf("its members lack this station, %q", status.Station))
+			continue
+		}
 		readyNames, err := s.checkAction(ctx, equipment.Priority{}, s.actions[text])
 		if err == nil {
 			err = new(operationSchedule).admitOperation(s.planOperation(client.Decision{}, s.actions[text]), commandBudget, func() []string { return nil })
@@ -58,7 +66,7 @@ func Check(ctx context.Context, station *client.Client, settings *config.Config,
 		}
 	}
 	if failureCount > 0 {
-		return fmt.Errorf("%d of %d checks failed", failureCount, len(s.devices)+1)
+		return fmt.Errorf("%d of %d checks failed", failureCount, checkCount)
 	}
 	return nil
 }

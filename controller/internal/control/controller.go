@@ -46,6 +46,8 @@ type controller struct {
 	isStopping atomic.Bool
 	// recheckedIDs holds the decisions for which castVote or cancelIfUnsafe is running.
 	recheckedIDs sync.Map
+	// cancelledIDs holds the pending holders whose cancellation the station has answered. Each further one would count against the action's retries.
+	cancelledIDs sync.Map
 	// disconnectedAt is when the event stream last failed.
 	disconnectedAt atomic.Pointer[time.Time]
 	schedule       operationSchedule
@@ -205,13 +207,12 @@ func (c *controller) castVote(ctx context.Context, proposal client.Decision, log
 	owner := new(int)
 	c.recheckedIDs.Store(proposal.ID, owner)
 	defer c.recheckedIDs.CompareAndDelete(proposal.ID, owner)
-	action, actionErr := c.switchgear.findAction(proposal.ID, proposal.Action)
+	action, actionErr := c.switchgear.findPermittedAction(proposal)
 	c.waitForFirstReview(ctx)
 	c.recordProposal(proposal.CreatedAt)
 	c.releaseSupersededHolders(ctx, action)
 	refusal, err := c.interlocks.Vote(ctx, proposal, listEquipment(action), func(ctx context.Context) error {
-		// A test with any other text tests the links alone.
-		if actionErr != nil && !proposal.Test {
+		if actionErr != nil {
 			return actionErr
 		}
 		if c.needsFirstReview.Load() {

@@ -55,9 +55,9 @@ func writeSubstationConfig(t *testing.T, directory, address, pulse string) *conf
       closed: {command: {coil: 1, value: 1, pulse: %[3]s}, status: [{discrete_input: 0, value: 0}, {discrete_input: 1, value: 1}]}}}}
 `, unit, address, pulse)
 	}
-	text += "actions:\n  close both: {set: {Q1: closed, Q2: closed}}\n  only require: {require: {Q1: open}}\n"
+	text += "actions:\n  close both: {members: any, set: {Q1: closed, Q2: closed}}\n  only require: {members: any, require: {Q1: open}}\n"
 	for bay := 1; bay <= unitCount/2; bay++ {
-		text += fmt.Sprintf("  close %d: {set: {Q%[1]d: closed}, require: {Q%d: open}}\n", bay, bay+unitCount/2)
+		text += fmt.Sprintf("  close %d: {members: any, set: {Q%[1]d: closed}, require: {Q%d: open}}\n", bay, bay+unitCount/2)
 	}
 	path := filepath.Join(directory, "controller.yaml")
 	require.NoError(t, os.WriteFile(path, []byte(text), 0o600))

@@ -148,7 +148,13 @@ func (c *controller) reviewHolders(ctx context.Context, releaseRequestedAt time.
 	}
 	reviews.Wait()
 	c.needsFirstReview.Store(false)
-	c.checkTimes.retainHolders(c.interlocks.ListHolders())
+	holderIDs := c.interlocks.ListHolders()
+	c.checkTimes.retainHolders(holderIDs)
+	for id := range c.cancelledIDs.Range {
+		if !slices.Contains(holderIDs, id.(string)) {
+			c.cancelledIDs.Delete(id)
+		}
+	}
 	return !hasUnknownHolder.Load()
 }
 
@@ -233,7 +239,7 @@ func (c *controller) cancelIfUnsafe(ctx context.Context, holder client.Decision,
 	checkedAt := c.estimateClockReading()
 	action, cause := c.switchgear.findAction(holder.ID, holder.Action)
 	if cause == nil {
-		cause = c.checkInterlock(holder.ID, action)
+		cause = cmp.Or(action.Members.CheckGroup(holder.Members), c.checkInterlock(holder.ID, action))
 	}
 	if timeToCommit <= 0 || holder.Outcome != client.OutcomePending {
 		// The check that found a device silent has tried to cancel.
@@ -292,11 +298,22 @@ func (c *controller) cancelIfUnsafe(ctx context.Context, holder client.Decision,
 	cause = cmp.Or(context.Cause(checkCtx), cause)
 	// The levels may start after commit_at, so only the station knows when it is too late.
 	if cause != nil && ctx.Err() == nil && holder.Outcome == client.OutcomePending && slices.Contains(c.interlocks.ListHolders(), holder.ID) {
-		repeatCtx, cancel := context.WithTimeout(ctx, superviseTimeout)
-		defer cancel()
-		_, err := repeatRequest(repeatCtx, func() (client.Decision, error) {
-			return c.station.Cancel(ctx, holder.ID, client.TruncateNote(cause.Error()))
-		})
-		c.logger.Warn("cancelling", "decision", holder.ID, "cause", cause, "error", err)
+		c.cancelOnce(ctx, holder.ID, cause)
 	}
+}
+
+// cancelOnce repeats the request only while the station has not processed it.
+func (c *controller) cancelOnce(ctx context.Context, decisionID string, cause error) {
+	if _, isAnswered := c.cancelledIDs.Load(decisionID); isAnswered {
+		return
+	}
+	repeatCtx, cancel := context.WithTimeout(ctx, superviseTimeout)
+	defer cancel()
+	_, err := repeatRequest(repeatCtx, func() (client.Decision, error) {
+		return c.station.Cancel(ctx, decisionID, client.TruncateNote(cause.Error()))
+	})
+	if code := client.GetErrorCode(err); code == client.CodeTooLate || code == client.CodeTimeout {
+		c.cancelledIDs.Store(decisionID, true)
+	}
+	c.logger.Warn("cancelling", "decision", decisionID, "cause", cause, "error", err)
 }

@@ -2,6 +2,8 @@ package control
 
 import (
 	"context"
+	"encoding/json"
+	"errors"
 	"fmt"
 	"log/slog"
 	"net/http"
@@ -197,4 +199,31 @@ func TestReleaseFromBeforeTheStartFreesOnlyEarlierAlarms(t *testing.T) {
 		return err != nil
 	})
 	require.Equal(t, []string{"close 3"}, s.interlocks.ListHolders())
+}
+
+func TestMembersThatChangeAfterTheVoteCancel(t *testing.T) {
+	s := startSubstation(t, "50ms")
+	s.acceptAction("close 1")
+	edited := s.switchgear.actions["close 1"]
+	edited.Members = config.Members{Names: []string{"east", "north"}}
+	s.switchgear.actions["close 1"] = edited
+	s.startSupervision()
+	s.requireCancellation("close 1", "lacks members")
+}
+
+func TestCancellationThatIsTooLateIsNotRepeated(t *testing.T) {
+	var requestCount atomic.Int64
+	api := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		requestCount.Add(1)
+		w.WriteHeader(http.StatusConflict)
+		_ = json.NewEncoder(w).Encode(client.Error{Code: client.CodeTooLate})
+	}))
+	defer api.Close()
+	station, err := client.New(client.Config{Address: api.URL})
+	require.NoError(t, err)
+	c := &controller{station: station, logger: slog.New(slog.DiscardHandler)}
+	for range 2 {
+		c.cancelOnce(t.Context(), "d", errors.New("unsafe"))
+	}
+	require.EqualValues(t, 1, requestCount.Load())
 }

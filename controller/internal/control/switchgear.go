@@ -12,6 +12,7 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/pelham-grid/gonogo/client"
 	"github.com/pelham-grid/gonogo/controller/internal/config"
 	"github.com/pelham-grid/gonogo/controller/internal/equipment"
 )
@@ -45,11 +46,29 @@ func (s *switchgear) listNames() []string { return slices.Sorted(maps.Keys(s.dev
 
 func (s *switchgear) findAction(decisionID, text string) (config.Action, error) {
 	if s.actions == nil {
-		return config.Action{Set: map[string]string{trialDevice: fmt.Sprintf("%s %q", decisionID, text)}}, nil
+		return config.Action{Members: config.Members{IsAny: true}, Set: map[string]string{trialDevice: fmt.Sprintf("%s %q", decisionID, text)}}, nil
 	}
 	action, found := s.actions[config.NormalizeAction(text)]
 	if !found {
 		return action, fmt.Errorf("the controller has no action %q", text)
+	}
+	return action, nil
+}
+
+// findPermittedAction returns the action of a decision that may have this controller's YES. Its result has no equipment after an error,
+// so a refused proposal reserves nothing and cancels no other.
+func (s *switchgear) findPermittedAction(decision client.Decision) (config.Action, error) {
+	action, err := s.findAction(decision.ID, decision.Action)
+	if err == nil {
+		err = action.Members.CheckGroup(decision.Members)
+	} else if decision.Test && config.NormalizeAction(decision.Action) == config.LinkTestAction {
+		err = nil
+	} else if decision.Test {
+		// No member can know whether another one has the action.
+		err = fmt.Errorf("%w; the text %q tests only the links", err, config.LinkTestAction)
+	}
+	if err != nil {
+		return config.Action{}, err
 	}
 	return action, nil
 }
