@@ -24,7 +24,7 @@ func (c *Client) ReadClock(ctx context.Context) (ClockReading, error) {
 // WasLate reports whether actedAt, a result of time.Now, was after the window of execute by the station's clock. Call it
 // right after switching. It detects a pause of this machine since Stream.Next, which this machine's own clocks cannot show.
 func (c *Client) WasLate(ctx context.Context, execute Event, actedAt time.Time) (bool, error) {
-	reading, err := c.ReadClock(ctx)
+	reading, _, err := c.readClockHedged(ctx)
 	if err != nil {
 		return false, err
 	}
@@ -60,8 +60,7 @@ func (s *Stream) confirmWindow(execute *Event) time.Time {
 	defer cancel()
 	_, isUsable := execute.getRemainingWindow(s.probe.reading)
 	for isUsable = isUsable && time.Since(s.probe.answeredAt) < maxProbeAge; !isUsable; {
-		requestedAt := time.Now()
-		if reading, err := s.client.ReadClock(ctx); err == nil {
+		if reading, requestedAt, err := s.client.readClockHedged(ctx); err == nil {
 			s.probe, isUsable = clockProbe{reading, requestedAt, time.Now()}, true
 		} else if sleep(ctx, firstRetryDelay) != nil {
 			return time.Time{}

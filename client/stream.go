@@ -51,7 +51,7 @@ type StreamOptions struct {
 
 // Stream reads a station's events, and reconnects and resumes by itself. It drops repeated events, and
 // returns each execute at most once and never after its window. It is not safe for
-// concurrent use; cancel its context to interrupt Next.
+// concurrent use, except for WatchExecute; cancel its context to interrupt Next.
 type Stream struct {
 	client     *Client
 	options    StreamOptions
@@ -63,6 +63,7 @@ type Stream struct {
 	recent     recentIDs
 	executes   executeLog
 	probe      clockProbe
+	watches    executeWatches
 	// previousClock is that of the last connection that had a message.
 	previousClock streamClock
 }
@@ -184,11 +185,13 @@ func (s *Stream) readEvent() (Event, error) {
 	}
 	for {
 		s.connection.idleTimer.Reset(s.getIdleTimeout())
+		s.watches.setPendingRead(s.connection.cancel)
 		message, err := s.connection.reader.readMessage()
+		s.watches.setPendingRead(nil)
 		s.connection.idleTimer.Stop()
 		if err != nil {
-			if errors.Is(context.Cause(s.connection.ctx), errIdle) {
-				err = errIdle
+			if cause := context.Cause(s.connection.ctx); errors.Is(cause, errIdle) || errors.Is(cause, errExecuteOverdue) {
+				err = cause
 				s.client.Close() // The station may have dropped the idle connections too.
 			}
 			return Event{}, &TransportError{err}
@@ -239,6 +242,7 @@ func (s *Stream) acceptEvent(event *Event) bool {
 	if event.Type != EventExecute {
 		return s.recent.add(event.ID)
 	}
+	s.watches.recordReceipt(event.Decision.ID)
 	now := time.Now()
 	if event.ExpiresAt.IsZero() {
 		event.ExpiresAt = now.Add(event.Decision.ExecuteNotAfter.Sub(s.options.Now()))

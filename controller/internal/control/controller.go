@@ -48,6 +48,8 @@ type controller struct {
 	recheckedIDs sync.Map
 	// cancelledIDs holds the pending holders whose cancellation the station has answered. Each further one would count against the action's retries.
 	cancelledIDs sync.Map
+	// stream is nil until the station has answered.
+	stream atomic.Pointer[client.Stream]
 	// disconnectedAt is when the event stream last failed.
 	disconnectedAt atomic.Pointer[time.Time]
 	schedule       operationSchedule
@@ -147,11 +149,13 @@ func (c *controller) handleEvents(ctx context.Context, saved client.StreamState)
 		},
 	})
 	defer stream.Close()
+	c.stream.Store(stream)
 	for {
 		event, err := stream.Next()
 		if err != nil {
 			return err
 		}
+		stream.WatchExecute(event.Decision)
 		if err := c.handleEvent(ctx, event, stream.GetState()); err != nil {
 			return err
 		}

@@ -160,6 +160,9 @@ func (c *controller) reviewHolders(ctx context.Context, releaseRequestedAt time.
 
 func (c *controller) reviewHolder(ctx context.Context, holder client.Decision, stationTime time.Time, wasOperating bool) {
 	c.reserveRenamedDevices(holder)
+	if stream := c.stream.Load(); stream != nil {
+		stream.WatchExecute(holder)
+	}
 	switch {
 	case holder.IsSettled():
 		c.tasks.Go(func() error { return c.interlocks.Update(holder) })
