@@ -6,6 +6,8 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"io/fs"
+	"os"
 	"strconv"
 	"strings"
 	"time"
@@ -21,6 +23,16 @@ type heartbeatAnswers struct {
 	// lines is closed, after readError has been set, when the input ends.
 	lines     chan string
 	readError error
+}
+
+// isReadByProgram reports whether output is a pipe or a socket. Its being read proves nothing, since the reader may be a filter.
+func isReadByProgram(output io.Writer) bool {
+	file, isFile := output.(*os.File)
+	if !isFile {
+		return false
+	}
+	info, err := file.Stat()
+	return err != nil || info.Mode()&(fs.ModeNamedPipe|fs.ModeSocket) != 0
 }
 
 // startHeartbeatAnswers reads input until it or ctx ends.
@@ -45,8 +57,10 @@ func startHeartbeatAnswers(ctx context.Context, station *stationSession, input i
 func (a *heartbeatAnswers) waitForAnswer(ctx context.Context) error {
 	a.sequence++
 	expected := strconv.FormatUint(a.sequence, 10)
-	for repeat := time.After(0); ; {
+	for repeat, overdue := time.After(0), time.After(client.HeartbeatTimeout); ; {
 		select {
+		case <-overdue:
+			fmt.Fprintf(a.station.stderr, "not counting as a controller until the switching program writes the line %q to this command's standard input\n", expected)
 		case <-repeat:
 			if err := a.station.print(map[string]any{"type": client.HeartbeatEvent, "sequence": a.sequence}, client.HeartbeatEvent+" "+expected+"\n"); err != nil {
 				return err
@@ -54,7 +68,7 @@ func (a *heartbeatAnswers) waitForAnswer(ctx context.Context) error {
 			repeat = time.After(client.HeartbeatInterval)
 		case line, isOpen := <-a.lines:
 			if !isOpen {
-				return fmt.Errorf("read the answer to heartbeat %s from standard input: %w", expected, a.readError)
+				return fmt.Errorf(`read the answer to heartbeat %s from standard input (see "gonogo events --help"): %w`, expected, a.readError)
 			}
 			if line == expected {
 				return nil

@@ -23,14 +23,16 @@ func newEventsCommand() *cobra.Command {
 By default this is an observer: it never receives execute and has no effect on the station.
 With --controller it does receive execute, and the station lets its groups reach GO. Use that
 only if whatever reads the output switches the equipment and then runs "gonogo result".
-A pipe then also gets a heartbeat line every second, and the station holds its groups back
-while those stay unread. That shows only that the first reader runs. If a filter precedes the
-switching program, add --read-answers: each heartbeat then has a number, and counts only once
-that program has written the number, as a line, to this command's standard input.`,
+If the output is a pipe or a socket, it then has a numbered heartbeat every second. The program
+that switches must write each number, as a line, to this command's standard input. The command
+connects after the first answer, and the station holds its groups back while one is missing:
+
+  mkfifo answers
+  gonogo events --controller < answers | PROGRAM > answers`,
 		Args: cobra.NoArgs,
 	}
 	isController := command.Flags().Bool("controller", false, "receive execute events, as the station's controller")
-	readsAnswers := command.Flags().Bool("read-answers", false, "with --controller, wait for the number of each heartbeat on standard input")
+	readsAnswers := command.Flags().Bool("read-answers", false, "with --controller, require answers to heartbeats also if the output is a file or a terminal")
 	count := command.Flags().Uint("count", 0, "exit after this many events")
 	return newClientCommand(command, func(ctx context.Context, station *stationSession, _ []string) error {
 		var lastMessage string
@@ -40,14 +42,19 @@ that program has written the number, as a line, to this command's standard input
 				fmt.Fprintln(station.stderr, "reconnecting:", message)
 			}
 		}}
-		if *isController {
-			options.Role, options.CheckLiveness = client.RoleController, station.waitForOutputReader
+		if *readsAnswers && !*isController {
+			return newClientUsageError("--read-answers requires --controller")
 		}
-		if *readsAnswers {
-			if !*isController {
-				return newClientUsageError("--read-answers requires --controller")
+		if *isController {
+			options.Role = client.RoleController
+		}
+		if *readsAnswers || *isController && isReadByProgram(station.stdout) {
+			answers := startHeartbeatAnswers(ctx, station, command.InOrStdin())
+			// A new stream counts as a controller before its first heartbeat.
+			if err := answers.waitForAnswer(ctx); err != nil {
+				return err
 			}
-			options.CheckLiveness = startHeartbeatAnswers(ctx, station, command.InOrStdin()).waitForAnswer
+			options.CheckLiveness = answers.waitForAnswer
 		}
 		stream := station.NewStream(ctx, options)
 		defer stream.Close()
@@ -58,6 +65,9 @@ that program has written the number, as a line, to this command's standard input
 			event, err := stream.Next()
 			if errors.Is(err, context.Canceled) {
 				return nil
+			}
+			if err == nil && *isController {
+				stream.WatchExecute(event.Decision)
 			}
 			if err == nil {
 				lastMessage, err = "", station.print(event, display.FormatEvent(event, time.Now()))
