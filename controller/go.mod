@@ -9,12 +9,10 @@ require (
 	github.com/stretchr/testify v1.12.1
 	go.yaml.in/yaml/v3 v3.0.6
 	golang.org/x/sync v0.25.0
+	golang.org/x/sys v0.49.0
 	golang.org/x/text v0.45.0
 )
 
-require (
-	github.com/grid-x/serial v0.0.0-20211107191517-583c7356b3aa // indirect
-	golang.org/x/sys v0.49.0 // indirect
-)
+require github.com/grid-x/serial v0.0.0-20211107191517-583c7356b3aa // indirect
 
 replace github.com/pelham-grid/gonogo/client => ../client

@@ -84,6 +84,8 @@ type Condition struct {
 type Command struct {
 	Point `yaml:",inline"`
 	Pulse time.Duration `yaml:"pulse"`
+	// IsWriteOnly means that a read of the point shows neither whether it exists nor its value.
+	IsWriteOnly bool `yaml:"write_only"`
 }
 
 // NormalizeAction makes texts equal that differ only in letter case, white space or the encoding of accents.

@@ -1,13 +1,13 @@
 package config
 
-// NamedCommand is the command for one position of one device.
-type NamedCommand struct {
+// namedCommand is the command for one position of one device.
+type namedCommand struct {
 	*Command
 	Equipment, Position string
 }
 
-// GroupCommandsByOutput returns, for each point that is written, the commands that write it. It requires valid equipment.
-func (c *Config) GroupCommandsByOutput() (groups [][]NamedCommand) {
+// groupCommandsByOutput returns, for each point that is written, the commands that write it. It requires valid equipment.
+func (c *Config) groupCommandsByOutput() (groups [][]namedCommand) {
 	type output struct {
 		address  string
 		unit     Number
@@ -28,7 +28,7 @@ func (c *Config) GroupCommandsByOutput() (groups [][]NamedCommand) {
 			if _, found := indexes[key]; !found {
 				indexes[key], groups = len(groups), append(groups, nil)
 			}
-			groups[indexes[key]] = append(groups[indexes[key]], NamedCommand{command, name, position})
+			groups[indexes[key]] = append(groups[indexes[key]], namedCommand{command, name, position})
 		}
 	}
 	return groups
@@ -36,7 +36,7 @@ func (c *Config) GroupCommandsByOutput() (groups [][]NamedCommand) {
 
 // validateOutputs refuses a command that is also that of another device, and one of value 0 that the end of another command would send.
 func (c *Config) validateOutputs(problems *problemList) {
-	for _, commands := range c.GroupCommandsByOutput() {
+	for _, commands := range c.groupCommandsByOutput() {
 		for index, command := range commands {
 			for _, other := range commands[:index] {
 				problems.require(*command.Value != *other.Value, "equipment."+command.Equipment+".modbus.positions."+command.Position+".command",

@@ -16,8 +16,8 @@ import (
 
 const (
 	maxOperateTimeout = 10 * time.Minute
-	// maxRequestTimeout is the execution window.
-	maxRequestTimeout = 2 * time.Second
+	// MaxRequestTimeout is the execution window.
+	MaxRequestTimeout = 2 * time.Second
 )
 
 // problemList collects the defects of a file, each with the path of its key.
@@ -125,7 +125,7 @@ func (m *Modbus) validate(problems *problemList, key string, operateTimeout time
 	if problems.require(m.Unit != nil, key+".unit", "is required, since several devices have the address %s", m.Address) {
 		problems.require(*m.Unit <= math.MaxUint8, key+".unit", "%d is above %d", *m.Unit, math.MaxUint8)
 	}
-	problems.require(m.RequestTimeout > 0 && m.RequestTimeout <= maxRequestTimeout, key+".request_timeout", "%v is outside 0s to %v", m.RequestTimeout, maxRequestTimeout)
+	problems.require(m.RequestTimeout > 0 && m.RequestTimeout <= MaxRequestTimeout, key+".request_timeout", "%v is outside 0s to %v", m.RequestTimeout, MaxRequestTimeout)
 	validateConditions(problems, key+".ready", m.Ready)
 	names := listKeys(m.Positions)
 	for _, name := range names {

@@ -12,6 +12,7 @@ import (
 	"github.com/pelham-grid/gonogo/client"
 	"github.com/pelham-grid/gonogo/controller/internal/config"
 	"github.com/pelham-grid/gonogo/controller/internal/equipment"
+	"github.com/pelham-grid/gonogo/controller/internal/equipment/timing"
 )
 
 // commandBudget is the planned time from execute_at to the last command. The stream ends the 2 s window after 1.8 s,
@@ -71,9 +72,9 @@ func (s *switchgear) estimateLoads(action config.Action) map[string]connectionLo
 	return s.sumDeviceLoads(action, equipment.Device.EstimateLoad)
 }
 
-func (s *switchgear) sumDeviceLoads(action config.Action, estimateLoad func(equipment.Device, string) equipment.Load) map[string]connectionLoad {
+func (s *switchgear) sumDeviceLoads(action config.Action, estimateLoad func(equipment.Device, string) timing.Load) map[string]connectionLoad {
 	names := listEquipment(action)
-	devices := make([]equipment.Load, len(names))
+	devices := make([]timing.Load, len(names))
 	// requiredTimes are the reads that a command repeats after it has waited for a shared output, besides those of its own device.
 	readTimes, requiredTimes, writeTimes := map[string]time.Duration{}, map[string]time.Duration{}, map[string]time.Duration{}
 	var checkTime, requiredTime time.Duration

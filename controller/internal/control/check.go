@@ -1,6 +1,7 @@
 package control
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -37,22 +38,26 @@ func Check(ctx context.Context, station *client.Client, settings *config.Config,
 	s := newSwitchgear(settings)
 	// The directory does not exist before the first start.
 	if file, err := loadState(settings.Directory, nil); err == nil {
-		s.importWriteTimes(file.state.WriteTimes)
+		s.importCommandHistory(&file.state)
 	} else if !errors.Is(err, fs.ErrNotExist) {
-		fmt.Fprintf(output, "measured write times: not included: %v\n", err)
+		fmt.Fprintf(output, "write times and failed commands: not included: %v\n", err)
 	}
+	var unusableNames []string
 	for _, name := range s.listNames() {
-		state, err := s.devices[name].ReadState(ctx, equipment.Priority{}, true)
-		if err == nil && state.Position == "" {
-			err = errors.New("the status matches no position")
-		} else if err == nil {
-			err = state.NotReady
+		description, err := s.describeDevice(ctx, name)
+		printResult("equipment "+name, description, err)
+		if err != nil {
+			unusableNames = append(unusableNames, name)
 		}
-		printResult("equipment "+name, state.Position, err)
 	}
 	for _, text := range slices.Sorted(maps.Keys(s.actions)) {
 		if status.Station != "" && !s.actions[text].Members.Includes(status.Station) {
 			printResult(fmt.Sprintf("action %q", text), "", fmt.Errorf("its members lack this station, %q", status.Station))
+			continue
+		}
+		// A command that cannot work fails the check. Any other refusal may only mean that the equipment is in another position.
+		if err := s.checkCommands(ctx, s.actions[text], unusableNames); err != nil {
+			printResult(fmt.Sprintf("action %q", text), "", err)
 			continue
 		}
 		readyNames, err := s.checkAction(ctx, equipment.Priority{}, s.actions[text])
@@ -67,6 +72,36 @@ func Check(ctx context.Context, station *client.Client, settings *config.Config,
 	}
 	if failureCount > 0 {
 		return fmt.Errorf("%d of %d checks failed", failureCount, checkCount)
+	}
+	return nil
+}
+
+// describeDevice returns the position of the named device, with its request gap if it needs one.
+func (s *switchgear) describeDevice(ctx context.Context, name string) (string, error) {
+	device := s.devices[name]
+	if err := s.rehearseDevice(ctx, equipment.Priority{}, name); err != nil {
+		return "", err
+	}
+	state, err := device.ReadState(ctx, equipment.Priority{}, true)
+	if err == nil && state.Position == "" {
+		err = errors.New("the status matches no position")
+	}
+	if gap := device.Times.GetRequestGap(); gap > 0 {
+		state.Position += fmt.Sprintf(" (requests follow a gap of %v)", gap)
+	}
+	return state.Position, cmp.Or(err, state.NotReady)
+}
+
+// checkCommands returns why a command of action is expected to fail. It skips the devices in skippedNames.
+func (s *switchgear) checkCommands(ctx context.Context, action config.Action, skippedNames []string) error {
+	for _, name := range slices.Sorted(maps.Keys(action.Set)) {
+		if slices.Contains(skippedNames, name) {
+			continue
+		}
+		device, target := s.devices[name], action.Set[name]
+		if err := cmp.Or(s.failures.checkCommand(device.ListCommandScopes(target)), device.Rehearse(ctx, equipment.Priority{}, target)); err != nil {
+			return fmt.Errorf("%s: %w", name, err)
+		}
 	}
 	return nil
 }

@@ -27,9 +27,7 @@ func (d hookedDriver) ReadState(ctx context.Context, priority equipment.Priority
 }
 
 func (s *substation) hookReads(name string, afterRead func(ctx context.Context, readNumber int64)) {
-	device := s.switchgear.devices[name]
-	device.Driver = hookedDriver{device.Driver, new(atomic.Int64), afterRead}
-	s.switchgear.devices[name] = device
+	s.replaceDriver(name, hookedDriver{s.switchgear.devices[name].Driver, new(atomic.Int64), afterRead})
 }
 
 // fillDisk waits for a write in progress, whose temporary file has the name of the link.
@@ -60,7 +58,7 @@ func TestDiskThatFillsDuringTheLastChecksCancels(t *testing.T) {
 func TestFailedWriteDoesNotWaitForStarvedReads(t *testing.T) {
 	s := startSubstation(t, "50ms")
 	s.acceptAction("close 1")
-	s.switchgear.devices["Q1"] = equipment.Device{Driver: blockedDriver{s.switchgear.devices["Q1"]}}
+	s.blockReads("Q1")
 	s.fillDisk()
 	s.startRecheck(s.ctx, s.getDecision("close 1"), time.Hour)
 	s.requireCancellation("close 1", "no space left")

@@ -33,6 +33,9 @@ type deviceOperation struct {
 	timeoutAt time.Time
 	// isOutputSet means that a command may have been executed, and has not been ended.
 	isOutputSet bool
+	// isCommandUnjudged means that a command has been sent, with the result commandErr, and that recordCommandResult has yet to follow.
+	isCommandUnjudged bool
+	commandErr        error
 	// wasRead means that readBack has sent its first read.
 	wasRead bool
 	// isInPosition is the result of the last reading.
@@ -119,7 +122,7 @@ func (c *controller) operateEquipment(ctx context.Context, pending operation, ex
 	}
 	defer timeCheck.Wait()
 	timelyEnds.Wait()
-	c.storeWriteTimes()
+	c.storeCommandHistory()
 	c.schedule.markFinished(pending.DecisionID)
 	pulses.Wait()
 	// The reset at a silent device may wait for other windows.
@@ -137,7 +140,7 @@ func (c *controller) operateEquipment(ctx context.Context, pending operation, ex
 	return err
 }
 
-// checkOperation saves the operation's record, which prevents a second command after a crash, and then reads the equipment.
+// checkOperation saves the operation's record, and then reads the equipment.
 // It passes the result of each reading to recordCheck.
 func (c *controller) checkOperation(window context.Context, decisionID string, action config.Action, expiresAt time.Time, recordCheck func(readyNames []string)) (readyNames []string, err error) {
 	if !time.Now().Before(expiresAt) {
@@ -146,12 +149,10 @@ func (c *controller) checkOperation(window context.Context, decisionID string, a
 	if err := c.checkInterlock(decisionID, action); err != nil {
 		return nil, err
 	}
-	// The other members are switching, so one failed write or lost response must not end the attempt.
-	for err = c.file.save(window); err != nil; err = c.file.save(window) {
-		if sleep(window, readBackInterval) != nil {
-			return nil, err
-		}
+	if err := c.saveOperationRecord(window); err != nil {
+		c.logger.Error("ALARM", "type", "switching with no record on disk", "decision", decisionID, "error", err)
 	}
+	// The other members are switching, so one lost response must not end the attempt.
 	for violation := error(nil); ; {
 		readyNames, err = c.switchgear.checkAction(window, equipment.Priority{Urgency: equipment.UrgencyCheck, DueAt: expiresAt}, action)
 		if recordCheck(readyNames); err == nil {
@@ -173,12 +174,17 @@ func (c *controller) sendCommand(window context.Context, device *deviceOperation
 	// The action's other devices may be moving by then.
 	ownPart := config.Action{Set: map[string]string{device.name: device.target}, Require: maps.Clone(action.Require)}
 	maps.DeleteFunc(ownPart.Require, func(name, _ string) bool { return name != device.name && action.Set[name] != "" })
-	err := device.SendCommand(window, device.target, c.switchgear.checkLockout)
+	checkPermitted := func() error {
+		err := c.switchgear.checkLockout()
+		device.isCommandUnjudged = err == nil
+		return err
+	}
+	err := device.SendCommand(window, device.target, checkPermitted)
 	c.backlog.removeEntry(device.backlogEntry)
 	repeatCommand := func(dueAt time.Time) (isChecked bool) {
 		readyNames, checkErr := c.switchgear.checkAction(window, equipment.Priority{Urgency: equipment.UrgencyCheck, DueAt: dueAt}, ownPart)
 		if isChecked = checkErr == nil && len(readyNames) > 0; isChecked {
-			err = device.SendCommand(window, device.target, c.switchgear.checkLockout)
+			err = device.SendCommand(window, device.target, checkPermitted)
 		}
 		return isChecked
 	}
@@ -193,6 +199,7 @@ func (c *controller) sendCommand(window context.Context, device *deviceOperation
 			isChecked = repeatCommand(time.Now().Add(2 * commandBudget))
 		}
 	}
+	device.commandErr = err
 	if device.isOutputSet = !errors.Is(err, equipment.ErrNotExecuted) && !errors.Is(err, equipment.ErrUnsupported); device.isOutputSet {
 		device.logger.Info("command sent", "error", err)
 		if err != nil {
@@ -201,6 +208,7 @@ func (c *controller) sendCommand(window context.Context, device *deviceOperation
 		}
 	} else {
 		device.logger.Warn("no command executed", "error", err)
+		c.recordCommandResult(device, false)
 	}
 }
 

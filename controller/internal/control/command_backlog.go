@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/pelham-grid/gonogo/controller/internal/equipment"
+	"github.com/pelham-grid/gonogo/controller/internal/equipment/timing"
 )
 
 // commandMargin is the part of a window that commandBudget leaves for jitter.
@@ -62,7 +63,7 @@ func (b *commandBacklog) listEndangeredEntries(address string, requestTime time.
 	defer b.mutex.Unlock()
 	// The connection serves the windows in this order, and the reads of each before its commands.
 	entries := slices.SortedStableFunc(slices.Values(b.entries), func(a, b *backlogEntry) int { return a.expiresAt.Compare(b.expiresAt) })
-	loads, freeAt := make([]equipment.Load, len(entries)), time.Now().Add(requestTime)
+	loads, freeAt := make([]timing.Load, len(entries)), time.Now().Add(requestTime)
 	for index, entry := range entries {
 		loads[index] = entry.device.EstimateLoad(entry.target)
 	}

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pelham-grid/gonogo/controller/internal/equipment"
+	"github.com/pelham-grid/gonogo/controller/internal/equipment/timing"
 )
 
 func TestSlowFirstCommandsGoBeforeTheEndsOfPulses(t *testing.T) {
@@ -25,20 +26,17 @@ func TestSlowFirstCommandsGoBeforeTheEndsOfPulses(t *testing.T) {
 	}
 }
 
-// fixedLoadDriver implements only EstimateLoad.
-type fixedLoadDriver struct {
-	equipment.Driver
-	load equipment.Load
-}
+type fixedLoad timing.Load
 
-func (d fixedLoadDriver) EstimateLoad(string) equipment.Load { return d.load }
+func (l fixedLoad) EstimateLoad(string) timing.Load       { return timing.Load(l) }
+func (l fixedLoad) EstimateLatestLoad(string) timing.Load { return timing.Load(l) }
 
 func TestPulseEndYieldsOnlyToCommandsThatItWouldMakeLate(t *testing.T) {
 	var backlog commandBacklog
 	now := time.Now()
 	addEntry := func(address, target string, window time.Duration) *backlogEntry {
-		load := equipment.Load{Address: address, ReadTime: time.Hour, CommandTime: time.Hour}
-		return backlog.addEntry(equipment.Device{Driver: fixedLoadDriver{load: load}}, target, now.Add(window))
+		load := timing.Load{Address: address, ReadTime: time.Hour, CommandTime: time.Hour}
+		return backlog.addEntry(equipment.Device{LoadEstimator: fixedLoad(load)}, target, now.Add(window))
 	}
 	// Their commands would leave after 4 h and 2 h.
 	later, earlier := addEntry("gateway", "closed", 330*time.Minute), addEntry("gateway", "closed", 270*time.Minute)

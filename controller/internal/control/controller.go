@@ -36,6 +36,8 @@ type controller struct {
 	unplannedIDs sync.Map
 	// needsFirstListing means that completeRestoredState has yet to finish its first attempt.
 	needsFirstListing atomic.Bool
+	// needsAdoption means that adoptUnrecordedOperations has yet to return.
+	needsAdoption atomic.Bool
 	// An error of a task stops the controller.
 	tasks *errgroup.Group
 	// unansweredCount is the number of proposals that have no vote yet.
@@ -80,8 +82,9 @@ func Run(ctx context.Context, station *client.Client, settings *config.Config, l
 		}
 	}
 	saved := c.file.state
-	c.switchgear.importWriteTimes(saved.WriteTimes)
+	c.switchgear.importCommandHistory(&saved)
 	c.loadSavedHolders(saved)
+	c.needsAdoption.Store(true)
 	// Interlocks saves one change at a time. The write is left to checkExecutable, which precedes every YES and shares it.
 	c.interlocks = station.NewInterlocks(saved.Interlocks, func(holders map[string]string) error {
 		c.file.update(func(s *state) { s.Interlocks = holders })
@@ -100,6 +103,7 @@ func Run(ctx context.Context, station *client.Client, settings *config.Config, l
 	}
 	c.tasks.Go(func() error { return c.superviseHolders(ctx) })
 	c.tasks.Go(func() error { return c.handleEvents(ctx, saved.Stream) })
+	c.rehearseAllDevices(ctx)
 	logger.Info("started", "equipment", c.switchgear.listNames(), "interlocks", saved.Interlocks)
 	err = c.tasks.Wait()
 	saveCtx, cancel := context.WithTimeout(context.WithoutCancel(ctx), superviseInterval)
@@ -141,6 +145,11 @@ func (c *controller) handleEvents(ctx context.Context, saved client.StreamState)
 	if err := c.waitForStation(ctx); err != nil {
 		return err
 	}
+	saved, err := c.adoptUnrecordedOperations(ctx, saved)
+	if err != nil {
+		return err
+	}
+	c.needsAdoption.Store(false)
 	stream := c.station.NewStream(ctx, client.StreamOptions{
 		Role: client.RoleController, State: saved,
 		OnDisconnect: func(err error) {

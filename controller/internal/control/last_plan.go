@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"maps"
-	"slices"
 	"time"
 
 	"github.com/pelham-grid/gonogo/client"
@@ -12,8 +11,12 @@ import (
 	"github.com/pelham-grid/gonogo/controller/internal/equipment"
 )
 
-// maxSamplingTime limits the additional reads of sampleRefusals.
-const maxSamplingTime = time.Second
+const (
+	// maxSamplingTime limits the additional reads of sampleRefusals.
+	maxSamplingTime = time.Second
+	// voteMargin and two requests to the station are the time before vote_by at which those reads end.
+	voteMargin = 200 * time.Millisecond
+)
 
 // watchForLateSlowdown returns a context for the checks of holder. It ends, in time for a cancellation, if checkLatestCapacity fails.
 // It plans once and as late as possible, so a slowdown that has ended by then cancels nothing.
@@ -42,13 +45,14 @@ func (c *controller) checkLatestCapacity(decision client.Decision, action config
 	if writeAge := c.file.getWriteAge(); writeAge > maxCheckStallTime {
 		return fmt.Errorf("a write of state.json has not ended after %v", writeAge.Round(time.Millisecond))
 	}
-	return c.admitWithLatestLoads(decision, action, c.file.writeTimes.GetConfirmedLatest(0))
+	return c.admitWithLatestLoads(decision, action, c.file.writeTimes.GetConfirmedLatest(0), 0)
 }
 
-func (c *controller) admitWithLatestLoads(decision client.Decision, action config.Action, writeTime time.Duration) error {
+// admitWithLatestLoads requires that the plan would fit with requests that are slower by the fraction uncertainty.
+func (c *controller) admitWithLatestLoads(decision client.Decision, action config.Action, writeTime time.Duration, uncertainty float64) error {
 	planned := c.switchgear.planOperation(decision, action)
 	planned.usesLatestTimes = true
-	return c.admitOperation(planned, writeTime)
+	return c.admitOperation(planned, writeTime, uncertainty)
 }
 
 // repeatOutliers repeats each read of action, and the write of the state file, whose one slow sample would not count in checkLatestCapacity.
@@ -69,33 +73,42 @@ func (c *controller) repeatOutliers(ctx context.Context, decision client.Decisio
 	if !writeTimes.EndsWithOutlier(writeTimes.GetConfirmedLatest(0)) {
 		return nil
 	}
-	if samples := writeTimes.ListSamples(); c.admitWithLatestLoads(decision, action, samples[len(samples)-1]) == nil {
+	if samples := writeTimes.ListSamples(); c.admitWithLatestLoads(decision, action, samples[len(samples)-1], 0) == nil {
 		return nil
 	}
 	return c.checkStateFile(ctx)
 }
 
-// sampleRefusals repeats the reads of action while checkLatestCapacity fails on a connection with busy refusals, since a few responses
-// give a high bound of their share. It plans to use at most half of the time until vote_by.
+// sampleRefusals reads the devices of action in turn while that may change the vote: until the plan fits even with the highest share of
+// busy refusals that the responses permit, or fails with none, or the time ends. A small action or a fast server needs no such read.
 func (c *controller) sampleRefusals(ctx context.Context, decision client.Decision, action config.Action) error {
-	hasRefusals := func(name string) bool { return c.switchgear.devices[name].EstimateLatestLoad("").HasRefusals }
-	deadline := time.Now().Add(min(decision.VoteBy.Sub(c.estimateStationTime())/2, maxSamplingTime))
-	for slices.ContainsFunc(listEquipment(action), hasRefusals) {
-		readTimes := map[string]time.Duration{}
-		for _, name := range listEquipment(action) {
-			load := c.switchgear.devices[name].EstimateLoad(action.Set[name])
-			if readTimes[load.Address] += load.ReadTime; readTimes[load.Address] > time.Until(deadline) {
-				return nil
+	names := listEquipment(action)
+	endAt := time.Now().Add(min(decision.VoteBy.Sub(c.estimateStationTime())-voteMargin-2*c.roundTripTimes.GetMedian(), maxSamplingTime))
+	// A read that is in progress at endAt may end. Other votes go first.
+	ctx, cancel := context.WithDeadline(ctx, endAt.Add(voteMargin/2))
+	defer cancel()
+	for round := 0; ; round++ {
+		var uncertainNames []string
+		var uncertainty float64
+		var hasRefusals bool
+		for _, name := range names {
+			if load := c.switchgear.devices[name].EstimateLatestLoad(""); load.Uncertainty > 0 {
+				uncertainNames, uncertainty, hasRefusals = append(uncertainNames, name), max(uncertainty, load.Uncertainty), hasRefusals || load.HasRefusals
 			}
 		}
-		if c.checkLatestCapacity(decision, action) == nil {
+		if len(uncertainNames) == 0 {
 			return nil
 		}
-		if _, err := c.checkEquipment(ctx, action, c.deferUntilSlack(getVotePriority())); err != nil {
-			return err
+		name := uncertainNames[round%len(uncertainNames)]
+		device := c.switchgear.devices[name]
+		if device.EstimateLoad("").ReadTime > time.Until(endAt) || c.admitWithLatestLoads(decision, action, c.file.writeTimes.GetConfirmedLatest(0), uncertainty) == nil ||
+			c.checkLatestCapacity(decision, action) != nil && !hasRefusals {
+			return nil
+		}
+		if _, err := device.ReadState(ctx, c.deferUntilSlack(equipment.Priority{DueAt: time.Now()}), false); err != nil && ctx.Err() == nil {
+			return fmt.Errorf("%s: %w", name, err)
 		}
 	}
-	return nil
 }
 
 func (s *switchgear) estimateLatestLoads(action config.Action) map[string]connectionLoad {

@@ -30,7 +30,7 @@ func (s *substation) repeatReads(readCount int, names ...string) {
 // blockReads leaves the watchers of cancelIfUnsafe as the only cause of a cancellation.
 func (s *substation) blockReads(names ...string) {
 	for _, name := range names {
-		s.switchgear.devices[name] = equipment.Device{Driver: blockedDriver{s.switchgear.devices[name]}}
+		s.replaceDriver(name, blockedDriver{s.switchgear.devices[name].Driver})
 	}
 }
 

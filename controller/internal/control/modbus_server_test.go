@@ -47,6 +47,11 @@ type serverState struct {
 	closesAfterResponse bool
 	// interceptRequest may change the state. It returns an exception code, or 0 to serve the request.
 	interceptRequest func(*serverState, serverRequest) byte
+	// editResponse, if set, returns the PDU to send in place of response, or nil for none.
+	editResponse func(request serverRequest, response []byte) []byte
+	// minGap is the time after a response in which the server ignores requests.
+	minGap      time.Duration
+	respondedAt time.Time
 }
 
 // modbusServer serves one request at a time, as a serial gateway does.
@@ -93,7 +98,13 @@ func (s *modbusServer) serveConnection(connection net.Conn) {
 		request := serverRequest{frame[6], frame[7], binary.BigEndian.Uint16(frame[8:]), binary.BigEndian.Uint16(frame[10:])}
 		var response []byte
 		s.updateState(func(state *serverState) {
-			response, shouldClose = state.serveRequest(request), state.closesAfterResponse
+			if time.Since(state.respondedAt) < state.minGap {
+				return
+			}
+			if response, shouldClose = state.serveRequest(request), state.closesAfterResponse; state.editResponse != nil {
+				response = state.editResponse(request, response)
+			}
+			state.respondedAt = time.Now()
 		})
 		if response != nil {
 			_, _ = connection.Write(append([]byte{frame[0], frame[1], 0, 0, 0, byte(len(response) + 1), request.unit}, response...))

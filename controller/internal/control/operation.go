@@ -17,8 +17,11 @@ const (
 	retryInterval = 500 * time.Millisecond
 )
 
+// eventInterrupted is the type of an event that stands for an execute which an earlier process may have obeyed.
+const eventInterrupted client.EventType = "interrupted"
+
 // startOperation records an operation, in one edit with recordEvent, and starts it. Unless event is an execute,
-// the operation only reads the equipment back.
+// the operation sends no command.
 func (c *controller) startOperation(ctx context.Context, event client.Event, recordEvent func(*state)) {
 	decision := event.Decision
 	if !slices.Contains(c.interlocks.ListHolders(), decision.ID) {
@@ -27,7 +30,7 @@ func (c *controller) startOperation(ctx context.Context, event client.Event, rec
 		c.file.update(recordEvent)
 		return
 	}
-	started, isRunning := operation{DecisionID: decision.ID, Action: decision.Action, IsReadOnly: event.Type != client.EventExecute}, false
+	started, isRunning := operation{DecisionID: decision.ID, Action: decision.Action, IsReadOnly: event.Type != client.EventExecute && event.Type != eventInterrupted}, false
 	started.Targets, _ = c.switchgear.findAction(decision.ID, decision.Action) // findTargets returns the error.
 	c.file.update(func(s *state) {
 		recordEvent(s)

@@ -158,11 +158,15 @@ func (c *controller) readDevice(ctx context.Context, device *deviceOperation, is
 		device.unprovenAfter = time.Time{}
 	}
 	if device.isInPosition = state.Position == device.target; device.isInPosition {
+		c.recordCommandResult(device, true)
 		return deviceReading{}
 	}
 	reading := deviceReading{mismatch: fmt.Errorf("%s: %w", device.name, &positionError{state.Position, device.target}), isOverdue: !now.Before(device.timeoutAt)}
 	if device.isUncheckedRequirement {
 		device.violation = reading.mismatch
+	}
+	if reading.isOverdue {
+		c.recordCommandResult(device, false)
 	}
 	if reading.isOverdue && device.isOutputSet && !isSuperseded(device) {
 		// The device may have moved meanwhile, so only the next round's reading is final.

@@ -63,7 +63,11 @@ func (c *controller) checkExecutable(ctx context.Context, action config.Action, 
 
 // checkBeforeVote passes only on readings that are younger than maxCheckAge, since a YES after commit_at starts the levels with no further check.
 func (c *controller) checkBeforeVote(ctx context.Context, proposal client.Decision, action config.Action) (readAt time.Time, err error) {
-	readAt, err = c.checkExecutable(ctx, action, c.deferUntilSlack(getVotePriority()))
+	priority := c.deferUntilSlack(getVotePriority())
+	if err := c.switchgear.rehearseAction(ctx, priority, action); err != nil {
+		return readAt, err
+	}
+	readAt, err = c.checkExecutable(ctx, action, priority)
 	if err == nil && c.isCommitNear(proposal.CommitAt.Sub(c.estimateStationTime())) {
 		if err = c.repeatOutliers(ctx, proposal, action); err == nil {
 			err = c.sampleRefusals(ctx, proposal, action)
@@ -81,11 +85,12 @@ func (c *controller) checkBeforeVote(ctx context.Context, proposal client.Decisi
 // checkCapacity reserves time in the execution window for decision, by the response times that checkExecutable has measured.
 func (c *controller) checkCapacity(decision client.Decision, action config.Action) error {
 	writeTime, _ := c.file.writeTimes.GetStatistics()
-	return c.admitOperation(c.switchgear.planOperation(decision, action), writeTime)
+	return c.admitOperation(c.switchgear.planOperation(decision, action), writeTime, 0)
 }
 
-// admitOperation offers planned to the schedule, with the part of commandBudget that the state file and the API leave.
-func (c *controller) admitOperation(planned plannedOperation, writeTime time.Duration) error {
+// admitOperation offers planned to the schedule, with the part of commandBudget that the state file and the API leave,
+// less the room for requests that are slower by the fraction uncertainty.
+func (c *controller) admitOperation(planned plannedOperation, writeTime time.Duration, uncertainty float64) error {
 	roundTripTime, _ := c.roundTripTimes.GetStatistics()
 	// The operation's record may wait for a write in progress. The stream's confirmation of the window takes
 	// one round trip, and ends the window up to another one early.
@@ -94,7 +99,7 @@ func (c *controller) admitOperation(planned plannedOperation, writeTime time.Dur
 		return fmt.Errorf("the window is too short for state.json at %v a write and the API at %v a request", writeTime.Round(time.Millisecond), roundTripTime.Round(time.Millisecond))
 	}
 	defer c.schedule.retainHolders(c.interlocks.ListHolders)
-	return c.schedule.admitOperation(planned, budget, c.interlocks.ListHolders)
+	return c.schedule.admitOperation(planned, time.Duration(float64(budget)/(1+uncertainty)), c.interlocks.ListHolders)
 }
 
 func (c *controller) checkInterlock(decisionID string, action config.Action) error {

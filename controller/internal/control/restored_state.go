@@ -74,7 +74,7 @@ func (c *controller) adoptLaterDecisions(ctx context.Context, coverageEnd time.T
 					return err
 				}
 				if c.interlocks.GetHolder(name) == "" {
-					c.switchgear.devices[name].AssumeReadTime(0)
+					c.switchgear.devices[name].Times.AssumeReadTime(0)
 					c.unplannedIDs.Store(decision.ID, true)
 					c.logger.Warn("reserving a device for a decision that state.json lacks", "decision", decision.ID, "equipment", name, "error", c.interlocks.Reserve(decision.ID, name))
 				}

@@ -13,7 +13,7 @@ func (c *controller) loadSavedHolders(saved state) {
 	for name, decisionID := range saved.Interlocks {
 		c.unplannedIDs.Store(decisionID, true)
 		if device, isFound := c.switchgear.devices[name]; isFound {
-			device.AssumeReadTime(saved.ReadTimes[name])
+			device.Times.AssumeReadTime(saved.ReadTimes[name])
 		}
 	}
 }
@@ -35,7 +35,7 @@ func (c *controller) storeReadTimes() {
 	readTimes := map[string]time.Duration{}
 	for name, device := range c.switchgear.devices {
 		if c.interlocks.GetHolder(name) != "" {
-			readTimes[name] = device.GetReadTime()
+			readTimes[name] = device.Times.GetReadTime()
 		}
 	}
 	if !maps.Equal(readTimes, c.file.getReadTimes()) {

@@ -13,6 +13,7 @@ import (
 	"github.com/pelham-grid/gonogo/client"
 	"github.com/pelham-grid/gonogo/controller/internal/config"
 	"github.com/pelham-grid/gonogo/controller/internal/equipment"
+	"github.com/pelham-grid/gonogo/controller/internal/equipment/timing"
 )
 
 // plannedDevice is behind a gateway that takes 60 ms for each request. One that is set has a pulse of 200 ms.
@@ -37,13 +38,13 @@ func admitActions(actions ...plannedAction) (verdicts []bool) {
 	for _, planned := range actions {
 		action := config.Action{Set: map[string]string{}, Require: map[string]string{}}
 		for _, device := range planned.devices {
-			name, load := fmt.Sprint(len(gear.devices)), equipment.Load{Address: device.address, ResponseTime: requestTime + device.extraReadTime, ReadTime: requestTime + device.extraReadTime}
+			name, load := fmt.Sprint(len(gear.devices)), timing.Load{Address: device.address, ResponseTime: requestTime + device.extraReadTime, ReadTime: requestTime + device.extraReadTime}
 			if device.isSet {
 				action.Set[name], load.WriteTime, load.SharedOutput, load.HoldTime = "closed", 2*requestTime, device.sharedOutput, 4*requestTime+210*time.Millisecond
 			} else {
 				action.Require[name] = "open"
 			}
-			gear.devices[name] = equipment.Device{Driver: fixedLoadDriver{load: load}}
+			gear.devices[name] = equipment.Device{LoadEstimator: fixedLoad(load)}
 		}
 		decision := client.Decision{ID: fmt.Sprint(len(verdicts)), ExecuteAt: scriptedTime.Add(planned.start)}
 		err := schedule.admitOperation(gear.planOperation(decision, action), commandBudget, func() []string { return holders })

@@ -11,6 +11,7 @@ import (
 	"github.com/pelham-grid/gonogo/client"
 	"github.com/pelham-grid/gonogo/controller/internal/config"
 	"github.com/pelham-grid/gonogo/controller/internal/equipment"
+	"github.com/pelham-grid/gonogo/controller/internal/equipment/timing"
 )
 
 func TestCheckThatWaitsForADeadUnitCancelsBeforeCommitAt(t *testing.T) {
@@ -47,20 +48,20 @@ func TestSlowRoundOfChecksCancelsNothingWhileEveryDeviceAnswers(t *testing.T) {
 	require.Equal(t, client.OutcomePending, s.getDecision("close 3").Outcome)
 }
 
-// stalledDriver reports a scripted Load.StallTime, and implements nothing else.
-type stalledDriver struct {
-	equipment.Driver
+// stalledEstimator reports a scripted Load.StallTime, and implements nothing else.
+type stalledEstimator struct {
+	equipment.LoadEstimator
 	stallTime *atomic.Int64
 }
 
-func (d stalledDriver) EstimateLoad(string) equipment.Load {
-	return equipment.Load{Address: "gateway", StallTime: time.Duration(d.stallTime.Load())}
+func (d stalledEstimator) EstimateLoad(string) timing.Load {
+	return timing.Load{Address: "gateway", StallTime: time.Duration(d.stallTime.Load())}
 }
 
 func TestOneDefaultTimeoutCancelsNothingHoweverOldTheCheck(t *testing.T) {
 	t.Parallel()
 	var stallTime atomic.Int64
-	c := &controller{switchgear: &switchgear{devices: map[string]equipment.Device{"Q1": {Driver: stalledDriver{stallTime: &stallTime}}}}}
+	c := &controller{switchgear: &switchgear{devices: map[string]equipment.Device{"Q1": {LoadEstimator: stalledEstimator{stallTime: &stallTime}}}}}
 	stallTime.Store(int64(time.Hour))
 	ctx, _, stop := c.watchForStalledCheck(t.Context(), config.Action{Require: map[string]string{"Q1": "open"}}, time.Now().Add(1200*time.Millisecond))
 	defer stop()

@@ -17,7 +17,7 @@ import (
 
 	"github.com/pelham-grid/gonogo/client"
 	"github.com/pelham-grid/gonogo/controller/internal/config"
-	"github.com/pelham-grid/gonogo/controller/internal/equipment"
+	"github.com/pelham-grid/gonogo/controller/internal/equipment/timing"
 	"github.com/pelham-grid/gonogo/controller/internal/latency"
 )
 
@@ -34,8 +34,10 @@ type state struct {
 	// LastProposalAt is the latest CreatedAt of the proposals so far. A GO that was created later shows that the file is an old copy.
 	LastProposalAt time.Time `json:"last_proposal_at,omitzero"`
 	// WriteTimes outlast a restart, since no write may measure them before the next vote.
-	WriteTimes equipment.WriteTimes `json:"write_times,omitempty"`
-	// ReadTimes has Driver.GetReadTime by the name of each reserved device, since a vote after a restart may precede its next read.
+	WriteTimes timing.WriteTimes `json:"write_times,omitempty"`
+	// CommandFailures is by the scope of a command.
+	CommandFailures map[string]commandFailure `json:"command_failures,omitempty"`
+	// ReadTimes has timing.Device.GetReadTime by the name of each reserved device, since a vote after a restart may precede its next read.
 	ReadTimes map[string]time.Duration `json:"read_times_ns,omitempty"`
 }
 

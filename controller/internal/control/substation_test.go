@@ -22,6 +22,7 @@ import (
 
 	"github.com/pelham-grid/gonogo/client"
 	"github.com/pelham-grid/gonogo/controller/internal/config"
+	"github.com/pelham-grid/gonogo/controller/internal/equipment"
 	"github.com/pelham-grid/gonogo/controller/internal/testdir"
 )
 
@@ -87,7 +88,21 @@ func startSubstation(t *testing.T, pulse string) *substation {
 		// A failed check does not wait for its write, which must end before the directory is removed.
 		<-s.file.writes.DoChan("", func() (any, error) { return nil, nil })
 	})
+	s.rehearseDevices()
 	return s
+}
+
+// rehearseDevices does what a controller does after its start.
+func (s *substation) rehearseDevices() {
+	for _, name := range s.switchgear.listNames() {
+		require.NoError(s.t, s.switchgear.rehearseDevice(s.ctx, equipment.Priority{}, name))
+	}
+}
+
+func (s *substation) replaceDriver(name string, driver equipment.Driver) {
+	device := s.switchgear.devices[name]
+	device.Driver = driver
+	s.switchgear.devices[name] = device
 }
 
 func (s *substation) ServeHTTP(w http.ResponseWriter, r *http.Request) {

@@ -58,7 +58,7 @@ func (c *controller) superviseHolders(ctx context.Context) error {
 			// The file may have waited for a stopped or paused process, and does not cover what has executed meanwhile.
 			releaseRequestedAt = startedAt.Add(-min(max(startedAt.Sub(info.ModTime()), 0), startedAt.Sub(releaseAbsentAt)))
 		}
-		c.resetWriteTimesOnRequest()
+		c.resetHistoryOnRequest()
 		c.storeReadTimes()
 		isComplete := c.reviewHolders(ctx, releaseRequestedAt)
 		saveCtx, cancel := context.WithTimeout(ctx, superviseInterval)
@@ -168,7 +168,7 @@ func (c *controller) reviewHolder(ctx context.Context, holder client.Decision, s
 		c.tasks.Go(func() error { return c.interlocks.Update(holder) })
 	case holder.Outcome == client.OutcomePending && holder.Vote == client.VoteYes || holder.Execution == client.ExecutionScheduled:
 		c.startRecheck(ctx, holder, holder.CommitAt.Sub(stationTime))
-	case holder.Outcome == client.OutcomeGo && holder.Result == "" && !wasOperating && hasWindowClosed(holder, stationTime):
+	case holder.Outcome == client.OutcomeGo && holder.Result == "" && !wasOperating && !c.needsAdoption.Load() && hasWindowClosed(holder, stationTime):
 		c.startOperation(ctx, client.Event{Decision: holder}, func(*state) {})
 	}
 }

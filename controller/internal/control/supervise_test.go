@@ -35,7 +35,7 @@ func TestUnsafeActionIsCancelledWhileAnotherCheckIsBlocked(t *testing.T) {
 	s := startSubstation(t, "50ms")
 	s.acceptAction("close 1")
 	s.acceptAction("close 2")
-	s.switchgear.devices["Q1"] = equipment.Device{Driver: blockedDriver{s.switchgear.devices["Q1"]}}
+	s.blockReads("Q1")
 	s.server.updateState(func(state *serverState) { state.units[12].position = addressClosed })
 	s.startSupervision()
 	s.requireCancellation("close 2", "Q12: the position is closed")
@@ -48,15 +48,6 @@ func TestUnwritableStateFileCancelsAndRefuses(t *testing.T) {
 	s.startSupervision()
 	s.requireCancellation("close 1", "no space left")
 	require.Equal(t, client.VoteNo, s.proposeAction("close 2").Vote)
-}
-
-func TestNoCommandPrecedesItsRecord(t *testing.T) {
-	s := startSubstation(t, "50ms")
-	s.acceptAction("close 1")
-	require.NoError(t, os.Symlink("/dev/full", s.file.path+".tmp"))
-	s.executeAction("close 1", 500*time.Millisecond)
-	s.requireResult("close 1", client.ResultFailed)
-	require.Zero(t, s.server.getUnit(1).writeCount)
 }
 
 func TestOneWriteSavesAllEarlierEdits(t *testing.T) {

@@ -15,6 +15,7 @@ import (
 	"github.com/pelham-grid/gonogo/client"
 	"github.com/pelham-grid/gonogo/controller/internal/config"
 	"github.com/pelham-grid/gonogo/controller/internal/equipment"
+	"github.com/pelham-grid/gonogo/controller/internal/equipment/modbus"
 )
 
 // trialDevice is the one simulated device of a controller with no configuration file.
@@ -26,6 +27,7 @@ type switchgear struct {
 	// actions is nil if every action goes to trialDevice.
 	actions     map[string]config.Action
 	lockoutPath string
+	failures    commandFailures
 	// pulsingNames holds the devices whose last pulse has not been ended.
 	pulsingNames sync.Map
 	// commandingOperations maps a device's name to its *deviceOperation, from just before the command until the end of its pulse is due.
@@ -35,9 +37,15 @@ type switchgear struct {
 }
 
 func newSwitchgear(c *config.Config) *switchgear {
-	s := &switchgear{devices: equipment.NewDevices(c), actions: c.Actions, lockoutPath: filepath.Join(c.Directory, "lockout")}
+	s := &switchgear{devices: map[string]equipment.Device{}, actions: c.Actions, lockoutPath: filepath.Join(c.Directory, "lockout")}
+	modbus.AddDevices(s.devices, new(equipment.Builder), c)
+	for name, entry := range c.Equipment {
+		if entry.Simulated != nil {
+			s.devices[name] = equipment.NewSimulated(c.Directory, name, entry.Simulated.Positions[0], entry.OperateTimeout)
+		}
+	}
 	if c.Actions == nil {
-		s.devices[trialDevice] = equipment.Device{Driver: equipment.NewSimulated(c.Directory, trialDevice, "unused")}
+		s.devices[trialDevice] = equipment.NewSimulated(c.Directory, trialDevice, "unused", 0)
 	}
 	return s
 }
@@ -176,11 +184,13 @@ func (s *switchgear) checkAction(ctx context.Context, priority equipment.Priorit
 	}
 	for index, name := range names {
 		state, err := states[index], readErrors[index]
+		target := action.Set[name]
 		// At execute the other members switch whatever this one does.
 		if err == nil && priority.Urgency == equipment.UrgencyBackground {
-			err = s.checkLatchedCommands(name, state.Position)
+			if err = s.checkLatchedCommands(name, state.Position); err == nil && state.Position != target {
+				err = s.failures.checkCommand(s.devices[name].ListCommandScopes(target))
+			}
 		}
-		target := action.Set[name]
 		switch {
 		case err != nil:
 		case state.Position == "":

@@ -28,7 +28,7 @@ func TestVoteOvertakesTheContinuousChecksOfOtherDecisions(t *testing.T) {
 	const checkCount = 8
 	s := startSubstation(t, "50ms")
 	isVoting := make(chan struct{})
-	s.switchgear.devices["Q1"] = equipment.Device{Driver: observedDriver{s.switchgear.devices["Q1"], sync.OnceFunc(func() { close(isVoting) })}}
+	s.replaceDriver("Q1", observedDriver{s.switchgear.devices["Q1"].Driver, sync.OnceFunc(func() { close(isVoting) })})
 	var servedUnits []byte
 	s.server.setInterceptor(func(state *serverState, request serverRequest) byte {
 		<-isVoting

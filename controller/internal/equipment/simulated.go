@@ -10,14 +10,17 @@ import (
 	"path/filepath"
 	"strings"
 	"time"
+
+	"github.com/pelham-grid/gonogo/controller/internal/equipment/timing"
 )
 
 // simulatedDriver appends each new position to a log, whose last line is the current one.
 type simulatedDriver struct{ logPath, stuckPath, initialPosition string }
 
 // NewSimulated returns a device that writes NAME.log in directory, and ignores commands while NAME.stuck exists.
-func NewSimulated(directory, name, initialPosition string) Driver {
-	return simulatedDriver{filepath.Join(directory, name+".log"), filepath.Join(directory, name+".stuck"), initialPosition}
+func NewSimulated(directory, name, initialPosition string, operateTimeout time.Duration) Device {
+	driver := simulatedDriver{filepath.Join(directory, name+".log"), filepath.Join(directory, name+".stuck"), initialPosition}
+	return Device{Driver: driver, LoadEstimator: driver, Times: new(timing.Connection).NewDevice(name), OperateTimeout: operateTimeout}
 }
 
 func (d simulatedDriver) ReadState(_ context.Context, priority Priority, _ bool) (State, error) {
@@ -47,24 +50,14 @@ func (d simulatedDriver) SendCommand(ctx context.Context, position string, check
 	return errors.Join(err, file.Close())
 }
 
-func (simulatedDriver) HasCommand(string) bool { return true }
+func (simulatedDriver) Rehearse(context.Context, Priority, string) error { return nil }
 
-func (simulatedDriver) CheckOutput(string) error { return nil }
+func (simulatedDriver) ResetOutput(context.Context, Priority, string, string, func() error) error {
+	return nil
+}
 
-func (simulatedDriver) WaitForOutput(context.Context, string) func() { return func() {} }
+func (simulatedDriver) DescribeCheck(bool) timing.Check { return timing.Check{} }
 
-func (simulatedDriver) GetPulse(string) time.Duration { return 0 }
+func (simulatedDriver) EstimateLoad(string) timing.Load { return timing.Load{} }
 
-func (simulatedDriver) EndCommand(context.Context, Priority, string, string) error { return nil }
-
-func (simulatedDriver) EstimateLoad(string) Load { return Load{} }
-
-func (simulatedDriver) EstimateLatestLoad(string) Load { return Load{} }
-
-func (simulatedDriver) GetReadTime() time.Duration { return 0 }
-
-func (simulatedDriver) AssumeReadTime(time.Duration) {}
-
-func (simulatedDriver) ExportWriteTimes(WriteTimes) {}
-
-func (simulatedDriver) ImportWriteTimes(WriteTimes) {}
+func (simulatedDriver) EstimateLatestLoad(string) timing.Load { return timing.Load{} }

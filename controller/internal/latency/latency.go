@@ -48,6 +48,12 @@ func (w *Window) GetStatistics() (median, maximum time.Duration) {
 	return sorted[(len(sorted)-1)/2], sorted[len(sorted)-1]
 }
 
+// GetMedian returns zero for an empty window.
+func (w *Window) GetMedian() time.Duration {
+	median, _ := w.GetStatistics()
+	return median
+}
+
 // GetConfirmedLatest raises the median to the latest sample, as far as the previous sample or the median plus confirmedIncrease supports that.
 func (w *Window) GetConfirmedLatest(confirmedIncrease time.Duration) time.Duration {
 	median, _ := w.GetStatistics()

@@ -10,8 +10,6 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-const knownIssueGone = "the known issue did not occur: make this a regression test, and remove its line from the known issues of README.md"
-
 // connectionProxy forwards TCP connections to the modbusServer of a substation.
 type connectionProxy struct {
 	// setupTime is the time.Duration by which the first request of each new connection is delayed.

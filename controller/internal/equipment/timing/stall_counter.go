@@ -1,12 +1,12 @@
-package equipment
+package timing
 
 import (
 	"sync"
 	"time"
 )
 
-// stallCounter sums the time of a connection's requests that stall. It is safe for concurrent use.
-type stallCounter struct {
+// StallCounter sums the time of a connection's requests that stall. It is safe for concurrent use.
+type StallCounter struct {
 	mutex sync.Mutex
 	total time.Duration
 	// startedAt is zero unless a request is active. That counts in full once it has lasted for threshold.
@@ -14,13 +14,15 @@ type stallCounter struct {
 	threshold time.Duration
 }
 
-func (c *stallCounter) startRequest(threshold time.Duration) {
+// StartRequest takes the time after which the request counts as stalled.
+func (c *StallCounter) StartRequest(threshold time.Duration) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.startedAt, c.threshold = time.Now(), threshold
 }
 
-func (c *stallCounter) endRequest(isUnanswered bool) {
+// EndRequest must follow StartRequest.
+func (c *StallCounter) EndRequest(isUnanswered bool) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if duration := time.Since(c.startedAt); isUnanswered || duration > c.threshold {
@@ -29,7 +31,7 @@ func (c *stallCounter) endRequest(isUnanswered bool) {
 	c.startedAt = time.Time{}
 }
 
-func (c *stallCounter) getTotal() time.Duration {
+func (c *StallCounter) getTotal() time.Duration {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if duration := time.Since(c.startedAt); !c.startedAt.IsZero() && duration > c.threshold {

@@ -1,4 +1,4 @@
-package equipment
+package modbus
 
 import (
 	"cmp"
@@ -8,21 +8,12 @@ import (
 	"slices"
 	"time"
 
-	"github.com/grid-x/modbus"
-
 	"github.com/pelham-grid/gonogo/controller/internal/config"
-	"github.com/pelham-grid/gonogo/controller/internal/latency"
+	"github.com/pelham-grid/gonogo/controller/internal/equipment"
 )
 
 // maxRangeLength is the protocol's limit for one read of registers.
 const maxRangeLength = 125
-
-var readFunctions = map[config.Table]func(c modbus.Client, ctx context.Context, address, quantity uint16) ([]byte, error){
-	config.TableCoil:            modbus.Client.ReadCoils,
-	config.TableDiscreteInput:   modbus.Client.ReadDiscreteInputs,
-	config.TableHoldingRegister: modbus.Client.ReadHoldingRegisters,
-	config.TableInputRegister:   modbus.Client.ReadInputRegisters,
-}
 
 // readings holds the values that one check has read.
 type readings map[config.Location]uint16
@@ -53,7 +44,7 @@ func (r addressRange) listPoints() (points []addressRange) {
 }
 
 // listRanges returns the requests that read conditions in a window.
-func (d *modbusDriver) listRanges(conditions []config.Condition) (ranges []addressRange) {
+func (d *driver) listRanges(conditions []config.Condition) (ranges []addressRange) {
 	for _, span := range mergeLocations(conditions) {
 		if _, isRefused := d.refusedRanges.Load(span); isRefused {
 			ranges = append(ranges, span.listPoints()...)
@@ -85,7 +76,7 @@ func mergeLocations(conditions []config.Condition) (ranges []addressRange) {
 	return ranges
 }
 
-func (d *modbusDriver) readConditions(ctx context.Context, priority Priority, conditions []config.Condition) (readings, error) {
+func (d *driver) readConditions(ctx context.Context, priority equipment.Priority, conditions []config.Condition) (readings, error) {
 	values := readings{}
 	for _, span := range mergeLocations(conditions) {
 		if err := d.readRangeOrPoints(ctx, priority, span, values); err != nil {
@@ -99,7 +90,7 @@ func (d *modbusDriver) readConditions(ctx context.Context, priority Priority, co
 // additional requests could overrun a window that is planned already. So a range counts as refused only if that repeats after its
 // points have been answered, and only until a retry succeeds. A window has no time for either test, and a read with a PromoteAt,
 // such as a vote's, has none for the retry.
-func (d *modbusDriver) readRangeOrPoints(ctx context.Context, priority Priority, span addressRange, values readings) error {
+func (d *driver) readRangeOrPoints(ctx context.Context, priority equipment.Priority, span addressRange, values readings) error {
 	sendRead := func(span addressRange) error {
 		if err := d.readRange(ctx, priority, span, values); err != nil {
 			return fmt.Errorf("read %v: %w", span.Location, err)
@@ -108,7 +99,7 @@ func (d *modbusDriver) readRangeOrPoints(ctx context.Context, priority Priority,
 	}
 	stored, isRefused := d.refusedRanges.Load(span)
 	refusal, _ := stored.(rangeRefusal)
-	isBackground := priority.Urgency == UrgencyBackground
+	isBackground := priority.Urgency == equipment.UrgencyBackground
 	triesRange := !isRefused || isBackground && priority.PromoteAt.IsZero() && time.Since(refusal.refusedAt) >= refusal.retryInterval
 	if triesRange {
 		err := sendRead(span)
@@ -136,27 +127,14 @@ func (d *modbusDriver) readRangeOrPoints(ctx context.Context, priority Priority,
 	return nil
 }
 
-func (d *modbusDriver) getReadTimes(span addressRange) *latency.Window {
-	times, _ := d.readTimes.LoadOrStore(span, new(latency.Window))
-	return times.(*latency.Window)
-}
-
-func (d *modbusDriver) readRange(ctx context.Context, priority Priority, span addressRange, values readings) error {
-	times := d.getReadTimes(span)
-	recordTime := func(sample time.Duration) { d.connection.recordReadTime(times, sample) }
-	data, err := d.connection.sendRepeatable(ctx, modbusRequest{device: d.settings, priority: priority, times: times, recordTime: recordTime, assumedTime: d.getAssumedReadTime(), send: func(ctx context.Context, c modbus.Client) ([]byte, error) {
-		return readFunctions[span.Table](c, ctx, span.Address, span.length)
-	}})
+func (d *driver) readRange(ctx context.Context, priority equipment.Priority, span addressRange, values readings) error {
+	read := d.newRequest(priority, newRead(*d.settings.Unit, span), d.times.GetReadTimes(span))
+	read.recordTime = func(sample time.Duration) { d.times.RecordRead(span, sample) }
+	response, err := d.connection.sendRepeatable(ctx, read)
 	if err != nil {
 		return err
 	}
-	expectedBytes := 2 * span.length
-	if span.Table.IsBit() {
-		expectedBytes = (span.length + 7) / 8
-	}
-	if len(data) != int(expectedBytes) {
-		return fmt.Errorf("the response has %d bytes for %d values", len(data), span.length)
-	}
+	data := response.data[1:]
 	for offset := range span.length {
 		location := config.Location{Table: span.Table, Address: span.Address + offset}
 		if span.Table.IsBit() {
@@ -168,9 +146,13 @@ func (d *modbusDriver) readRange(ctx context.Context, priority Priority, span ad
 	return nil
 }
 
+func (r readings) meetsCondition(condition config.Condition) bool {
+	return condition.IsMetBy(r[condition.GetLocation()])
+}
+
 func (r readings) findUnmetCondition(conditions []config.Condition) *config.Condition {
 	for _, condition := range conditions {
-		if !condition.IsMetBy(r[condition.GetLocation()]) {
+		if !r.meetsCondition(condition) {
 			return &condition
 		}
 	}

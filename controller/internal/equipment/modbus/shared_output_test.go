@@ -1,4 +1,4 @@
-package equipment
+package modbus
 
 import (
 	"context"
@@ -10,10 +10,11 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pelham-grid/gonogo/controller/internal/config"
+	"github.com/pelham-grid/gonogo/controller/internal/equipment"
 )
 
 // startSharedOutput returns Q1 and Q2, whose commands are pulses of one register.
-func startSharedOutput(t *testing.T) map[string]Device {
+func startSharedOutput(t *testing.T) map[string]equipment.Device {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
 	t.Cleanup(func() { listener.Close() })
@@ -29,26 +30,26 @@ func startSharedOutput(t *testing.T) map[string]Device {
 			Address: listener.Addr().String(), Unit: new(config.Number(1)), RequestTimeout: time.Minute, Positions: map[string]config.Position{"closed": {Command: command}},
 		}}
 	}
-	return NewDevices(&config.Config{Equipment: map[string]config.Equipment{"Q1": describeDevice(1), "Q2": describeDevice(2)}})
+	return newDevices(&config.Config{Equipment: map[string]config.Equipment{"Q1": describeDevice(1), "Q2": describeDevice(2)}})
 }
 
 func TestCommandDoesNotOverwriteThatOfAnotherDevice(t *testing.T) {
 	devices := startSharedOutput(t)
 	require.NoError(t, devices["Q1"].SendCommand(t.Context(), "closed", permitCommand))
-	require.ErrorIs(t, devices["Q2"].SendCommand(t.Context(), "closed", permitCommand), ErrNotExecuted)
+	require.ErrorIs(t, devices["Q2"].SendCommand(t.Context(), "closed", permitCommand), equipment.ErrNotExecuted)
 	require.NoError(t, devices["Q2"].CheckOutput("closed"))
 	expired, cancel := context.WithDeadline(t.Context(), time.Now())
 	defer cancel()
-	require.Error(t, devices["Q1"].EndCommand(expired, Priority{}, "closed", ""))
+	require.Error(t, devices["Q1"].EndCommand(expired, equipment.Priority{}, "closed", ""))
 	require.ErrorContains(t, devices["Q2"].CheckOutput("closed"), "has not ended")
-	require.NoError(t, devices["Q1"].EndCommand(t.Context(), Priority{}, "closed", ""))
+	require.NoError(t, devices["Q1"].EndCommand(t.Context(), equipment.Priority{}, "closed", ""))
 	require.NoError(t, devices["Q2"].CheckOutput("closed"))
 	require.NoError(t, devices["Q2"].SendCommand(t.Context(), "closed", permitCommand))
 }
 
 func TestQueuedPulseEndDoesNotTruncateTheCommandOfAnotherDevice(t *testing.T) {
 	devices := startSharedOutput(t)
-	queue, blocker := &devices["Q1"].Driver.(*modbusDriver).connection.queue, &queuedRequest{unit: new(unitState)}
+	queue, blocker := &devices["Q1"].Driver.(*driver).connection.queue, &queuedRequest{unit: new(unitState)}
 	waitForQueueLength := func(expected int) {
 		require.Eventually(t, func() (isMet bool) {
 			queue.updateQueue(func() { isMet = len(queue.waiting) == expected })
@@ -57,12 +58,12 @@ func TestQueuedPulseEndDoesNotTruncateTheCommandOfAnotherDevice(t *testing.T) {
 	}
 	require.NoError(t, queue.acquireTurn(t.Context(), blocker))
 	endErrors, commandErrors := make(chan error, 1), make(chan error, 1)
-	go func() { endErrors <- devices["Q1"].EndCommand(t.Context(), Priority{}, "closed", "") }()
+	go func() { endErrors <- devices["Q1"].EndCommand(t.Context(), equipment.Priority{}, "closed", "") }()
 	waitForQueueLength(1)
 	go func() { commandErrors <- devices["Q2"].SendCommand(t.Context(), "closed", permitCommand) }()
 	waitForQueueLength(2)
 	queue.releaseTurn(blocker)
 	require.NoError(t, <-commandErrors)
-	require.ErrorIs(t, <-endErrors, ErrNotExecuted)
+	require.ErrorIs(t, <-endErrors, equipment.ErrNotExecuted)
 	require.NoError(t, devices["Q2"].CheckOutput("closed"))
 }

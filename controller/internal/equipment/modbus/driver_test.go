@@ -1,4 +1,4 @@
-package equipment
+package modbus
 
 import (
 	"context"
@@ -11,18 +11,25 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pelham-grid/gonogo/controller/internal/config"
+	"github.com/pelham-grid/gonogo/controller/internal/equipment"
 )
 
 // requestBytes is the length of a request for one value, with its header.
 const requestBytes = 12
 
+func newDevices(c *config.Config) map[string]equipment.Device {
+	devices := map[string]equipment.Device{}
+	AddDevices(devices, new(equipment.Builder), c)
+	return devices
+}
+
 // startListener returns a driver whose server does only what the test does.
-func startListener(t *testing.T) (Driver, *net.TCPListener) {
+func startListener(t *testing.T) (equipment.Device, *net.TCPListener) {
 	listener, err := net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)})
 	require.NoError(t, err)
 	t.Cleanup(func() { listener.Close() })
 	point := config.Point{Coil: new(config.Number(7)), Value: new(config.Number(1))}
-	return NewDevices(&config.Config{Equipment: map[string]config.Equipment{"Q1": {Modbus: &config.Modbus{
+	return newDevices(&config.Config{Equipment: map[string]config.Equipment{"Q1": {Modbus: &config.Modbus{
 		Address: listener.Addr().String(), Unit: new(config.Number(3)), RequestTimeout: time.Second,
 		Positions: map[string]config.Position{"closed": {Command: &config.Command{Point: point}, Status: []config.Condition{{Point: point}}}},
 	}}}})["Q1"], listener
@@ -31,8 +38,8 @@ func startListener(t *testing.T) (Driver, *net.TCPListener) {
 func permitCommand() error { return nil }
 
 func TestUnansweredCommandIsSentOnceAndAborted(t *testing.T) {
-	driver, listener := startListener(t)
-	require.ErrorContains(t, driver.SendCommand(t.Context(), "closed", permitCommand), "write 1 to coil 7")
+	device, listener := startListener(t)
+	require.ErrorContains(t, device.SendCommand(t.Context(), "closed", permitCommand), "write 1 to coil 7")
 	connection, err := listener.Accept()
 	require.NoError(t, err)
 	defer connection.Close()
@@ -42,10 +49,10 @@ func TestUnansweredCommandIsSentOnceAndAborted(t *testing.T) {
 }
 
 func TestNoCommandIsSentAfterItsDeadline(t *testing.T) {
-	driver, listener := startListener(t)
+	device, listener := startListener(t)
 	expired, cancel := context.WithDeadline(t.Context(), time.Now())
 	defer cancel()
-	require.ErrorIs(t, driver.SendCommand(expired, "closed", permitCommand), context.DeadlineExceeded)
+	require.ErrorIs(t, device.SendCommand(expired, "closed", permitCommand), context.DeadlineExceeded)
 	require.NoError(t, listener.SetDeadline(time.Now().Add(50*time.Millisecond)))
 	_, err := listener.Accept()
 	require.Error(t, err)
@@ -61,10 +68,10 @@ func serveOneReadPerConnection(listener net.Listener) {
 }
 
 func TestReadSurvivesAClosedConnection(t *testing.T) {
-	driver, listener := startListener(t)
+	device, listener := startListener(t)
 	go serveOneReadPerConnection(listener)
 	for range 3 {
-		state, err := driver.ReadState(t.Context(), Priority{}, false)
+		state, err := device.ReadState(t.Context(), equipment.Priority{}, false)
 		require.NoError(t, err)
 		require.Equal(t, "closed", state.Position)
 	}
@@ -72,17 +79,16 @@ func TestReadSurvivesAClosedConnection(t *testing.T) {
 
 func TestLoadIncludesTheTimeToConnect(t *testing.T) {
 	const connectTime = 100 * time.Millisecond
-	driver, listener := startListener(t)
+	device, listener := startListener(t)
 	go serveOneReadPerConnection(listener)
-	connection := driver.(Device).Driver.(*modbusDriver).connection
-	connection.handler.Dial = func(ctx context.Context, network, address string) (net.Conn, error) {
+	device.Driver.(*driver).connection.dial = func(ctx context.Context, network, address string) (net.Conn, error) {
 		time.Sleep(connectTime)
-		return connection.dialWithoutLinger(ctx, network, address)
+		return new(net.Dialer).DialContext(ctx, network, address)
 	}
 	for range 3 {
-		_, err := driver.ReadState(t.Context(), Priority{}, true)
+		_, err := device.ReadState(t.Context(), equipment.Priority{}, true)
 		require.NoError(t, err)
 	}
-	load := driver.EstimateLoad("closed")
+	load := device.EstimateLoad("closed")
 	require.GreaterOrEqual(t, min(load.ReadTime, load.WriteTime), connectTime)
 }

@@ -1,6 +1,10 @@
-package equipment
+package modbus
 
-import "time"
+import (
+	"time"
+
+	"github.com/pelham-grid/gonogo/controller/internal/equipment"
+)
 
 // crossingInterval is an execution window. Two requests that cross a closing within it, the second at a known count, show a server that keeps closing.
 const crossingInterval = 2 * time.Second
@@ -52,21 +56,21 @@ func (h *closingHistory) recordCrossing() {
 
 // forbidsReuse reports whether a request needs a new connection. A command cannot be repeated, any other request only
 // maxConnectionErrors times, and an urgent one would lose its turn.
-func (h *closingHistory) forbidsReuse(urgency Urgency, hasLostConnection bool) bool {
-	avoidsCrossing := urgency > UrgencyBackground && time.Now().Before(h.keepsClosingUntil)
+func (h *closingHistory) forbidsReuse(urgency equipment.Urgency, hasLostConnection bool) bool {
+	avoidsCrossing := urgency > equipment.UrgencyBackground && time.Now().Before(h.keepsClosingUntil)
 	if h.closingCounts[h.answerCount] {
-		return urgency == urgencyCommand || hasLostConnection || avoidsCrossing
+		return urgency == equipment.UrgencyCommand || hasLostConnection || avoidsCrossing
 	}
 	return avoidsCrossing && !h.crossesAtOneCount
 }
 
 // estimateReconnectionTimes returns the set-up time of a server with a request limit, and each request's share of it.
 // With a limit of one, every response time includes the set-up already.
-func (c *modbusConnection) estimateReconnectionTimes() (setupTime, timePerRequest time.Duration) {
+func (c *connection) estimateReconnectionTimes() (setupTime, timePerRequest time.Duration) {
 	requestLimit := c.requestLimit.Load()
 	if requestLimit < 2 {
 		return 0, 0
 	}
-	setupTime = getMedianTime(&c.setupTimes)
+	setupTime = c.setupTimes.GetMedian()
 	return setupTime, setupTime / time.Duration(requestLimit)
 }

@@ -1,12 +1,10 @@
-package equipment
+package timing
 
 import (
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/pelham-grid/gonogo/controller/internal/latency"
 )
 
 func TestLatestTimeFollowsASlowdownAndIgnoresOutliers(t *testing.T) {
@@ -24,11 +22,11 @@ func TestLatestTimeFollowsASlowdownAndIgnoresOutliers(t *testing.T) {
 		"one unit slows":        {[][3]time.Duration{{55, 400, 55}, {55, 410, 55}}, [3]time.Duration{55, 400, 55}},
 		"one faster round":      {[][3]time.Duration{{10, 10, 10}}, [3]time.Duration{55, 55, 55}},
 	} {
-		var connection modbusConnection
-		var times [3]latency.Window
+		var connection Connection
+		device := connection.NewDevice("")
 		recordRound := func(samples [3]time.Duration) {
 			for index, sample := range samples {
-				connection.recordReadTime(&times[index], sample)
+				device.RecordRead(index, sample)
 			}
 		}
 		for range 5 {
@@ -38,24 +36,7 @@ func TestLatestTimeFollowsASlowdownAndIgnoresOutliers(t *testing.T) {
 			recordRound(round)
 		}
 		for index, expected := range test.expected {
-			require.Equal(t, expected, connection.estimateLatestTime(&times[index]), "%s: unit %d", name, index)
+			require.Equal(t, expected, connection.estimateLatestTime(device.GetReadTimes(index)), "%s: unit %d", name, index)
 		}
-	}
-}
-
-func TestLatestShareOfRefusalsIgnoresTheResponsesBeforeThem(t *testing.T) {
-	const requestTime = 1000
-	for name, test := range map[string]struct {
-		history  uint32
-		expected time.Duration
-	}{
-		"every second request":  {0b1010101010101010, 3000},
-		"two refused requests":  {0b1010, 1133},
-		"one repeated request":  {0b11110, 1285},
-		"refusals have stopped": {0b101010 << 26, 1206},
-	} {
-		var connection modbusConnection
-		connection.busyHistory.Store(test.history)
-		require.Equal(t, test.expected, connection.addRepeatTime(requestTime, true), name)
 	}
 }

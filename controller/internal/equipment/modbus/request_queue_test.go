@@ -1,4 +1,4 @@
-package equipment
+package modbus
 
 import (
 	"sync"
@@ -7,12 +7,14 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/pelham-grid/gonogo/controller/internal/equipment"
 )
 
 func TestQueueServesPromotedRequestsByTheirSlack(t *testing.T) {
 	now := time.Now()
-	expectedOrder := []Priority{
-		{Urgency: UrgencyCheck},
+	expectedOrder := []equipment.Priority{
+		{Urgency: equipment.UrgencyCheck},
 		{DueAt: now, PromoteAt: now.Add(-time.Second)},
 		{DueAt: now, PromoteAt: now.Add(-2 * time.Second), PromotionSlack: time.Hour},
 		{DueAt: now.Add(-time.Hour)},
@@ -35,10 +37,10 @@ func TestLaterCheckDoesNotInterleaveWithTheRequestsOfAnEarlierOne(t *testing.T) 
 			synctest.Test(t, func(t *testing.T) {
 				var queue requestQueue
 				startedAt := time.Now()
-				sendRequests := func(dueAt time.Time, lastUrgency Urgency) {
+				sendRequests := func(dueAt time.Time, lastUrgency equipment.Urgency) {
 					for index := range requestCount {
 						time.Sleep(time.Millisecond)
-						request := &queuedRequest{Priority: Priority{Urgency: UrgencyCheck, DueAt: dueAt}, unit: &unitState{}}
+						request := &queuedRequest{Priority: equipment.Priority{Urgency: equipment.UrgencyCheck, DueAt: dueAt}, unit: &unitState{}}
 						if index == requestCount-1 {
 							request.Urgency = lastUrgency
 						}
@@ -51,9 +53,9 @@ func TestLaterCheckDoesNotInterleaveWithTheRequestsOfAnEarlierOne(t *testing.T) 
 				defer laterCheck.Wait()
 				laterCheck.Go(func() {
 					time.Sleep(requestTime / 2)
-					sendRequests(startedAt.Add(dueDifference), UrgencyCheck)
+					sendRequests(startedAt.Add(dueDifference), equipment.UrgencyCheck)
 				})
-				sendRequests(startedAt, urgencyCommand)
+				sendRequests(startedAt, equipment.UrgencyCommand)
 				require.Equal(t, requestCount*(requestTime+time.Millisecond), time.Since(startedAt))
 			})
 		})
@@ -64,9 +66,9 @@ func TestCheckWithNoSuccessorDelaysALaterOneByAFractionOfTheirDifference(t *test
 	synctest.Test(t, func(t *testing.T) {
 		var queue requestQueue
 		dueAt := time.Now()
-		for _, step := range []struct{ dueDifference, expectedDelay time.Duration }{{0, 0}, {0, 0}, {32 * time.Millisecond, time.Millisecond}, {time.Hour, backgroundDelay}, {-time.Hour, 0}} {
+		for _, step := range []struct{ dueDifference, expectedDelay time.Duration }{{0, 0}, {0, 0}, {32 * time.Millisecond, time.Millisecond}, {time.Hour, equipment.BackgroundDelay}, {-time.Hour, 0}} {
 			dueAt = dueAt.Add(step.dueDifference)
-			request, startedAt := &queuedRequest{Priority: Priority{Urgency: UrgencyCheck, DueAt: dueAt}, unit: &unitState{}}, time.Now()
+			request, startedAt := &queuedRequest{Priority: equipment.Priority{Urgency: equipment.UrgencyCheck, DueAt: dueAt}, unit: &unitState{}}, time.Now()
 			require.NoError(t, queue.acquireTurn(t.Context(), request))
 			require.Equal(t, step.expectedDelay, time.Since(startedAt))
 			queue.releaseTurn(request)

@@ -1,0 +1,91 @@
+package control
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"sync"
+
+	"github.com/pelham-grid/gonogo/controller/internal/equipment"
+)
+
+// maxCommandFailures is how often in a row a command may have no effect before it gets a NO. One failure may be a lost request,
+// or a fault that the operator has repaired before releasing its interlock.
+const maxCommandFailures = 2
+
+// commandFailure is what the last attempts have shown of the commands in one of equipment.Command.Scopes.
+type commandFailure struct {
+	// Count is maxCommandFailures at once after a refusal.
+	Count int    `json:"count"`
+	Cause string `json:"cause"`
+}
+
+// commandFailures holds them by scope. The zero value is empty. It is safe for concurrent use.
+type commandFailures struct {
+	mutex   sync.Mutex
+	byScope map[string]commandFailure
+}
+
+func (f *commandFailures) exportAll() map[string]commandFailure {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	return maps.Clone(f.byScope)
+}
+
+func (f *commandFailures) replaceAll(byScope map[string]commandFailure) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	f.byScope = maps.Clone(byScope)
+}
+
+// recordFailure takes the scopes of a command that was sent and has not moved its device, and the error of the driver, which may be nil.
+func (f *commandFailures) recordFailure(scopes []string, commandErr error) {
+	if len(scopes) == 0 {
+		return
+	}
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	if f.byScope == nil {
+		f.byScope = map[string]commandFailure{}
+	}
+	if refusal, isRefused := errors.AsType[*equipment.RefusalError](commandErr); isRefused {
+		f.byScope[refusal.Scope] = commandFailure{maxCommandFailures, "was refused: " + commandErr.Error()}
+	} else {
+		f.byScope[scopes[0]] = commandFailure{f.byScope[scopes[0]].Count + 1, "has had no effect twice"}
+	}
+}
+
+// recordSuccess takes the scopes of a command that its device has accepted or obeyed.
+func (f *commandFailures) recordSuccess(scopes []string) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	for _, scope := range scopes {
+		delete(f.byScope, scope)
+	}
+}
+
+// checkCommand returns why the command with scopes is expected to fail, or nil.
+func (f *commandFailures) checkCommand(scopes []string) error {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	for _, scope := range scopes {
+		if failure := f.byScope[scope]; failure.Count >= maxCommandFailures {
+			return fmt.Errorf("until %s is created: the command %s", resetCommandsName, failure.Cause)
+		}
+	}
+	return nil
+}
+
+// recordCommandResult takes the final state of a device after its command. It does nothing the second time, or if none was sent.
+func (c *controller) recordCommandResult(device *deviceOperation, isInPosition bool) {
+	if !device.isCommandUnjudged {
+		return
+	}
+	device.isCommandUnjudged = false
+	if scopes := device.ListCommandScopes(device.target); !isInPosition {
+		c.switchgear.failures.recordFailure(scopes, device.commandErr)
+	} else if _, isRefused := errors.AsType[*equipment.RefusalError](device.commandErr); !isRefused { // It may have been in position before.
+		c.switchgear.failures.recordSuccess(scopes)
+	}
+	c.storeCommandHistory()
+}

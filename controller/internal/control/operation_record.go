@@ -1,0 +1,56 @@
+package control
+
+import (
+	"context"
+	"maps"
+	"sync"
+	"time"
+
+	"github.com/pelham-grid/gonogo/client"
+)
+
+// The record of an operation keeps the next process from repeating its commands. A disk that fails after commit_at must not cost the
+// commands, so they wait for the record only for a while. A process that starts later than that asks the station what the record would say.
+
+// minRecordWait is the least time after an execute for which its commands wait for an unsaved record. The window has that much to spare.
+const minRecordWait = commandMargin
+
+// saveOperationRecord returns nil once the record is on disk, or an error after the time that the plan has for it, plus minRecordWait.
+func (c *controller) saveOperationRecord(window context.Context) error {
+	ctx, cancel := context.WithTimeout(window, minRecordWait+2*c.file.writeTimes.GetConfirmedLatest(0))
+	defer cancel()
+	for {
+		if err := c.file.save(ctx); err == nil || sleep(ctx, readBackInterval) != nil {
+			return err
+		}
+	}
+}
+
+// adoptUnrecordedOperations treats as interrupted each execute that the previous process may have obeyed with no record.
+// It must precede the stream, which would repeat that execute, and returns the state for the stream.
+func (c *controller) adoptUnrecordedOperations(ctx context.Context, stream client.StreamState) (client.StreamState, error) {
+	stream.HandledExecutes = maps.Collect(maps.All(stream.HandledExecutes))
+	holderIDs := c.interlocks.ListHolders()
+	holders := make([]client.Decision, len(holderIDs))
+	var requests sync.WaitGroup
+	for index, id := range holderIDs {
+		requests.Go(func() {
+			// A decision that the station cannot describe has no execute either.
+			holders[index], _ = repeatRequest(ctx, func() (client.Decision, error) { return c.station.Get(ctx, id, 0) })
+		})
+	}
+	// The previous process had ended before this reading.
+	stationClock, _ := repeatRequest(ctx, func() (client.ClockReading, error) { return c.station.ReadClock(ctx) })
+	requests.Wait()
+	for _, holder := range holders {
+		eventID := holder.ID + "." + string(client.EventExecute)
+		_, isHandled := stream.HandledExecutes[eventID]
+		wasDelivered := holder.Execution == client.ExecutionExecuted || holder.Execution == client.ExecutionUnknown
+		isTooEarly := !stationClock.Time.IsZero() && stationClock.Time.Sub(holder.ExecuteAt) < minRecordWait
+		if wasDelivered && !isHandled && !isTooEarly && holder.Result == "" {
+			stream.HandledExecutes[eventID] = time.Now()
+			c.startOperation(ctx, client.Event{Type: eventInterrupted, Decision: holder}, func(*state) {})
+		}
+	}
+	return stream, ctx.Err()
+}

@@ -1,0 +1,65 @@
+package control
+
+import (
+	"os"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/pelham-grid/gonogo/client"
+)
+
+func TestDiskThatFailsAfterTheVoteCostsNoCommand(t *testing.T) {
+	for name, breakDisk := range map[string]func(path string) error{
+		"full": func(path string) error { return os.Symlink("/dev/full", path) },
+		"hung": func(path string) error { return syscall.Mkfifo(path, 0o600) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := startSubstation(t, "50ms")
+			s.acceptAction("close 1")
+			require.NoError(t, breakDisk(s.file.path+".tmp"))
+			startedAt := time.Now()
+			s.executeAction("close 1", waitTimeout)
+			s.waitUntil("the command is sent", func() bool { return s.server.getUnit(1).commandCount > 0 })
+			require.Greater(t, time.Since(startedAt), minRecordWait)
+			// A reader ends the hang.
+			reader, err := os.Open(s.file.path + ".tmp")
+			require.NoError(t, err)
+			defer reader.Close()
+			s.requireResult("close 1", client.ResultSwitched)
+			s.requireOnePulse(1)
+		})
+	}
+}
+
+func TestNextProcessRepeatsNoCommandThatMayLackItsRecord(t *testing.T) {
+	for name, test := range map[string]struct {
+		execution       client.Execution
+		windowAge       time.Duration
+		expectsAdoption bool
+	}{
+		"delivered":           {client.ExecutionExecuted, time.Second, true},
+		"delivery is unknown": {client.ExecutionUnknown, time.Second, true},
+		"not delivered":       {client.ExecutionDue, time.Second, false},
+		"delivered just now":  {client.ExecutionExecuted, minRecordWait / 2, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := startSubstation(t, "50ms")
+			s.acceptAction("close 1")
+			s.server.updateState(func(state *serverState) { state.units[1].coils[addressClosed] = true })
+			s.updateDecision("close 1", func(d *client.Decision) {
+				d.Outcome, d.Execution, d.ExecuteAt = client.OutcomeGo, test.execution, scriptedTime.Add(-test.windowAge)
+			})
+			stream, err := s.adoptUnrecordedOperations(s.ctx, client.StreamState{})
+			require.NoError(t, err)
+			_, isHandled := stream.HandledExecutes["close 1.execute"]
+			require.Equal(t, []bool{test.expectsAdoption, test.expectsAdoption}, []bool{isHandled, s.file.hasOperation("close 1")})
+			if test.expectsAdoption {
+				s.waitUntil("the pulse has ended", func() bool { return !s.server.getUnit(1).coils[addressClosed] })
+				require.Zero(t, s.server.getUnit(1).commandCount)
+			}
+		})
+	}
+}

@@ -1,0 +1,65 @@
+package control
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/pelham-grid/gonogo/controller/internal/config"
+	"github.com/pelham-grid/gonogo/controller/internal/equipment"
+)
+
+// startupRehearsalAttempts covers a device that has ignored its first request, because that followed another device's response at once.
+const startupRehearsalAttempts = 2
+
+// rehearseAction returns at the first device of action that fails its rehearsal.
+func (s *switchgear) rehearseAction(ctx context.Context, priority equipment.Priority, action config.Action) error {
+	rehearsals, ctx := errgroup.WithContext(ctx)
+	for _, name := range listEquipment(action) {
+		rehearsals.Go(func() error {
+			if err := s.devices[name].Rehearse(ctx, priority, action.Set[name]); err != nil {
+				return fmt.Errorf("%s: %w", name, err)
+			}
+			return nil
+		})
+	}
+	return rehearsals.Wait()
+}
+
+// rehearseDevice returns the error of the last attempt.
+func (s *switchgear) rehearseDevice(ctx context.Context, priority equipment.Priority, name string) (err error) {
+	for range startupRehearsalAttempts {
+		if err = s.devices[name].Rehearse(ctx, priority, ""); err == nil {
+			break
+		}
+	}
+	return err
+}
+
+// rehearseAllDevices spares the first votes their rehearsals. Any device may be dead and hold a gateway's bus,
+// so it sends nothing while a vote, the last checks or a window need the connection.
+func (c *controller) rehearseAllDevices(ctx context.Context) {
+	priority := equipment.Priority{DueAt: time.Now().Add(time.Hour), ShouldDefer: func(address string, _ time.Duration) bool {
+		now := c.estimateStationTime()
+		return c.needsFirstReview.Load() || c.unansweredCount.Load() > 0 || c.shutdownHoldCount.Load() > 0 ||
+			c.schedule.hasWindowNear(now, address, windowClearance) || c.schedule.hasCommitNear(now, address, maxCheckAge+superviseInterval)
+	}}
+	namesByAddress := map[string][]string{}
+	for _, name := range c.switchgear.listNames() {
+		address := c.switchgear.devices[name].EstimateLoad("").Address
+		namesByAddress[address] = append(namesByAddress[address], name)
+	}
+	for _, names := range namesByAddress {
+		c.tasks.Go(func() error {
+			for _, name := range names {
+				if err := c.switchgear.rehearseDevice(ctx, priority, name); err != nil && ctx.Err() == nil {
+					c.logger.Warn("cannot read a device", "equipment", name, "error", err)
+				}
+			}
+			c.storeCommandHistory()
+			return nil
+		})
+	}
+}

@@ -1,0 +1,126 @@
+package modbus
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"math/rand/v2"
+	"net"
+	"os"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+// serialGateway is a unit that answers in order, behind a gateway that gives each response the ID of the latest request.
+// The value of a register is its address.
+type serialGateway struct {
+	net.Conn
+	transaction uint16
+	// pending has the responses that have yet to be read, and freeAt is the time of the last.
+	pending  []delayedResponse
+	freeAt   time.Time
+	deadline time.Time
+	// timeoutAt is when the client gives the request up, unless it is zero.
+	timeoutAt time.Time
+	unread    bytes.Buffer
+}
+
+type delayedResponse struct {
+	pdu     []byte
+	readyAt time.Time
+}
+
+func (g *serialGateway) SetReadDeadline(deadline time.Time) error {
+	g.deadline = deadline
+	return nil
+}
+
+func (g *serialGateway) Read(buffer []byte) (int, error) {
+	if g.unread.Len() == 0 {
+		limit, err := g.timeoutAt, error(net.ErrClosed)
+		if limit.IsZero() {
+			limit, err = g.deadline, os.ErrDeadlineExceeded
+		}
+		if len(g.pending) == 0 || g.pending[0].readyAt.After(limit) {
+			time.Sleep(time.Until(limit))
+			return 0, err
+		}
+		time.Sleep(time.Until(g.pending[0].readyAt))
+		g.unread.Write(append(binary.BigEndian.AppendUint16(nil, g.transaction), 0, 0, 0, byte(len(g.pending[0].pdu)+1), 1))
+		g.unread.Write(g.pending[0].pdu)
+		g.pending = g.pending[1:]
+	}
+	return g.unread.Read(buffer)
+}
+
+// exchangeMessages loses the request if serviceTime is 0. Responses that have arrived meanwhile are discarded with their connection.
+func (g *serialGateway) exchangeMessages(open *openRequests, sent message, serviceTime time.Duration) (frame, error) {
+	const requestTimeout, quietTime = 500 * time.Millisecond, 90 * time.Millisecond
+	for len(g.pending) > 0 && g.pending[0].readyAt.Before(time.Now()) {
+		g.pending = g.pending[1:]
+	}
+	if g.transaction, g.timeoutAt = g.transaction+1, time.Now().Add(requestTimeout); serviceTime > 0 {
+		g.freeAt = time.Now().Add(max(time.Until(g.freeAt), 0) + serviceTime)
+		pdu := append([]byte{sent.function}, sent.encodeData()...)
+		if !sent.isWrite() {
+			pdu = binary.BigEndian.AppendUint16([]byte{sent.function, 2}, sent.address)
+		}
+		g.pending = append(g.pending, delayedResponse{pdu, g.freeAt})
+	}
+	return open.readResponse(g, sent, g.transaction, quietTime, func() { g.timeoutAt = time.Time{} })
+}
+
+func TestResponseCountsOnlyForItsOwnRequest(t *testing.T) {
+	const usualTime, requestCount = 20 * time.Millisecond, 60
+	messages := []message{{1, 4, 0, 1}, {1, 4, 5, 1}, {1, 4, 9, 1}, {1, 6, 0, 1}, {1, 6, 0, 0}}
+	for name, getServiceTime := range map[string]func(index int, random *rand.Rand) time.Duration{
+		"one late response": func(index int, random *rand.Rand) time.Duration {
+			return map[bool]time.Duration{true: time.Duration(501+random.IntN(3000)) * time.Millisecond, false: usualTime}[index == 3]
+		},
+		"two late responses in a row": func(index int, random *rand.Rand) time.Duration {
+			return map[bool]time.Duration{true: time.Duration(501+random.IntN(400)) * time.Millisecond, false: usualTime}[index == 3 || index == 4]
+		},
+		"slow for a while": func(index int, _ *rand.Rand) time.Duration {
+			return map[bool]time.Duration{true: 550 * time.Millisecond, false: usualTime}[index < 20]
+		},
+		"lost requests": func(index int, random *rand.Rand) time.Duration {
+			return map[bool]time.Duration{true: 0, false: usualTime}[index < 40 && random.IntN(3) == 0]
+		},
+	} {
+		for seed := range uint64(200) {
+			synctest.Test(t, func(t *testing.T) {
+				var gateway serialGateway
+				var open openRequests
+				random := rand.New(rand.NewPCG(seed, 0))
+				for index, sent, err := 0, messages[0], error(nil); index < requestCount; index++ {
+					if !errors.Is(err, errAmbiguousResponse) {
+						sent = messages[random.IntN(len(messages))]
+						time.Sleep(time.Duration(random.IntN(3)) * usualTime)
+					}
+					var response frame
+					if response, err = gateway.exchangeMessages(&open, sent, getServiceTime(index, random)); err == nil && sent.isWrite() {
+						require.Equal(t, sent.encodeData(), response.data, "%s, seed %d, request %d", name, seed, index)
+					} else if err == nil {
+						require.Equal(t, sent.address, binary.BigEndian.Uint16(response.data[1:]), "%s, seed %d, request %d", name, seed, index)
+					}
+				}
+				require.Empty(t, open.messages, "%s, seed %d: open requests after the recovery", name, seed)
+			})
+		}
+	}
+}
+
+func FuzzFrameThatFitsARequestCanBeDecoded(f *testing.F) {
+	f.Add([]byte{0, 1, 0, 0, 0, 5, 1, 4, 2, 0, 7}, byte(4), uint16(1))
+	f.Add([]byte{0, 1, 0, 0, 0, 2, 1, 0x84}, byte(4), uint16(1))
+	f.Fuzz(func(t *testing.T, content []byte, function byte, quantity uint16) {
+		sent := message{1, 1 + function%6, 0, 1 + quantity%maxRangeLength}
+		if received, err := readFrame(bytes.NewReader(content)); err == nil && sent.isExactResponse(received) && received.getError() == nil {
+			require.Equal(t, sent.function, received.function)
+			require.Greater(t, 8*len(received.data), int(sent.value)*map[bool]int{true: 0, false: 1}[sent.isWrite()])
+		}
+	})
+}
