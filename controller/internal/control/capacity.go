@@ -27,6 +27,8 @@ type connectionLoad struct {
 	responseTime time.Duration
 	// requestTime is the part of busyTime in which no other operation can use the connection.
 	requestTime time.Duration
+	// readTime is that of one check.
+	readTime time.Duration
 	// outputAddress is set for a shared output, and names its connection. otherWriteTime is what the operation's other commands need of that.
 	outputAddress  string
 	otherWriteTime time.Duration
@@ -117,6 +119,7 @@ func (s *switchgear) sumDeviceLoads(action config.Action, estimateLoad func(equi
 	delete(loads, "") // Simulated devices have no connection.
 	// A command waits for the reads on every connection.
 	for address, load := range loads {
+		load.readTime = readTimes[address]
 		load.requestTime = load.busyTime + repeatTimes[address] + readTimes[address]
 		load.busyTime += repeatTimes[address] + checkTime
 		loads[address] = load

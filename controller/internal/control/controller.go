@@ -241,7 +241,9 @@ func (c *controller) castVote(ctx context.Context, proposal client.Decision, log
 		if c.isCommitNear(proposal.CommitAt.Sub(c.estimateStationTime())) {
 			checkCapacity = c.checkLatestCapacity
 		}
-		err = cmp.Or(c.checkNotStopping(), checkCapacity(proposal, action))
+		if err = cmp.Or(c.checkNotStopping(), checkCapacity(proposal, action)); err == nil {
+			err = c.schedule.checkLastChecks(proposal.ID, c.estimateStationTime())
+		}
 		// The response to the YES may be delayed, and the rechecks must not wait for it.
 		if err == nil && c.checkInterlock(proposal.ID, action) == nil {
 			c.recheckedIDs.CompareAndDelete(proposal.ID, owner)

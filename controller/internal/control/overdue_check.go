@@ -61,10 +61,14 @@ func (c *controller) isCheckOverdue(decisionID string, commitAt, fallback time.T
 
 // getPromotionTime returns the PromoteAt of the decision's next check.
 func (c *controller) getPromotionTime(decisionID string, commitAt time.Time) time.Time {
-	if c.isCheckOverdue(decisionID, commitAt, time.Time{}) {
+	switch {
+	case !c.isCheckOverdue(decisionID, commitAt, time.Time{}):
+		return time.Time{}
+	case time.Until(commitAt) < replanLead && c.schedule.hasWindowBeforeCommit(decisionID):
+		return commitAt.Add(readBackInterval - maxCheckAge) // As checkLastChecks has planned.
+	default:
 		return commitAt.Add(-overdueCheckLead)
 	}
-	return time.Time{}
 }
 
 // watchForOverdueCheck returns a context for the checks of a decision, which may starve on a busy connection. It ends, in time for a
