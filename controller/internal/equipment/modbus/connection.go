@@ -33,6 +33,8 @@ const (
 	repeatInterval = 20 * time.Millisecond
 	// slowSetupTime is the set-up time above which a new connection for each command may exceed the plan.
 	slowSetupTime = 20 * time.Millisecond
+	// lookupTimeout leaves most of the default request_timeout for a connection to the last IP address.
+	lookupTimeout = 100 * time.Millisecond
 	// maxConnectionErrors is how many connections one repeatable request may find closed.
 	maxConnectionErrors = 3
 )
@@ -127,10 +129,19 @@ func newConnection(address string) *connection {
 	return &connection{times: &timing.Connection{Address: address}, dial: new(net.Dialer).DialContext, wasReusable: true, resolvedAddress: address}
 }
 
-// openSocket resolves the server's name only outside a window, so that no command depends on a name server.
+// canResolveName reports whether a name server answers for the server's name within lookupTimeout.
+func (c *connection) canResolveName(ctx context.Context) bool {
+	ctx, cancel := context.WithTimeout(ctx, lookupTimeout)
+	defer cancel()
+	host, _, _ := net.SplitHostPort(c.times.Address)
+	_, err := net.DefaultResolver.LookupHost(ctx, host)
+	return err == nil
+}
+
+// openSocket uses the last IP address inside a window, or if the name does not resolve, so that no operation depends on a name server.
 func (c *connection) openSocket(ctx context.Context, urgency equipment.Urgency) error {
 	address := c.resolvedAddress
-	if urgency == equipment.UrgencyBackground {
+	if urgency == equipment.UrgencyBackground && c.canResolveName(ctx) {
 		address = c.times.Address
 	}
 	opened, err := c.dial(ctx, "tcp", address)

@@ -92,3 +92,14 @@ func TestLoadIncludesTheTimeToConnect(t *testing.T) {
 	load := device.EstimateLoad("closed")
 	require.GreaterOrEqual(t, min(load.ReadTime, load.WriteTime), connectTime)
 }
+
+func TestRequestsOutlastTheServersName(t *testing.T) {
+	device, listener := startListener(t)
+	go serveOneReadPerConnection(listener)
+	for _, urgency := range []equipment.Urgency{equipment.UrgencyBackground, equipment.UrgencyCheck, equipment.UrgencyBackground} {
+		_, err := device.ReadState(t.Context(), equipment.Priority{Urgency: urgency}, false)
+		require.NoError(t, err)
+		// The resolver refuses this name with no query.
+		device.Driver.(*driver).connection.times.Address = "no such name:502"
+	}
+}

@@ -40,7 +40,7 @@ func (g *serialGateway) SetReadDeadline(deadline time.Time) error {
 
 func (g *serialGateway) Read(buffer []byte) (int, error) {
 	if g.unread.Len() == 0 {
-		limit, err := g.timeoutAt, error(net.ErrClosed)
+		limit, err := g.timeoutAt, net.ErrClosed
 		if limit.IsZero() {
 			limit, err = g.deadline, os.ErrDeadlineExceeded
 		}
