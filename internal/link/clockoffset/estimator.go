@@ -77,6 +77,9 @@ type peerClock struct {
 	comparedSince time.Duration
 	// pausedTime is Sample.PausedMillis, and ownPausedTime is Estimator.pausedTime after the sample.
 	pausedTime, ownPausedTime time.Duration
+	// undatedTime is what pausedTime has gained since the last AdoptPauses.
+	undatedTime time.Duration
+	pace        pace
 }
 
 // holdIfDelayed keeps the intervals of last if c agrees with them and is only less precise. A wide
@@ -117,7 +120,11 @@ type Estimator struct {
 	// latestPauseStart is the latest sample before that pause of a peer that shows it. pausedTimeBefore is pausedTime without it.
 	latestPauseStart, pausedTimeBefore time.Duration
 	// earlierPauses are the proven pauses before that one, oldest first.
-	earlierPauses []provenPause
+	earlierPauses []Pause
+	// sharedPauses has, for each peer, those of its pauses that this station has provably shared.
+	sharedPauses map[fleet.StationID][]Pause
+	// ackedSentAt has the send time of the newest frame that each peer has acknowledged.
+	ackedSentAt map[fleet.StationID]time.Duration
 	// firstEpoch is the origin of Sample.StepMillis.
 	firstEpoch, pausedTime            time.Duration
 	reportedPausedTime, suspectedTime time.Duration

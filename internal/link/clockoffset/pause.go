@@ -21,16 +21,17 @@ const (
 	maxEarlierPauseCount = 64
 )
 
-// provenPause is a pause that began after the monotonic time start.
-type provenPause struct{ start, duration time.Duration }
+// Pause is a pause that provably began after Start.
+type Pause struct{ Start, Duration time.Duration }
 
 // compareMonotonicClocks adds to e.pausedTime what a peer's monotonic clock has provably gained since
 // its last sample, which may be nil.
 func (e *Estimator) compareMonotonicClocks(last, next *peerClock, step time.Duration) {
 	minLead, maxLead := next.own.low-step, next.own.high-step
 	limit := maxLead - e.pausedTime
-	next.comparedSince = next.sampledAt
+	next.comparedSince, next.pace = next.sampledAt, pace{next.sampledAt, maxLead}
 	if last != nil && last.hasMaxMonoLead {
+		next.pace = last.pace.extend(next.sampledAt, next.sampledAt-last.sampledAt, minLead, maxLead)
 		next.comparedSince = last.comparedSince
 		limit = last.maxMonoLead + (next.sampledAt-last.sampledAt)/driftDivisor
 	} else if last != nil {
@@ -68,6 +69,7 @@ func (e *Estimator) takeReportedPause(last, next *peerClock, pausedTime time.Dur
 	next.pausedTime = pausedTime
 	if last != nil && last.hasMaxMonoLead {
 		e.reportedPausedTime += max(pausedTime-last.pausedTime, 0)
+		next.undatedTime = last.undatedTime + max(pausedTime-last.pausedTime, 0)
 	}
 }
 
@@ -82,6 +84,7 @@ func (e *Estimator) ResetPeer(peer fleet.StationID) {
 	if c := cmp.Or(e.findPeer(peer), e.expired[peer]); c != nil {
 		c.hasMaxMonoLead = false
 	}
+	delete(e.ackedSentAt, peer)
 }
 
 // GetPausedTime returns the sum of the times that any peer's monotonic clock has gained on the own one.
@@ -91,18 +94,8 @@ func (e *Estimator) GetPausedTime() time.Duration { return e.pausedTime }
 // GetPauseStart returns the monotonic time of the last sample before the latest proven pause.
 func (e *Estimator) GetPauseStart() time.Duration { return max(e.pauseStart, e.latestPauseStart) }
 
-func (e *Estimator) getLatestPause() provenPause {
-	return provenPause{e.GetPauseStart(), e.pausedTime - e.pausedTimeBefore}
-}
-
-// SumPausesAfter returns the part of GetPausedTime that provably began after the monotonic time start.
-func (e *Estimator) SumPausesAfter(start time.Duration) (sum time.Duration) {
-	for _, pause := range append(slices.Clone(e.earlierPauses), e.getLatestPause()) {
-		if pause.start > start {
-			sum += pause.duration
-		}
-	}
-	return sum
+func (e *Estimator) getLatestPause() Pause {
+	return Pause{e.GetPauseStart(), e.pausedTime - e.pausedTimeBefore}
 }
 
 // GetPossiblePausedTime adds to GetPausedTime what peers' wall clocks have gained across their restarts. That is either a
@@ -124,17 +117,27 @@ func (e *Estimator) GetWallLag(now clock.Now) time.Duration {
 	return max(min(quorum[0].reference.low, quorum[len(quorum)-1].reference.low)-getEpoch(now), 0)
 }
 
-// CanProvePauseSince reports whether the monotonic clock of a peer that isFresh has been compared since start.
-// GetLag misses a pause if every peer has restarted, or was first sampled, after it began.
-func (e *Estimator) CanProvePauseSince(start time.Duration, isFresh func(fleet.StationID) bool) bool {
-	return slices.ContainsFunc(e.peers, func(c peerClock) bool { return c.hasMaxMonoLead && c.comparedSince <= start && isFresh(c.peer) })
+// RecordAck takes that peer has acknowledged a frame of sentAt. It would have added a sample after a pause.
+func (e *Estimator) RecordAck(peer fleet.StationID, sentAt time.Duration) {
+	if e.ackedSentAt == nil {
+		e.ackedSentAt = map[fleet.StationID]time.Duration{}
+	}
+	e.ackedSentAt[peer] = sentAt
 }
 
-// ListStalePeers returns the peers that GetLag needs a new sample from: none if a quorum of peers isFresh.
-func (e *Estimator) ListStalePeers(isFresh func(fleet.StationID) bool) (stale []fleet.StationID) {
+// CanProvePause reports whether the samples would show a pause between start and end. GetLag misses one if every peer
+// has restarted, or was first sampled, after it began.
+func (e *Estimator) CanProvePause(start, end time.Duration) bool {
+	return slices.ContainsFunc(e.peers, func(c peerClock) bool {
+		return c.hasMaxMonoLead && c.comparedSince <= start && e.ackedSentAt[c.peer] >= end
+	})
+}
+
+// ListStalePeers returns the peers that GetLag needs an acknowledgement from to show a pause before since: none if a quorum has given one.
+func (e *Estimator) ListStalePeers(since time.Duration) (stale []fleet.StationID) {
 	newestCount, freshWeight := len(e.getNewestQuorum()), 0
 	for index := range e.peers {
-		if c := &e.peers[index]; isFresh(c.peer) {
+		if c := &e.peers[index]; e.ackedSentAt[c.peer] >= since {
 			freshWeight += vote{hasQuorum: c.hasQuorum}.getWeight()
 		} else if index < newestCount {
 			stale = append(stale, c.peer)

@@ -151,6 +151,7 @@ func (l *Link) receiveAck(now clock.Now, frame *wire.Frame, wireBytes int) {
 	if isRemembered {
 		sent := l.getSentFrame(largest)
 		lostBefore, l.ackedSentAt = sent.sentAt-l.path.getReorderTime(), sent.sentAt
+		l.transport.clocks.RecordAck(l.peer.ID, sent.sentAt)
 		if sent.hasClock {
 			l.ackedClockSentAt = sent.sentAt
 		}

@@ -1,8 +1,6 @@
 package network
 
 import (
-	"time"
-
 	"github.com/pelham-grid/gonogo/internal/base/clock"
 	"github.com/pelham-grid/gonogo/internal/domain/fleet"
 )
@@ -15,33 +13,23 @@ func (n *Network) ProbePeer(now clock.Now, peer fleet.StationID) {
 	}
 }
 
-// RefreshClockSamples reports whether the clock samples would show any pause of this station before since.
-// If not, it asks for new ones.
-func (n *Network) RefreshClockSamples(now clock.Now, since time.Duration) (areFresh bool) {
-	stale := n.config.Clocks.ListStalePeers(func(peer fleet.StationID) bool {
-		return n.config.Fleet.FindByID(peer) == nil || n.transport.EnsureLink(peer).HasAckedSince(since)
-	})
-	for _, peer := range stale {
-		n.transport.EnsureLink(peer).Announce(now)
-	}
-	return len(stale) == 0
-}
-
-// CanProvePause reports whether the clock samples would show a pause between start and end.
-func (n *Network) CanProvePause(start, end time.Duration) bool {
-	return n.config.Clocks.CanProvePauseSince(start, func(peer fleet.StationID) bool {
-		return n.config.Fleet.FindByID(peer) != nil && n.transport.EnsureLink(peer).HasAckedSince(end)
-	})
-}
-
-// AnnouncePause sends an area relay's clock sample to its members, and reports whether the station relays at all.
-func (n *Network) AnnouncePause(now clock.Now) (isRelay bool) {
-	if n.isAreaRelay() {
-		for _, member := range n.cell.Members {
-			if member.ID != n.config.Self.ID {
-				n.transport.EnsureLink(member.ID).Measure(now, clockProbeCount)
-			}
+// RequestAcks asks peers for an acknowledgement, which has a clock sample if the station has been silent.
+func (n *Network) RequestAcks(now clock.Now, peers []fleet.StationID) {
+	for _, peer := range peers {
+		if n.config.Fleet.FindByID(peer) != nil {
+			n.transport.EnsureLink(peer).Announce(now)
 		}
 	}
-	return n.cell != nil || n.node.CountActive() > 0
+}
+
+// AnnouncePause sends an area relay's clock sample to its members.
+func (n *Network) AnnouncePause(now clock.Now) {
+	if !n.isAreaRelay() {
+		return
+	}
+	for _, member := range n.cell.Members {
+		if member.ID != n.config.Self.ID {
+			n.transport.EnsureLink(member.ID).Measure(now, clockProbeCount)
+		}
+	}
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/pelham-grid/gonogo/internal/domain/fleet"
 	"github.com/pelham-grid/gonogo/internal/overlay/rpc"
 	"github.com/pelham-grid/gonogo/internal/station/feed"
+	"github.com/pelham-grid/gonogo/internal/station/timing"
 )
 
 // centreState connects the engine to the feed. A node that is itself a centre only passes messages on.
@@ -96,8 +97,8 @@ func (e *Engine) updateCentres(now clock.Now) {
 }
 
 func (h centreHost) GetCorrectedTime(now clock.Now) (corrected time.Time, isConfirmed bool) {
-	state, _ := h.classifyClock(now)
-	return h.correctClock(now).Wall, state == clockConfirmed
+	state, _ := h.timing.ClassifyClock(now)
+	return h.correctClock(now).Wall, state == timing.ClockConfirmed
 }
 
 // reportRecords takes records that are on disk.

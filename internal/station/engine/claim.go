@@ -7,6 +7,7 @@ import (
 	"github.com/pelham-grid/gonogo/internal/base/clock"
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
 	"github.com/pelham-grid/gonogo/internal/domain/protocol"
+	"github.com/pelham-grid/gonogo/internal/station/timing"
 )
 
 // This file is a live decision's interface to the network. The route reads getClaim, and calls the
@@ -67,11 +68,11 @@ func (m *liveDecision) claimIfAllowed(now clock.Now) {
 // findWithholdReason returns why the member could not execute together with its group, if it could
 // not. isLasting means that the group should not wait for that to change.
 func (m *liveDecision) findWithholdReason(now clock.Now) (reason decision.Reason, isLasting bool) {
-	switch state := m.checkClock(now); {
+	switch state := m.timers.ClassifyClocks(now); {
 	case m.engine.isCloned(now):
 		return decision.ReasonCloned, true
-	case state != clockConfirmed:
-		return decision.ReasonClockOffset, state == clockWrong
+	case state != timing.ClockConfirmed:
+		return decision.ReasonClockOffset, state == timing.ClockWrong
 	case !m.hasController() && !m.record.Spec.Test:
 		return decision.ReasonNoController, false
 	default:

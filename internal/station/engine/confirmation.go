@@ -46,7 +46,7 @@ func (e *Engine) ReportResult(now clock.Now, id decision.ID, result decision.Res
 }
 
 func (m *liveDecision) reportResult(now clock.Now, result decision.Result) error {
-	if now.Mono < m.getExecuteAt() && m.isUnconfirmed {
+	if now.Mono < m.getExecuteAt() && m.timers.IsUnconfirmed() {
 		return decision.NewRetryError(decision.CodeUnavailable, "no peer has confirmed the station's clock since its restart")
 	}
 	if now.Mono < m.getExecuteAt() {
@@ -94,7 +94,7 @@ func (m *liveDecision) mergeResults(switched, failed protocol.MemberSet) {
 	record := &m.record
 	others := protocol.AllMembers(len(record.Spec.Members)) &^ protocol.OnlyMember(m.selfIndex)
 	unreported := record.GetUnreported() & others
-	m.noteResults((switched | failed) & unreported)
+	m.watchResults((switched | failed) & unreported)
 	record.Failed |= failed & unreported
 	record.Switched |= switched &^ failed & unreported
 	// Other partial sets wait for the next write, since a restart can ask for them again.

@@ -22,10 +22,10 @@ import (
 	"github.com/pelham-grid/gonogo/internal/domain/fleet"
 	"github.com/pelham-grid/gonogo/internal/link/clockoffset"
 	"github.com/pelham-grid/gonogo/internal/link/session"
-	"github.com/pelham-grid/gonogo/internal/link/wire"
 	"github.com/pelham-grid/gonogo/internal/overlay/network"
 	"github.com/pelham-grid/gonogo/internal/station/recovery"
 	"github.com/pelham-grid/gonogo/internal/station/retry"
+	"github.com/pelham-grid/gonogo/internal/station/timing"
 )
 
 const (
@@ -58,13 +58,8 @@ type Engine struct {
 	usedSampleCount uint64
 	quorumTimer     clock.Timer
 	clockID         decision.ClockID
-	wallSteps       wallStepDetector
-	remoteClock     remoteClockCheck
-	pastCreations   pastCreations
-	ageQueue        ageQueue
-	clockReferences clockReferenceCache
-	// verdictWriteTimeoutAt is how long a drain waits for the write that ends the last check of an execution's time.
-	verdictWriteTimeoutAt time.Duration
+	timing          *timing.Monitor
+	unsavedChecks   unsavedChecks
 
 	live      map[decision.ID]*liveDecision
 	liveByTag tagIndex
@@ -79,20 +74,12 @@ type Engine struct {
 	endingCalls []*endingCall
 	// executed holds the retired decisions whose execution window is open, for further listeners.
 	executed map[decision.ID]*liveDecision
-	// watched holds the decisions whose time of execution is still being checked.
-	watched []*liveDecision
-	// retired holds the executed decisions whose ageCheck runs, or may still start.
-	retired map[decision.ID]*liveDecision
-	// handledPauses is the own and the peers' paused time when handlePauses last acted on each.
-	handledPauses struct{ own, reported time.Duration }
 	// unannounced waits for the station to catch up before its controller is asked to vote.
 	unannounced []*liveDecision
 	writer      writer
 	syncProbe   syncProbe
 
 	unsavedAlarms unsavedAlarms
-	// heldInvitations wait for the initiator's age of their decisions.
-	heldInvitations map[decision.ID]*wire.Invitation
 	// The station joins only decisions created after it started, by both of its clocks. It may have
 	// voted in an earlier one and lost the record.
 	joinAfter     time.Time
@@ -138,17 +125,16 @@ func New(now clock.Now, config Config) (*Engine, error) {
 		settings: config.Settings, self: self, fleet: config.Fleet,
 		random: config.Random, thresholdRandom: config.ThresholdRandom, sessions: sessions, now: now,
 		live: make(map[decision.ID]*liveDecision), liveByTag: tagIndex{}, executed: make(map[decision.ID]*liveDecision),
-		retired: make(map[decision.ID]*liveDecision), heldInvitations: make(map[decision.ID]*wire.Invitation),
 		startedAt: now.Mono, joinAfter: now.Wall.Add(2 * config.MaxClockError), joinAfterMono: now.Mono + 2*config.MaxClockError,
 		isStartProvisional: len(config.Fleet.Stations()) >= minQuorumFleetSize,
 		clockID:            cmp.Or(config.ClockID, decision.ClockID(binary.LittleEndian.Uint64(seed[:])|1)),
-		wallSteps:          wallStepDetector{steadySince: now.Mono, reference: now},
 	}
 	e.network = network.New(now, network.Config{
 		Self: self, Fleet: config.Fleet, Sessions: sessions, Clocks: &e.clocks, Random: jitter, MaxClockError: config.MaxClockError, ToMono: e.toMono,
 		RPCRandom:            rand.New(rand.NewChaCha8(sha256.Sum256(seed[:]))),
 		MayLackOpenDecisions: func() bool { return e.reconciler.MayLackOpenDecisions() },
 	})
+	e.timing = timing.New(now, timing.Config{Self: self, Fleet: config.Fleet, Clocks: &e.clocks, RPC: e.RPC(), ClockID: e.clockID, MaxClockError: config.MaxClockError})
 	e.reconciler = recovery.New(now, recovery.Config{
 		Self: self.ID, Archive: config.Archive, Recovered: config.Recovered, JoinAfter: e.joinAfter,
 		MaxClockError: config.MaxClockError, Retention: config.Retention, ConfirmTimeout: config.ConfirmTimeout, Random: jitter,
@@ -159,7 +145,7 @@ func New(now clock.Now, config Config) (*Engine, error) {
 		e.writer.drainMark = decision.DrainCleared
 	}
 	e.restoreRecords(&config)
-	e.quorumTimer.Fire = e.retimeDecisions
+	e.quorumTimer.Fire = e.applyClockSamples
 	e.timers.Set(&e.quorumTimer, e.joinAfterMono)
 	e.startCentreFeed(now, &config)
 	e.startSyncProbe(now)
@@ -183,9 +169,7 @@ func (e *Engine) Receive(now clock.Now, from netip.AddrPort, payload []byte) {
 	e.now = now
 	e.network.Receive(now, from, payload)
 	if e.clocks.CountSamples() != e.usedSampleCount {
-		e.handlePauses(now)
-		e.retimeDecisions(now)
-		e.expediteExecutionChecks(now)
+		e.applyClockSamples(now)
 	}
 	e.pollNetwork(now)
 }
@@ -193,13 +177,12 @@ func (e *Engine) Receive(now clock.Now, from netip.AddrPort, payload []byte) {
 // Advance runs timers and returns the pending work.
 func (e *Engine) Advance(now clock.Now) Output {
 	e.now = now
-	e.wallSteps.observeClock(now)
 	e.checkStartTime(now)
 	e.probeClocks(now)
-	e.startRemoteClockCheck(now)
 	e.advanceCentreFeed(now)
 	for e.timers.FireNext(now, now.Mono) {
 	}
+	e.advanceTiming(now)
 	e.network.SetDiskFault(e.writer.isFaulty(now))
 	e.network.RunTimers(now)
 	e.reconciler.Advance(e.correctClock(now))
@@ -208,10 +191,12 @@ func (e *Engine) Advance(now clock.Now) Output {
 	e.retries.Advance(now)
 	output := Output{Batch: e.takeBatch(now)}
 	e.observeEvidence(now, output.Batch)
+	e.observeRecords(now, output.Batch)
 	output.Datagrams, output.WakeAt = e.network.Transmit(now)
 	output.Read, output.RetryCalls = e.reconciler.TakeRead(now), e.reconciler.TakeRetrySignal()
 	output.RetryCalls = e.retries.TakeRetrySignal() || output.RetryCalls
 	output.WakeAt = min(output.WakeAt, e.reconciler.GetWakeTime(), e.retries.GetWakeTime(), e.timers.GetNext())
+	output.WakeAt = min(output.WakeAt, max(e.timing.GetWakeTime(), now.Mono))
 	output.Events, e.events = e.events, e.events[:0]
 	output.Answers, e.answers = e.answers, e.answers[:0]
 	e.updateUnsavedAlarms(&output)
@@ -231,6 +216,7 @@ func (e *Engine) SetFleet(now clock.Now, f *fleet.Fleet, key fleet.PrivateKey) e
 	e.now, e.self, e.fleet = now, self, f
 	e.network.SetFleet(now, self, f, e.sessions.SetFleet(f, key))
 	e.reconciler.SetNeighbors(e.correctClock(now), e.network.ListNeighbors(neighborCount))
+	e.timing.SetFleet(self, f)
 	e.updateCentres(now)
 	return nil
 }

@@ -60,7 +60,7 @@ func (e *Engine) FinishExecuteDelivery(now clock.Now, id decision.ID, isWritten 
 }
 
 func (m *liveDecision) getExecuteNotAfter() time.Duration {
-	return m.getExecuteAt() + decision.ExecuteWindow - m.margin
+	return m.getExecuteAt() + decision.ExecuteWindow - m.timers.GetMargin()
 }
 
 func (m *liveDecision) markExecuted() {
@@ -83,9 +83,7 @@ func (m *liveDecision) advanceExecution(now clock.Now, outcome protocol.Outcome)
 		m.emitEvent(now, decision.EventDecided)
 	}
 	switch record.Execution {
-	case decision.ExecutionScheduled:
-		m.schedulePauseCheck(now)
-	case previous:
+	case decision.ExecutionScheduled, previous:
 	case decision.ExecutionDue:
 		if saved := m.member.GetSaved(); saved.Vote != protocol.VoteYes || saved.Level < record.Threshold {
 			panic(fmt.Sprintf("decision %s: execute without a YES and the threshold on disk", record.Spec.ID))
@@ -106,17 +104,18 @@ func (m *liveDecision) advanceExecution(now clock.Now, outcome protocol.Outcome)
 // chooseExecution returns the state of a GO that no controller has been handed by this process.
 func (m *liveDecision) chooseExecution(now clock.Now) decision.Execution {
 	e := m.engine
+	m.timers.SetProgress(now, m.getProgress())
 	startedAt := e.startedAt
-	if m.isRebooted {
+	if m.timers.IsRebooted() {
 		startedAt = e.joinAfterMono // The timers of the earlier boot may have been ahead of these.
 	}
-	isUnsafe := m.isUnconfirmed || m.isRestored && (m.ageCheck.isResultKnown || e.reconciler.IsSuspect(&m.record))
+	isUnsafe := m.timers.IsUnconfirmed() || m.isRestored && (m.timers.IsResultKnown() || e.reconciler.IsSuspect(&m.record))
 	switch {
-	case now.Mono < m.getExecuteAt() || m.isAwaitingExternalTimeEstimate(now) || now.Mono <= m.getExecuteNotAfter() && (m.mayHaveMoreLag(now) || m.isAwaitingAge(now)):
+	case now.Mono < m.getExecuteAt() || m.timers.CheckWait(now):
 		return decision.ExecutionScheduled
 	case now.Mono <= m.getExecuteNotAfter() && !m.record.WasUnsaved && !isUnsafe:
 		return decision.ExecutionDue
-	case m.isRestored && !m.record.WasUnsaved && (isUnsafe || startedAt > m.getExecuteAt()-m.margin):
+	case m.isRestored && !m.record.WasUnsaved && (isUnsafe || startedAt > m.getExecuteAt()-m.timers.GetMargin()):
 		// Executing needs no write, so the previous process may have done it.
 		return decision.ExecutionUnknown
 	case m.handoverCount > 0:

@@ -44,8 +44,6 @@ func (e *Engine) handleControl(now clock.Now, control network.Control) {
 	switch {
 	case control.Message == nil:
 		e.reconciler.ResetBackoff(now, control.Source)
-	case control.Message[0] == ageMessageKind:
-		e.receiveAgeMessage(now, control.Source, control.Message)
 	case retry.IsMessage(control.Message) && !e.self.IsCentre:
 		e.retries.Receive(now, control.Source, control.Message)
 	case control.Message[0] == noticeMessageKind:
@@ -77,10 +75,7 @@ func (h *host) SendRequests(peer fleet.StationID, message []byte, answerBytes in
 func (h *host) Emit(event decision.Event) { h.events = append(h.events, event) }
 
 func (h *host) EstimateCreationTime(now clock.Now, spec *decision.Spec) time.Duration {
-	if createdAt, found := (*Engine)(h).findPastCreationTime(now, spec.ID); found {
-		return createdAt
-	}
-	return (*Engine)(h).estimateCreationTime(now, spec).createdAt
+	return h.timing.EstimateCreationTime(now, spec)
 }
 
 func (h *host) IsLive(id decision.ID) bool { return h.live[id] != nil }

@@ -29,16 +29,11 @@ func (e *Engine) digestSpec(spec *decision.Spec) (digest [sha256.Size]byte, ok b
 }
 
 // join takes part in a decision that a relay offers, if it can. Staying out equals a cut link.
-func (e *Engine) join(now clock.Now, invitation *wire.Invitation) {
+func (e *Engine) join(now clock.Now, invitation *wire.Invitation, mayBeMisdated bool) {
 	e.checkStartTime(now)
-	if e.toMono(now, invitation.Spec.ID.CreatedAt()) > now.Mono+2*e.settings.MaxClockError {
-		e.remoteClock.isInDoubt = true
-	}
-	switch {
-	case !e.canJoin(now, invitation.Spec):
-	case e.needsInitiatorAge(now, invitation):
-		e.holdInvitation(now, *invitation)
-	default:
+	e.updateOrigin()
+	e.timing.NoteInvitation(now, invitation.Spec.ID, mayBeMisdated)
+	if e.canJoin(now, invitation.Spec) && e.timing.AdmitInvitation(now, invitation) {
 		e.acceptInvitation(now, invitation)
 	}
 }
@@ -95,7 +90,7 @@ func (e *Engine) restore(now clock.Now, record decision.Record) {
 	member := protocol.RestoreMember(record.Threshold, record.GetSchedule(), record.Durable)
 	isComplete := record.Threshold > 0 && member.CheckInvariants() == nil
 	if !isComplete || e.reconciler.IsSuspect(&record) || record.Outcome != protocol.OutcomeNone && !isExecutionOpen {
-		e.restorePastTimers(now, &record)
+		e.timing.ObserveRecord(now, &record)
 		e.reconciler.Track(now, record)
 		return
 	}

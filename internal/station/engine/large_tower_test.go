@@ -11,10 +11,12 @@ import (
 	"github.com/pelham-grid/gonogo/internal/testbed/sim"
 )
 
-// The member starts with two urgent turns, each of two round trips, and no two orders share their other member.
+// No two orders share their other member. On the slow path only one round trip fits into the window.
 func TestPausedMemberOfALargeTowerExecutesAllOrders(t *testing.T) {
 	t.Parallel()
-	require.Zero(t, countMissedAfterLargeTowerPause(t, 30*time.Millisecond), "missed executions")
+	for _, hopDelay := range []time.Duration{30 * time.Millisecond, 140 * time.Millisecond} {
+		require.Zero(t, countMissedAfterLargeTowerPause(t, hopDelay), "missed executions with hopDelay %v", hopDelay)
+	}
 }
 
 // countMissedAfterLargeTowerPause resumes a tower 0.5 s before 16 orders of one station. Each hop then takes hopDelay more.

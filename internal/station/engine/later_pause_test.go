@@ -90,3 +90,27 @@ func runPauseAfterTowerCut(t *testing.T, orderCount int) {
 	}
 	require.Zero(t, alarmedCount, "orders with a time alarm")
 }
+
+// The cut-off member compares its timers only after the pause, which the other members' relay has shared.
+func TestPauseBeforeACutOffMemberComparesRaisesNoTimeAlarm(t *testing.T) {
+	t.Parallel()
+	f, trial := openWithoutRelays(t)
+	f.advanceToDeadline(trial.id, -500*time.Millisecond)
+	f.cutTower(trial.members[:1])
+	f.advance(5 * time.Second)
+	f.hooks.OnSend = nil
+	remote := trial.members[2]
+	for timeoutAt := f.Now() + time.Minute; f.countResults(remote, trial.id) < len(trial.members); f.advance(5 * time.Millisecond) {
+		require.False(t, f.Now() > timeoutAt, "the wait for the results has timed out")
+	}
+	f.cutTower(trial.members[:1])
+	f.advance(20 * time.Second)
+	record, _ := f.ReadRecord(remote, trial.id)
+	require.True(t, record.Finished, "the record is finished before the pause")
+	f.pauseSecondTower()
+	f.advance(10 * time.Second)
+	f.hooks.OnSend = nil
+	f.advance(2 * time.Minute)
+	f.requireInsideWindow(trial)
+	f.requireNoTimeAlarm(trial)
+}

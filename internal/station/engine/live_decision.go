@@ -11,6 +11,7 @@ import (
 	"github.com/pelham-grid/gonogo/internal/domain/protocol"
 	"github.com/pelham-grid/gonogo/internal/planning/planner"
 	"github.com/pelham-grid/gonogo/internal/station/recovery"
+	"github.com/pelham-grid/gonogo/internal/station/timing"
 )
 
 // closeSlack is the lateness of the close timer that does not postpone an unsaved event.
@@ -24,11 +25,9 @@ type liveDecision struct {
 	// record is what the next batch writes, apart from the member's durable state and unsavedResult.
 	record    decision.Record
 	selfIndex int
-	timing
-	// pauseTimer outlasts the live decision if no peer answers.
-	pauseTimer clock.Timer
-	ageCheck   ageCheck
-	drift      driftCorrection
+	timers    *timing.Timers
+	// createdAt is that of timers, as of their last change.
+	createdAt time.Duration
 	// closedAt is when this process fixed the outcome.
 	closedAt time.Duration
 	timer    clock.Timer
@@ -76,10 +75,6 @@ type liveDecision struct {
 	hasProposed, hasDecided bool
 	// handoverCount is the number of writes of execute that have begun and not failed.
 	handoverCount int
-	// executedAt is the time of the last of them, if hasHandedOver. remoteResultAt is when a remote member's result first followed it.
-	executedAt, remoteResultAt time.Duration
-	// isIsolated means that no peer had answered since executedAt, at the last check.
-	hasHandedOver, isIsolated bool
 }
 
 func (e *Engine) addLiveDecision(now clock.Now, record decision.Record, isRestored bool) *liveDecision {
@@ -189,6 +184,7 @@ func (m *liveDecision) advance(now clock.Now) {
 	if m.isRecordDirty || !m.member.IsSaved() && !m.isWriting {
 		e.writer.enqueue(m)
 	}
+	m.timers.SetProgress(now, m.getProgress())
 	m.setTimerOrRetire(now)
 }
 
@@ -282,7 +278,7 @@ func (m *liveDecision) retire(now clock.Now) {
 	if record := m.buildRecord(); !record.Finished {
 		e.reconciler.Track(e.correctClock(now), record)
 	}
-	m.retainForAgeCheck(now)
+	m.releaseTimers(now)
 	forgetAt := clock.Never
 	if m.record.Execution == decision.ExecutionExecuted && now.Mono < m.getExecuteNotAfter() {
 		e.executed[id], forgetAt = m, m.getExecuteNotAfter()

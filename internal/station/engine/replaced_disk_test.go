@@ -105,3 +105,22 @@ func TestGoThatTheCentreLacksIsRestoredWithItsTimeOfExecution(t *testing.T) {
 	restored := f.getView(relay, id)
 	require.Equal(t, fmt.Sprintln(lost.Status, lost.Lead), fmt.Sprintln(restored.Status, restored.Lead), "status and lead")
 }
+
+// The station becomes ready while its tower is cut off, so no other tower has agreed with its clock.
+func TestReplacedDiskInACutTowerGetsTheWholeVoteTime(t *testing.T) {
+	f := startFleetFrom(t, multiTowerFleets[0], nil)
+	tower := f.world.Towers[0].Stations
+	initiator, member := tower[len(tower)-2], tower[len(tower)-1]
+	f.decide(initiator, member)
+	f.cutTower(tower)
+	f.Kill(member, time.Second, scenario.DiskEmpty)
+	f.advance(6 * time.Second)
+	f.waitUntilReady(initiator, member)
+	// With the whole vote_time, the proposal needs no message from the member.
+	f.dropDatagrams(func(datagram sim.Datagram) bool { return datagram.From == member })
+	request := f.buildRequest(initiator, member)
+	request.Deadline = time.Minute
+	id := f.open(initiator, request)
+	f.advance(time.Second)
+	require.Equal(t, 1, f.countEvents(member, id, decision.EventProposed), "proposed events")
+}

@@ -117,8 +117,7 @@ func (e *Engine) handleNotice(now clock.Now, notice *dissemination.Notice) {
 	switch notice.Kind {
 	case dissemination.NoticeInvited:
 		if e.live[notice.Invitation.Spec.ID] == nil {
-			e.remoteClock.isInDoubt = e.remoteClock.isInDoubt || notice.MayBeMisdated
-			e.join(now, notice.Invitation)
+			e.join(now, notice.Invitation, notice.MayBeMisdated)
 		}
 	case dissemination.NoticeValue:
 		if m, isLive := notice.Member.Owner.(*liveDecision); isLive {

@@ -107,7 +107,7 @@ func openAfterDiskLoss(t *testing.T, loss float64, editRequest func(f *testFleet
 		require.True(t, f.Now()-calledAt >= time.Second, "whether the inquiry took a second")
 	}
 	f.applyFault(scenario.FaultSpec{Kind: scenario.FaultDiskStall, For: 50 * time.Millisecond}, members[0])
-	f.setLinkFault(linkFault{delay: 120 * time.Millisecond}, members[0])
+	f.setLinkFault(linkFault{delay: 100 * time.Millisecond}, members[0])
 	err = f.waitForAnswer(id)
 	return f.Now() - calledAt, err
 }

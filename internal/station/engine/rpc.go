@@ -12,6 +12,9 @@ func (e *Engine) RPC() *rpc.Endpoint { return e.network.RPC() }
 func (e *Engine) pollRPC(now clock.Now) {
 	for event, found := e.RPC().TakeEvent(); found; event, found = e.RPC().TakeEvent() {
 		switch {
+		case event.Kind == rpc.KindTime:
+			e.timing.HandleEvent(now, &event)
+			e.applyTimingOutput(now)
 		case e.self.IsCentre:
 			e.centre.events = append(e.centre.events, event)
 		case event.Type == rpc.EventRequest:

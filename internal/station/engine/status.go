@@ -12,7 +12,7 @@ func (e *Engine) isCloned(now clock.Now) bool { return e.sessions.IsCloned(now.M
 
 // findNotReadyReason returns why the station opens no decision, or the empty string.
 func (e *Engine) findNotReadyReason(now clock.Now) string {
-	switch clockError := e.getClockError(now); {
+	switch clockError := e.timing.GetClockError(now); {
 	case clockError != 0:
 		return fmt.Sprintf("its clock is %v from its peers' clocks, beyond max_clock_error of %v", clockError.Round(time.Millisecond), e.settings.MaxClockError)
 	case e.isCloned(now):
@@ -29,7 +29,7 @@ func (e *Engine) findNotReadyReason(now clock.Now) string {
 		return "it is reading its recent decisions from its disk"
 	case !e.network.IsMeasured(now.Mono):
 		return "its links are being measured"
-	case e.isAwaitingRemoteClock(now):
+	case e.timing.IsAwaitingRemoteClock(now):
 		return "it is comparing its clock with another tower's"
 	case !now.Wall.After(e.joinAfter.Add(time.Millisecond)):
 		// A decision dated before the start would be taken for one of the previous process.

@@ -66,7 +66,7 @@ func (e *Engine) CastVote(now clock.Now, id decision.ID, vote protocol.Vote, not
 func (m *liveDecision) getVoteBy() time.Duration { return m.createdAt + m.record.Spec.VoteBy }
 
 func (e *Engine) canVoteYes(now clock.Now) bool {
-	return e.reconciler.IsCaughtUp() && e.getClockError(now) == 0
+	return e.reconciler.IsCaughtUp() && e.timing.GetClockError(now) == 0
 }
 
 func newClosedError(field string) error {
@@ -114,7 +114,7 @@ func (e *Engine) findVetoReason(now clock.Now, spec *decision.Spec) decision.Rea
 		return decision.ReasonUnsupported
 	case spec.Rounds < toRounds(e.settings.RiskCeiling):
 		return decision.ReasonRiskCeiling
-	case e.getClockError(now) != 0 || spec.CloseAt-spec.SettleAt < 2*e.settings.MaxClockError:
+	case e.timing.GetClockError(now) != 0 || spec.CloseAt-spec.SettleAt < 2*e.settings.MaxClockError:
 		return decision.ReasonClockOffset
 	case e.isCloned(now):
 		return decision.ReasonCloned

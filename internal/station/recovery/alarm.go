@@ -151,31 +151,11 @@ func newRecoveringError(id decision.ID) error {
 	return decision.NewRetryError(decision.CodeUnavailable, "the station is recovering decision %s", id)
 }
 
-// MarkMissed records that an execution has turned out to be outside its window. It returns false if it must be repeated.
-func (r *Reconciler) MarkMissed(now clock.Now, id decision.ID) bool {
-	e, err := r.findEntry(now, id)
-	if e == nil {
-		return err == nil
-	}
-	e.markLate(now)
-	return r.retainEntry(now, e)
-}
-
 func (e *entry) markLate(now clock.Now) {
 	e.latest.Execution, e.latest.WasLate, e.latest.IsTimeUnverified = decision.ExecutionMissed, true, false
 	e.latest.AddLateMembers(e.self)
 	e.isDirty, e.acknowledged = true, 0
 	e.reopenRecord(now)
-}
-
-// SetTimeUnverified sets Record.IsTimeUnverified, and the timers with which to verify it, if any. It returns false if it must be repeated.
-func (r *Reconciler) SetTimeUnverified(now clock.Now, id decision.ID, isUnverified bool, timers decision.SavedTimers) bool {
-	e, err := r.findEntry(now, id)
-	if e == nil {
-		return err == nil
-	}
-	e.latest.IsTimeUnverified, e.latest.Timers, e.isDirty = isUnverified, timers, true
-	return r.retainEntry(now, e)
 }
 
 // isAwaitingRecord reports whether the disk has no record of id, and may still get one. e may be nil.

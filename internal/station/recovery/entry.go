@@ -29,7 +29,6 @@ type entry struct {
 	reported, final, lost protocol.MemberSet
 	progress              progress
 	rounds
-	ageRounds ageRounds
 
 	// alarms are those of latest. They are open until alarmUntil, but for unconfirmed, which has no time limit.
 	alarms     alarmSet
@@ -185,7 +184,7 @@ func (r *Reconciler) advanceEntry(now clock.Now, e *entry) {
 		recheckAt = now.Mono + minAlarmLifetime
 	}
 	r.timers.Set(&e.timer, now.FindNextTime(e.askAt, e.askUntil, e.inspectUntil,
-		e.getAbstainAt(), e.centreTimeoutAt, e.unsavedAt, e.overdueAt, e.showAlarmAt, e.alarmUntil, recheckAt, r.askUnverifiedTimerMembers(now, e)))
+		e.getAbstainAt(), e.centreTimeoutAt, e.unsavedAt, e.overdueAt, e.showAlarmAt, e.alarmUntil, recheckAt))
 }
 
 // isUnsaved is false after a disk loss, because unsaved would deny an outcome that was once saved.
@@ -213,7 +212,7 @@ func (r *Reconciler) settleRecord(now clock.Now, e *entry) {
 	if record.Outcome == protocol.OutcomeGo && !record.Spec.Test {
 		r.settleExecution(now, e)
 	}
-	r.settleUnverifiedTimerMembers(now, e)
+	r.settleUnverifiedTimerMembers(e)
 	r.raiseAlarms(now, e)
 	isIdle := r.getAwaitedMembers(now, e) == 0 && record.Confirmation != decision.ConfirmationPending && !r.isVerifyingTime(record) &&
 		record.UnverifiedTimerMembers == 0 && (record.Outcome != protocol.OutcomeNone || r.predatesLoss(e.getID()))

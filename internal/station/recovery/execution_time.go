@@ -3,7 +3,56 @@ package recovery
 import (
 	"github.com/pelham-grid/gonogo/internal/base/clock"
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
+	"github.com/pelham-grid/gonogo/internal/domain/protocol"
+	"github.com/pelham-grid/gonogo/internal/station/timing"
 )
+
+// ApplyTimeCheck saves what is known of the time of an execution, also in a finished record. It returns false if it must be repeated.
+func (r *Reconciler) ApplyTimeCheck(now clock.Now, id decision.ID, check timing.Check) bool {
+	e, err := r.findEntry(now, id)
+	switch {
+	case e == nil:
+		return err == nil
+	case check.Verdict == timing.VerdictLate && e.latest.Execution != decision.ExecutionMissed:
+		e.markLate(now)
+	case check.Apply(&e.latest):
+		e.isDirty = true
+	default:
+		return true
+	}
+	return r.retainEntry(now, e)
+}
+
+// IsCheckingTime reports whether a record before its confirmation timeout awaits a check of its execution's time, or with
+// includesWrites the write that ends one.
+func (r *Reconciler) IsCheckingTime(now clock.Now, includesWrites bool) bool {
+	isChecking := func(record *decision.Record) bool {
+		return record != nil && (r.isVerifyingTime(record) || record.UnverifiedTimerMembers != 0)
+	}
+	for _, e := range r.entries {
+		if now.Mono < e.overdueAt && (isChecking(&e.latest) || includesWrites && isChecking(e.saved)) {
+			return true
+		}
+	}
+	return false
+}
+
+// addUnverifiedTimerMembers takes the members whose results the record has just gained. They came without a clock sample,
+// so the record stays unfinished until the timers have been compared.
+func (r *Reconciler) addUnverifiedTimerMembers(e *entry, reported protocol.MemberSet) {
+	if r.hasTimersOfThisBoot(&e.latest) {
+		e.latest.UnverifiedTimerMembers |= reported & e.others
+	}
+}
+
+// settleUnverifiedTimerMembers drops the members if their timers could change nothing.
+func (r *Reconciler) settleUnverifiedTimerMembers(e *entry) {
+	record := &e.latest
+	isComparable := r.hasTimersOfThisBoot(record) && record.Timers.ExecutedAt != 0 && record.Execution != decision.ExecutionMissed
+	if record.UnverifiedTimerMembers != 0 && !isComparable {
+		record.UnverifiedTimerMembers, e.isDirty = 0, true
+	}
+}
 
 // isVerifyingTime reports whether the engine is still checking the time of the execution. That needs timers of this boot.
 func (r *Reconciler) isVerifyingTime(record *decision.Record) bool {

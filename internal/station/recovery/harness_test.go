@@ -457,8 +457,6 @@ func (s *testStation) isOnDisk(event *decision.Event) bool {
 
 func (*testStation) ListLiveTagged(decision.Tag) []*decision.Record { return nil }
 
-func (s *testStation) RequestAge(fleet.StationID, decision.ID) {}
-
 func (s *testStation) EstimateCreationTime(now clock.Now, spec *decision.Spec) time.Duration {
 	return now.ToMono(spec.ID.CreatedAt())
 }

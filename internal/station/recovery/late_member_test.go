@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
+	"github.com/pelham-grid/gonogo/internal/station/timing"
 )
 
 func TestLateMemberIsUnreportedUntilItsResultArrives(t *testing.T) {
@@ -22,7 +23,7 @@ func TestLateMemberIsUnreportedUntilItsResultArrives(t *testing.T) {
 			s.release(s.closeWithResult(newOpenRecord(spec, k+1), decision.ResultSwitched))
 		}
 		c.runFor(time.Second)
-		require.True(t, late.reconciler.MarkMissed(c.getNow(), spec.ID), "MarkMissed")
+		require.True(t, late.reconciler.ApplyTimeCheck(c.getNow(), spec.ID, timing.Check{Verdict: timing.VerdictLate}), "ApplyTimeCheck")
 		late.advance()
 		c.runFor(time.Minute)
 		c.stations[1].start()

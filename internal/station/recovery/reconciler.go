@@ -60,8 +60,6 @@ type Host interface {
 	ListPossibleOwnTags(partial *decision.Spec) []decision.Tag
 	// RequestHandOver asks for a Track of a live decision as soon as its execution is settled.
 	RequestHandOver(id decision.ID)
-	// RequestAge asks member how old the decision is by its timers. The answer goes to TakeAge.
-	RequestAge(member fleet.StationID, id decision.ID)
 	// BoundRoundTrip returns the longest round trip through the relays to one of stations, by the fleet file's delays.
 	BoundRoundTrip(stations []fleet.StationID) time.Duration
 	// HasStation reports whether the fleet includes station.

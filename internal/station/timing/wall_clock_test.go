@@ -1,4 +1,4 @@
-package engine
+package timing
 
 import (
 	"testing"
@@ -12,10 +12,10 @@ import (
 
 // The standby shares the member's error, so no majority is against the member's clock.
 func TestStandbyWithSameErrorDoesNotConfirmClock(t *testing.T) {
-	e, now := &Engine{settings: DefaultSettings()}, clock.Now{Wall: time.Date(2030, 1, 1, 0, 0, 0, 0, time.UTC)}
+	e, now := &Monitor{clocks: &clockoffset.Estimator{}, maxError: 400 * time.Millisecond}, clock.Now{Wall: time.Date(2030, 1, 1, 0, 0, 0, 0, time.UTC)}
 	relay := clockoffset.Sample{UnixMillis: now.Wall.Add(2 * time.Second).UnixMilli(), MinOffsetMillis: -50, MaxOffsetMillis: 50}
 	e.clocks.AddSample(now, 1, relay, 100*time.Millisecond)
 	e.clocks.AddSample(now, 2, clockoffset.Sample{UnixMillis: now.Wall.UnixMilli()}, 100*time.Millisecond)
-	state, _ := e.classifyClock(now)
-	require.Equal(t, clockDisputed, state, "clock state")
+	state, _ := e.ClassifyClock(now)
+	require.Equal(t, ClockDisputed, state, "clock state")
 }
