@@ -12,6 +12,7 @@ import (
 	"github.com/pelham-grid/gonogo/client"
 	"github.com/pelham-grid/gonogo/controller/internal/config"
 	"github.com/pelham-grid/gonogo/controller/internal/equipment"
+	"github.com/pelham-grid/gonogo/controller/internal/equipment/timing"
 )
 
 // commandBudget is the planned time from execute_at to the last command. The stream ends the 2 s window after 1.8 s,
@@ -26,6 +27,8 @@ type connectionLoad struct {
 	responseTime time.Duration
 	// requestTime is the part of busyTime in which no other operation can use the connection.
 	requestTime time.Duration
+	// readTime is that of one check.
+	readTime time.Duration
 	// outputAddress is set for a shared output, and names its connection. otherWriteTime is what the operation's other commands need of that.
 	outputAddress  string
 	otherWriteTime time.Duration
@@ -71,9 +74,9 @@ func (s *switchgear) estimateLoads(action config.Action) map[string]connectionLo
 	return s.sumDeviceLoads(action, equipment.Device.EstimateLoad)
 }
 
-func (s *switchgear) sumDeviceLoads(action config.Action, estimateLoad func(equipment.Device, string) equipment.Load) map[string]connectionLoad {
+func (s *switchgear) sumDeviceLoads(action config.Action, estimateLoad func(equipment.Device, string) timing.Load) map[string]connectionLoad {
 	names := listEquipment(action)
-	devices := make([]equipment.Load, len(names))
+	devices := make([]timing.Load, len(names))
 	// requiredTimes are the reads that a command repeats after it has waited for a shared output, besides those of its own device.
 	readTimes, requiredTimes, writeTimes := map[string]time.Duration{}, map[string]time.Duration{}, map[string]time.Duration{}
 	var checkTime, requiredTime time.Duration
@@ -116,6 +119,7 @@ func (s *switchgear) sumDeviceLoads(action config.Action, estimateLoad func(equi
 	delete(loads, "") // Simulated devices have no connection.
 	// A command waits for the reads on every connection.
 	for address, load := range loads {
+		load.readTime = readTimes[address]
 		load.requestTime = load.busyTime + repeatTimes[address] + readTimes[address]
 		load.busyTime += repeatTimes[address] + checkTime
 		loads[address] = load

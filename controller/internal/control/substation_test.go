@@ -22,6 +22,7 @@ import (
 
 	"github.com/pelham-grid/gonogo/client"
 	"github.com/pelham-grid/gonogo/controller/internal/config"
+	"github.com/pelham-grid/gonogo/controller/internal/equipment"
 	"github.com/pelham-grid/gonogo/controller/internal/testdir"
 )
 
@@ -55,9 +56,9 @@ func writeSubstationConfig(t *testing.T, directory, address, pulse string) *conf
       closed: {command: {coil: 1, value: 1, pulse: %[3]s}, status: [{discrete_input: 0, value: 0}, {discrete_input: 1, value: 1}]}}}}
 `, unit, address, pulse)
 	}
-	text += "actions:\n  close both: {set: {Q1: closed, Q2: closed}}\n  only require: {require: {Q1: open}}\n"
+	text += "actions:\n  close both: {members: any, set: {Q1: closed, Q2: closed}}\n  only require: {members: any, require: {Q1: open}}\n"
 	for bay := 1; bay <= unitCount/2; bay++ {
-		text += fmt.Sprintf("  close %d: {set: {Q%[1]d: closed}, require: {Q%d: open}}\n", bay, bay+unitCount/2)
+		text += fmt.Sprintf("  close %d: {members: any, set: {Q%[1]d: closed}, require: {Q%d: open}}\n", bay, bay+unitCount/2)
 	}
 	path := filepath.Join(directory, "controller.yaml")
 	require.NoError(t, os.WriteFile(path, []byte(text), 0o600))
@@ -87,7 +88,21 @@ func startSubstation(t *testing.T, pulse string) *substation {
 		// A failed check does not wait for its write, which must end before the directory is removed.
 		<-s.file.writes.DoChan("", func() (any, error) { return nil, nil })
 	})
+	s.rehearseDevices()
 	return s
+}
+
+// rehearseDevices does what a controller does after its start.
+func (s *substation) rehearseDevices() {
+	for _, name := range s.switchgear.listNames() {
+		require.NoError(s.t, s.switchgear.rehearseDevice(s.ctx, equipment.Priority{}, name))
+	}
+}
+
+func (s *substation) replaceDriver(name string, driver equipment.Driver) {
+	device := s.switchgear.devices[name]
+	device.Driver = driver
+	s.switchgear.devices[name] = device
 }
 
 func (s *substation) ServeHTTP(w http.ResponseWriter, r *http.Request) {

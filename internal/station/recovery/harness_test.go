@@ -448,8 +448,6 @@ func (s *testStation) isOnDisk(event *decision.Event) bool {
 	}
 }
 
-func (s *testStation) RequestAge(fleet.StationID, decision.ID) {}
-
 func (s *testStation) EstimateCreationTime(now clock.Now, spec *decision.Spec) time.Duration {
 	return now.ToMono(spec.ID.CreatedAt())
 }
