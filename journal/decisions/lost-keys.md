@@ -1,5 +1,7 @@
 # Decisions and idempotency keys after a lost disk
 
+> The mechanism of repeats, retries and cancellations in this entry has been replaced: see [actions at a station](station-actions.md).
+
 ## Problem
 
 An initiator on an empty disk asked its 8 neighbours for a decision, and stayed `unknown` if no member was among them.

@@ -1,5 +1,7 @@
 # An action switches at most once
 
+> The mechanism of repeats, retries and cancellations in this entry has been replaced: see [actions at a station](station-actions.md).
+
 ## Problem
 
 Members recognized only one initiator's idempotency key, and only the initiator checked `retry_of`, against one decision. On real

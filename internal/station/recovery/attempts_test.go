@@ -339,3 +339,19 @@ func TestYesWaitsForTheProofOfAnUncertainAttempt(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyARetryWritesAnActionState(t *testing.T) {
+	n := startNetwork(t, 3)
+	initiator := n.processes[1]
+	initiator.runAttempt(decision.Request{}, n.processes...)
+	initiator.runAttempt(decision.Request{IdempotencyKey: "one"}, n.processes...)
+	vetoed := initiator.runVetoedAttempt(decision.Request{IdempotencyKey: "two"}, n.processes...)
+	for expected := range 2 {
+		for _, p := range n.processes {
+			require.Equal(t, expected, p.disk.CountSavedActions(), "action states at station %d", p.station.ID)
+		}
+		if expected == 0 {
+			initiator.runAttempt(decision.Request{RetryOf: vetoed}, n.processes...)
+		}
+	}
+}

@@ -55,3 +55,5 @@ func (d *testDisk) RecoverState() decision.Recovered {
 	})
 	return recovered
 }
+
+func (d *testDisk) CountSavedActions() int { return len(d.actions) }

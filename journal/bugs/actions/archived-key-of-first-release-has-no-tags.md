@@ -1,5 +1,7 @@
 # A key that the first release had archived switched again at another member
 
+> The mechanism of repeats, retries and cancellations in this entry has been replaced: see [actions at a station](../../decisions/station-actions.md).
+
 **Found by.** Two independent models' tests of ea77f21, after a direct upgrade from disk format 1.
 
 **Cause.** Only the migration from formats 2 and 3 indexed the archive's tags. The test's records of format 1 were also still in its log.

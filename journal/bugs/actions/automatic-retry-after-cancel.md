@@ -1,5 +1,7 @@
 # An automatic retry switched after an accepted cancellation
 
+> The mechanism of repeats, retries and cancellations in this entry has been replaced: see [actions at a station](../../decisions/station-actions.md).
+
 Found by an independent model's test of f96d07f. The initiator missed the cancellation in a short outage or lost it in a restore, or it came just after a veto.
 
 **Cause.** Only the command decided to retry, from one node's reason. The cancellation of an ended attempt saved nothing.

@@ -1,5 +1,7 @@
 # The automatic retry of a repeat at another node switched after a cancellation
 
+> The mechanism of repeats, retries and cancellations in this entry has been replaced: see [actions at a station](../../decisions/station-actions.md).
+
 Found by an independent model's test of e2d836e, on real processes, in 4 of 4 actions. 74edac2 has it too.
 
 - **Symptom:** A retry with a key was open at a cut-off station. `cancel` exited with 0 at another member, and the command was repeated with `--attempts` at another node. That decision ended as `votes_missing`. The link returned, and its automatic retry switched.

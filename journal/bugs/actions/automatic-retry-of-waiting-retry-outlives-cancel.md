@@ -1,5 +1,7 @@
 # The automatic retry of a waiting retry switched after a cancellation
 
+> The mechanism of repeats, retries and cancellations in this entry has been replaced: see [actions at a station](../../decisions/station-actions.md).
+
 Found by an independent model's test of 1041fec, on real processes.
 
 - **Symptom:** `propose --retry-of --attempts 4` waited at a centre, `cancel` exited 0, the retry missed votes, and the command's next attempt switched.

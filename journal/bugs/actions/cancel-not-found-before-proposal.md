@@ -1,5 +1,7 @@
 # A member refused a cancellation as not_found, and then switched
 
+> The mechanism of repeats, retries and cancellations in this entry has been replaced: see [actions at a station](../../decisions/station-actions.md).
+
 Found by an independent model's test of f96d07f. In a burst with no fault, its invitation was still queued at a relay.
 
 **Cause.** The member took a missing record for a decision that did not exist.

@@ -1,5 +1,7 @@
 # A cancellation released a waiting retry
 
+> The mechanism of repeats, retries and cancellations in this entry has been replaced: see [actions at a station](../../decisions/station-actions.md).
+
 Found by an independent model's test of the first fixes for retries and cancellations, on real processes.
 
 - **Symptom:** Of two open retries with disjoint groups, one was cancelled with exit code 0, and the other then switched. No fault was needed.

@@ -1,5 +1,7 @@
 # A quorum for a cancellation counted members that had not saved it
 
+> The mechanism of repeats, retries and cancellations in this entry has been replaced: see [actions at a station](../../decisions/station-actions.md).
+
 Found by reading the code, and for members without a record by an independent model's test of ea77f21.
 
 - **Symptom:** `cancel` exited 0, and a hidden or automatic retry later passed its check at a member that the cancellation had counted.

@@ -1,5 +1,7 @@
 # A cancellation was confirmed although one of three members had saved it
 
+> The mechanism of repeats, retries and cancellations in this entry has been replaced: see [actions at a station](../../decisions/station-actions.md).
+
 Found by an independent model's test of 1041fec, on real processes.
 
 - **Symptom:** Two members had missed the attempt. `cancel` exited 0 with every link up, the third member stopped, and an automatic retry without it switched.

@@ -1,5 +1,7 @@
 # A member with a short outage never learned of a cancellation
 
+> The mechanism of repeats, retries and cancellations in this entry has been replaced: see [actions at a station](../../decisions/station-actions.md).
+
 Found by an independent model's test of f96d07f. It stayed `pending` until the deadline, and never saw the note.
 
 **Cause.** A relay frees a vetoed decision after 2 s, and drops what it owes to an unreachable member.

@@ -1,5 +1,7 @@
 # A member confirmed a cancellation after its own switch
 
+> The mechanism of repeats, retries and cancellations in this entry has been replaced: see [actions at a station](../../decisions/station-actions.md).
+
 Found by `TestRandomOperatorsAndFaults/partitions`, seed 1267.
 
 - **Symptom:** One key had a first attempt on each side of a partition. A member switched in a larger retry of the other side's, and then confirmed the cancellation of its own.

@@ -1,5 +1,7 @@
 # A cancelled order switched when its key was repeated at the other centre
 
+> The mechanism of repeats, retries and cancellations in this entry has been replaced: see [actions at a station](../../decisions/station-actions.md).
+
 Found by an independent model's test of f96d07f. The member with the lowest ID was down during the order. After its return, the other centre asked it to open the same key.
 
 **Cause.** A centre knew only the keys that it had used, and asked one member. Members voted yes in a second decision of a key whenever the first was NO-GO.

@@ -1,5 +1,7 @@
 # A centre could not cancel while the first four members were silent
 
+> The mechanism of repeats, retries and cancellations in this entry has been replaced: see [actions at a station](../../decisions/station-actions.md).
+
 Found by an independent model's test of f96d07f. One dark tower let the order switch. With a nearly full disk, a cut-off initiator was enough.
 
 **Cause.** A call went to at most four members. A throttled centre has no report of the decision, so it knew only the initiator, from the ID.

@@ -1,5 +1,7 @@
 # A centre could not confirm the cancellation of a failed attempt's retry
 
+> The mechanism of repeats, retries and cancellations in this entry has been replaced: see [actions at a station](../../decisions/station-actions.md).
+
 Found by an independent model's test of the fixes for waiting retries, on real processes.
 
 - **Symptom:** Both members of a pair reported `failed`, and a retry replaced the one with the lower ID. With every node up, `cancel` at a centre ended the retry and exited with 8 at every try.

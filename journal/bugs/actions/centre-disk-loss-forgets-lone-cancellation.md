@@ -1,5 +1,7 @@
 # A centre's disk loss undid its lone cancellation
 
+> The mechanism of repeats, retries and cancellations in this entry has been replaced: see [actions at a station](../../decisions/station-actions.md).
+
 Found by an independent model's test of 1041fec, on real processes.
 
 - **Symptom:** The centre cancelled through one member in a dark tower, and restarted with an empty disk. An automatic retry without that member switched.

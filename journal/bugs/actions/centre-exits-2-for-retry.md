@@ -1,5 +1,7 @@
 # A centre refused the retry of a switched action as invalid
 
+> The mechanism of repeats, retries and cancellations in this entry has been replaced: see [actions at a station](../../decisions/station-actions.md).
+
 Found by an independent model's test of the first fixes for retries and cancellations, on real processes.
 
 - **Symptom:** A retry with an unknown member name exited 2.

@@ -1,5 +1,7 @@
 # An automatic retry with another action text or group switched after a cancellation
 
+> The mechanism of repeats, retries and cancellations in this entry has been replaced: see [actions at a station](../../decisions/station-actions.md).
+
 Found by an independent model's test of a603d34, on real processes, in 4 of 4 actions. 74edac2 had it too.
 
 - **Symptom:** A retry with a key was open at a cut-off station. `cancel` exited with 0 at another member, where a repeat of the request then ended as `votes_missing`. The link returned, and an automatic retry of the repeat with another action text or an added member switched. `--attempts` changes neither.

@@ -1,5 +1,7 @@
 # A retry with another group or text switched twice, or after a cancellation
 
+> The mechanism of repeats, retries and cancellations in this entry has been replaced: see [actions at a station](../../decisions/station-actions.md).
+
 Found by an independent model's test of dbb088a, on real processes.
 
 - **Symptom:** One key had a first attempt on each side of a cut. One side switched in a retry, or cancelled. The other side's retry, with an added member or another text, switched after the link returned.

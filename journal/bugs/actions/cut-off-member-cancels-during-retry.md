@@ -1,5 +1,7 @@
 # A cut-off member confirmed a cancellation while a retry without it switched
 
+> The mechanism of repeats, retries and cancellations in this entry has been replaced: see [actions at a station](../../decisions/station-actions.md).
+
 Found by an independent model's test of the first fixes for retries and cancellations.
 
 **Symptom.** `cancel` exited 0 at a member that still held the attempt as open. The others had ended it, and their retry without that member switched.

@@ -1,5 +1,7 @@
 # A centre's delayed cancellation ended a later retry
 
+> The mechanism of repeats, retries and cancellations in this entry has been replaced: see [actions at a station](../../decisions/station-actions.md).
+
 Found by an independent model's test of ea77f21, on real processes.
 
 - **Symptom:** A member returned 20 s after `cancel`, and the retry that had been requested 5 s earlier ended as `cancelled`.

@@ -1,5 +1,7 @@
 # Exit code 3 while an open retry went on to switch
 
+> The mechanism of repeats, retries and cancellations in this entry has been replaced: see [actions at a station](../../decisions/station-actions.md).
+
 Found by an independent model's test of dbb088a, on real processes. Another found the retry of an added member, and the read at an observing centre, in the first fix.
 
 - **Symptom:** A cut-off station had opened a retry. A centre and a member answered that no attempt may switch, and the retry switched after the link returned.

@@ -1,5 +1,7 @@
 # Exit code 3 while the retry of an added member went on to switch
 
+> The mechanism of repeats, retries and cancellations in this entry has been replaced: see [actions at a station](../../decisions/station-actions.md).
+
 Found by an independent model's test of 3cbff53, on real processes.
 
 - **Symptom:** A member was cut off during a second attempt, which added a station. That station opened a third attempt, and was cut off as it did. `get` of the first attempt at the returned member exited with 3, and the third attempt then switched. The requests had no keys. With a key, the second attempt opens only once that member has answered.

@@ -1,5 +1,7 @@
 # Exit code 3 while the members of a failed retry were silent
 
+> The mechanism of repeats, retries and cancellations in this entry has been replaced: see [actions at a station](../../decisions/station-actions.md).
+
 Found by an independent model's test of 74edac2, on real processes, in 3 of 3 runs. An earlier reading of the code had suspected it.
 
 - **Symptom:** A second attempt within one tower took `execute` and failed. A third, with the first group, was vetoed. Once that tower was cut off, `get` at a left-out member changed from exit code 13 to 3.

@@ -1,5 +1,7 @@
 # Exit code 3 while the retry of a station that nobody had named went on to switch
 
+> The mechanism of repeats, retries and cancellations in this entry has been replaced: see [actions at a station](../../decisions/station-actions.md).
+
 Found by a model's search for twins of [the unknown added member](denial-misses-retry-of-unknown-added-member.md), on the virtual clock.
 
 - **Symptom:** A station opened a retry and was cut off, a read denied the action, and the retry switched. That station had been added by a `refused` retry, or by one of which the asked centre had no report yet.

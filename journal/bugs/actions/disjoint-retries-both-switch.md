@@ -1,5 +1,7 @@
 # Two retries with disjoint groups both switched
 
+> The mechanism of repeats, retries and cancellations in this entry has been replaced: see [actions at a station](../../decisions/station-actions.md).
+
 **Found by.** An independent model's test of f96d07f.
 
 **Symptom.** It happened in 62 of 209 such pairs under load.

@@ -1,5 +1,7 @@
 # Exit codes said that nothing had switched for a step that had
 
+> The mechanism of repeats, retries and cancellations in this entry has been replaced: see [actions at a station](../../decisions/station-actions.md).
+
 Found by an independent model's test of f96d07f.
 
 | Trigger | Cause | Fix | Test |

@@ -1,5 +1,7 @@
 # A hidden first decision switched after its repeat was cancelled or vetoed
 
+> The mechanism of repeats, retries and cancellations in this entry has been replaced: see [actions at a station](../../decisions/station-actions.md).
+
 Found by an independent model's test of f96d07f. The initiator was cut off just after it opened. The repeat after exit code 12 opened a second decision,
 which ended with exit code 3. The first then reached the members and switched.
 

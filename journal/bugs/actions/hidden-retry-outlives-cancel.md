@@ -1,5 +1,7 @@
 # A retry that an outage had hidden switched after a cancellation
 
+> The mechanism of repeats, retries and cancellations in this entry has been replaced: see [actions at a station](../../decisions/station-actions.md).
+
 Found in a search for other paths of the quorum bugs, on the virtual clock.
 
 - **Symptom:** The initiator of a retry with a changed group lost its link just after opening it. The other members confirmed a cancellation, the link returned, and the retry switched.

@@ -1,5 +1,7 @@
 # The key of a decision in a dropped block is `unavailable`
 
+> The mechanism of repeats, retries and cancellations in this entry has been replaced: see [actions at a station](../../decisions/station-actions.md).
+
 **Found by.** An independent model's test of 74edac2, on real processes.
 
 **Symptom.** The rerun of such a step exits with 8 at that station, although the other member holds the decision. If the record was of 0.1.0, new keys with its action text and group are refused too.

@@ -1,5 +1,7 @@
 # A key from a234a0f switched again at another member
 
+> The mechanism of repeats, retries and cancellations in this entry has been replaced: see [actions at a station](../../decisions/station-actions.md).
+
 **Found by.** An independent model's test of the upgrade, once.
 
 **Symptom.** An order switched under a234a0f. After the upgrade the same request and key, sent to another member, switched it again: 4 of 4 orders on real processes.

@@ -1,5 +1,7 @@
 # A key switched again after a member had been removed and added again
 
+> The mechanism of repeats, retries and cancellations in this entry has been replaced: see [actions at a station](../../decisions/station-actions.md).
+
 Found by an independent model's test of ea77f21, on real processes.
 
 - **Symptom:** The identical request switched again at a centre, although the centre and two members held the first decision.

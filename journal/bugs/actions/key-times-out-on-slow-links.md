@@ -1,5 +1,7 @@
 # After a disk loss, every key timed out on slow links
 
+> The mechanism of repeats, retries and cancellations in this entry has been replaced: see [actions at a station](../../decisions/station-actions.md).
+
 Seen on real processes under faults, and then traced on the virtual clock.
 
 - **Symptom:** For 24 h each request with a key exited 12, with all members up.

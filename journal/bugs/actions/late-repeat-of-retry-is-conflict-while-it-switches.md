@@ -1,5 +1,7 @@
 # The repeat of a retry was a `conflict` while its first send went on to switch
 
+> The mechanism of repeats, retries and cancellations in this entry has been replaced: see [actions at a station](../../decisions/station-actions.md).
+
 Found by an independent model's test of 22e9232, which caused it, on real processes.
 
 - **Symptom:** A retry at a centre exited with 12, because its initiator was cut off as it opened. The repeat with the same key was a `conflict` that said "request it again", and the first send then switched.

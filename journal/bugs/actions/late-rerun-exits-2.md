@@ -1,5 +1,7 @@
 # A member that had missed a step refused its rerun as invalid
 
+> The mechanism of repeats, retries and cancellations in this entry has been replaced: see [actions at a station](../../decisions/station-actions.md).
+
 Found by an independent model's test of the first fixes for retries and cancellations, on real processes.
 
 - **Symptom:** The rerun exited 2 at a cut-off member, after the retry without it had switched.

@@ -1,5 +1,7 @@
 # A lone cancellation at a retry's added member missed another retry
 
+> The mechanism of repeats, retries and cancellations in this entry has been replaced: see [actions at a station](../../decisions/station-actions.md).
+
 Found by an independent model's test of 1041fec, on real processes.
 
 - **Symptom:** A centre reached only a member that the third attempt had added, and `cancel` exited 0. An earlier retry among other stations switched.

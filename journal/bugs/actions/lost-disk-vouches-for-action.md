@@ -1,5 +1,7 @@
 # A member that had lost its disk vouched for the whole action
 
+> The mechanism of repeats, retries and cancellations in this entry has been replaced: see [actions at a station](../../decisions/station-actions.md).
+
 Found by an independent model's test of ea77f21, on real processes.
 
 - **Symptom:** It confirmed a cancellation while a retry had GO at the others. A centre counted it in a quorum, and `get` exited 3 after a retry had switched. Its own `get` exited 3 while its retry had GO at a replacement.

@@ -1,5 +1,7 @@
 # A pair with one member on ea77f21 switched twice
 
+> The mechanism of repeats, retries and cancellations in this entry has been replaced: see [actions at a station](../../decisions/station-actions.md).
+
 Found by an independent model's test of 1041fec, on real processes.
 
 - **Symptom:** In a partition each member of a pair retried one attempt with a replacement, and both retries switched.

@@ -1,5 +1,7 @@
 # An automatic retry switched although one member still held the cancellation
 
+> The mechanism of repeats, retries and cancellations in this entry has been replaced: see [actions at a station](../../decisions/station-actions.md).
+
 Suspected by an independent model from reading, and reproduced on the virtual clock.
 
 - **Symptom:** A centre cancelled an open retry while a second one was hidden at its cut-off initiator. One member missed the call and got only a notice. The three members that had saved the call lost their disks. The hidden retry ended as NO-GO, and its automatic retry switched.

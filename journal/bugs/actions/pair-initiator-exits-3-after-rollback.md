@@ -1,5 +1,7 @@
 # The rolled-back initiator of a pair denied its own switch
 
+> The mechanism of repeats, retries and cancellations in this entry has been replaced: see [actions at a station](../../decisions/station-actions.md).
+
 Found by an independent model's test of the first fixes for retries and cancellations, on real processes.
 
 - **Symptom:** With the other member down, the rerun of a completed step exited 3.

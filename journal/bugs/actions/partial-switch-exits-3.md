@@ -1,5 +1,7 @@
 # "Nothing has switched" after a partial switch at every member
 
+> The mechanism of repeats, retries and cancellations in this entry has been replaced: see [actions at a station](../../decisions/station-actions.md).
+
 **Found by.** An independent model's test of dbb088a.
 
 **Symptom.** An action closed one of two breakers at each member, or its devices arrived after `operate_timeout`. `may_switch` was false, and a vetoed retry exited with 3.

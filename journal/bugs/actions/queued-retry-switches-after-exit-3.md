@@ -1,5 +1,7 @@
 # A retry that waits in a queue switches after exit code 3
 
+> The mechanism of repeats, retries and cancellations in this entry has been replaced: see [actions at a station](../../decisions/station-actions.md).
+
 **Found by.** An independent model's test of fc181e0 on real processes, in 5 of 5 runs.
 
 **Symptom.** A retry waited behind 1,500 opening requests at one member. Half a second after its request, `get` at the other member exited with 3. The retry then switched.

@@ -1,5 +1,7 @@
 # One half of a group confirmed a cancellation while the other half switched
 
+> The mechanism of repeats, retries and cancellations in this entry has been replaced: see [actions at a station](../../decisions/station-actions.md).
+
 Found by an independent model's test of the first fixes for retries and cancellations, on real processes.
 
 - **Symptom:** In a partition, `cancel` exited 0 and `get` 3 on one side, and a retry on the other side switched.

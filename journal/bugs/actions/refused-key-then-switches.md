@@ -1,5 +1,7 @@
 # A key was refused as busy or infeasible, and its decision then switched
 
+> The mechanism of repeats, retries and cancellations in this entry has been replaced: see [actions at a station](../../decisions/station-actions.md).
+
 Found by an independent model's test of f96d07f. The repeat went to the other centre while the first initiator was silent.
 
 **Cause.** Only the centre that had sent the key knew that a silent member might hold it.

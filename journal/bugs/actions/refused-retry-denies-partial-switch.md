@@ -1,5 +1,7 @@
 # A refused retry exited with 7 after a partial switch
 
+> The mechanism of repeats, retries and cancellations in this entry has been replaced: see [actions at a station](../../decisions/station-actions.md).
+
 Found by an independent model's test of 7882541, on real processes.
 
 - **Symptom:** An attempt had moved one of two breakers and failed at every member. A retry with too short a deadline exited with 7, which says that nothing has switched.

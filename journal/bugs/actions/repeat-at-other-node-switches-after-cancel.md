@@ -1,5 +1,7 @@
 # The repeat of an open retry at another node switched after a cancellation
 
+> The mechanism of repeats, retries and cancellations in this entry has been replaced: see [actions at a station](../../decisions/station-actions.md).
+
 Found by an independent model's test, on real processes, in 3 of 10 actions. 74edac2 has it too.
 
 - **Symptom:** A retry with a key was open at a cut-off station. `cancel` exited with 0 at another member, and the request was repeated at another node before the link returned. The repeat switched. On the virtual clock it did so after exit code 3 too.

@@ -1,5 +1,7 @@
 # A repeat failed with `internal` at a member that had missed the proposal
 
+> The mechanism of repeats, retries and cancellations in this entry has been replaced: see [actions at a station](../../decisions/station-actions.md).
+
 **Found by.** An independent model's check of recorded load on ea77f21: 2 of 375,149 calls.
 
 **Symptom.** The answer was 500, "this station is not a known member of decision", with the ID of the first decision.

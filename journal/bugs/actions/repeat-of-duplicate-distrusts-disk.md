@@ -1,5 +1,7 @@
 # The repeat of a duplicate made a station distrust its intact disk
 
+> The mechanism of repeats, retries and cancellations in this entry has been replaced: see [actions at a station](../../decisions/station-actions.md).
+
 Found by an independent model's test of f96d07f. After a restart the station then skipped an unrelated GO. A later test found a false `missed` for a key that had expired at the initiator only.
 
 **Cause.** A member named the station's own decision, and the station took that for a lost write without looking for the record.

@@ -1,5 +1,7 @@
 # The repeat of a retry that had ended as `refused` switched after a cancellation
 
+> The mechanism of repeats, retries and cancellations in this entry has been replaced: see [actions at a station](../../decisions/station-actions.md).
+
 Found by an independent model's test of 22e9232, on real processes. 74edac2 has it too.
 
 - **Symptom:** A retry opened at a cut-off station, and its response was lost. `cancel` exited with 0 and `get` with 3. The link returned, and the repeat with the same key switched. So it did after `get` alone.

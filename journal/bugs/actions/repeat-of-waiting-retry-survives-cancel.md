@@ -1,5 +1,7 @@
 # The repeat of a retry that had waited at a paused node switched after a cancellation
 
+> The mechanism of repeats, retries and cancellations in this entry has been replaced: see [actions at a station](../../decisions/station-actions.md).
+
 Found by an independent model's test of 48ef215, on real processes. The fix for [a retry at a paused station](retry-at-paused-station-survives-cancel.md) was incomplete.
 
 | Symptom | Cause | Fix |

@@ -1,5 +1,7 @@
 # A rerun switched again although the centres held the step
 
+> The mechanism of repeats, retries and cancellations in this entry has been replaced: see [actions at a station](../../decisions/station-actions.md).
+
 Found by an independent model's test of dbb088a, on real processes.
 
 - **Symptom:** Both members of a pair had their disks replaced. The rerun of a 20-minute-old step at a member switched again.

@@ -1,5 +1,7 @@
 # A retry right after a cancellation timed out with a large clock error
 
+> The mechanism of repeats, retries and cancellations in this entry has been replaced: see [actions at a station](../../decisions/station-actions.md).
+
 Found by an independent model's test of the fixes for waiting retries, on real processes.
 
 - **Symptom:** With `max_clock_error` above 3 s, a retry at a centre within twice that of a cancellation exited with 12, and opened nothing.

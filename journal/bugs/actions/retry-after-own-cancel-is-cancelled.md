@@ -1,5 +1,7 @@
 # A retry right after a centre's own cancellation ended as `cancelled`
 
+> The mechanism of repeats, retries and cancellations in this entry has been replaced: see [actions at a station](../../decisions/station-actions.md).
+
 **Found by.** An independent model's test of 25a93a2. f96d07f passes it.
 
 **Symptom.** With the members' clocks 0.3 s ahead of the centre's, 3 of 3 such retries were NO-GO. Nothing switches, and a later retry works.

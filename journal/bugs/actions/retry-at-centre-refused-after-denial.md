@@ -1,5 +1,7 @@
 # A retry at a centre was refused right after exit code 3
 
+> The mechanism of repeats, retries and cancellations in this entry has been replaced: see [actions at a station](../../decisions/station-actions.md).
+
 Found by an independent model's test of 48ef215, on real processes. Not fixed. The fix for [a queued retry](queued-retry-switches-after-exit-3.md) caused it.
 
 - **Symptom:** `get` exited with 3, and a retry at a centre right afterwards was refused, in 5 of 5 runs: if that centre's clock was 2 s behind, or if its link took 0.1 s and the read was at a member. Nothing switches, and a later request runs.

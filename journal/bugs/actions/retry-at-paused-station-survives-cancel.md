@@ -1,5 +1,7 @@
 # A retry that waited at a paused station switched after a cancellation
 
+> The mechanism of repeats, retries and cancellations in this entry has been replaced: see [actions at a station](../../decisions/station-actions.md).
+
 **Found by.** An independent model's check of the clients' record of a0e9858, on real processes under faults, in 1 of 704 cancellations.
 
 **Symptom.** A retry was sent to a station whose process was stopped. A centre confirmed a cancellation 8 s later, without that station. The station resumed and opened the retry, which switched.

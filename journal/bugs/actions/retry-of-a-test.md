@@ -1,5 +1,7 @@
 # A test denied the switch of its retry
 
+> The mechanism of repeats, retries and cancellations in this entry has been replaced: see [actions at a station](../../decisions/station-actions.md).
+
 Found by an independent model's test of ea77f21, on real processes.
 
 - **Symptom:** `get` of a NO-GO test exited 3 after a real retry of it had switched, and `cancel` of the test exited 0 and left that retry open.

@@ -1,5 +1,7 @@
 # A key switched again after the retry of its refused attempt
 
+> The mechanism of repeats, retries and cancellations in this entry has been replaced: see [actions at a station](../../decisions/station-actions.md).
+
 Found by an independent model's test of dbb088a, on real processes, and by its load with a plain `busy`.
 
 - **Symptom:** A first attempt ended as `refused`, its retry without one member switched, and a repeat of the key switched again.

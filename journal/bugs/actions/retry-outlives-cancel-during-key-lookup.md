@@ -1,5 +1,7 @@
 # A retry that waited for the lookup of its key survived a cancellation
 
+> The mechanism of repeats, retries and cancellations in this entry has been replaced: see [actions at a station](../../decisions/station-actions.md).
+
 Found by an independent model's test of the fixes for waiting retries, on real processes.
 
 - **Symptom:** At a station with a replaced disk and a clock 0.4 s ahead, a retry waited 0.5 s for the members' answers about its key. A cancellation succeeded during that wait, and the retry switched.

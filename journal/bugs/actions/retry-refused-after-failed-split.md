@@ -1,5 +1,7 @@
 # A member without GO refused a permitted retry after a split
 
+> The mechanism of repeats, retries and cancellations in this entry has been replaced: see [actions at a station](../../decisions/station-actions.md).
+
 **Found by.** An independent model's test of f96d07f.
 
 **Symptom.** Every member with GO had reported `failed`, and only those members opened the retry.

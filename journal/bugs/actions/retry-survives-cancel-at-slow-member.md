@@ -1,5 +1,7 @@
 # A retry switched after a cancellation at a member with a slow clock
 
+> The mechanism of repeats, retries and cancellations in this entry has been replaced: see [actions at a station](../../decisions/station-actions.md).
+
 **Found by.** An independent model's test of 3cbff53, on real processes. aa7ef98 caused it.
 
 **Symptom.** One member of a pair was 4 s behind, and knew it. The other opened a retry without it, and was cut off. `cancel` exited with 0 at a centre with a correct clock, and the retry switched once the link returned.

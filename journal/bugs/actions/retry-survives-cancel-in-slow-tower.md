@@ -1,5 +1,7 @@
 # A retry switched after a cancellation in a tower with slow clocks
 
+> The mechanism of repeats, retries and cancellations in this entry has been replaced: see [actions at a station](../../decisions/station-actions.md).
+
 **Found by.** An independent model's test of 74edac2, on real processes, in 2 of 2 runs at a member and 2 of 2 at a centre.
 
 **Symptom.** All clocks of one tower were 4 s behind. A station of another tower opened a retry, and was cut off. `cancel` exited with 0, the clocks were corrected, the link returned, and the retry switched.

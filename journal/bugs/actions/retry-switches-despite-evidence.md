@@ -1,5 +1,7 @@
 # A retry switched despite a conflicting `switched` or a resolution
 
+> The mechanism of repeats, retries and cancellations in this entry has been replaced: see [actions at a station](../../decisions/station-actions.md).
+
 **Found by.** An independent model's test of f96d07f.
 
 **Symptom.** Equipment switched twice. The retry left out the member with the report, named a later attempt, was repeated after a timeout, was past `commit_at`, or opened while the report waited for its sync. A centre also ignored its own undelivered resolution.

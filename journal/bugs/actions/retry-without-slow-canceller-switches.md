@@ -1,5 +1,7 @@
 # A retry without the canceller switched if that member's tower was slow
 
+> The mechanism of repeats, retries and cancellations in this entry has been replaced: see [actions at a station](../../decisions/station-actions.md).
+
 A reading of the [slow tower's fix](retry-survives-cancel-in-slow-tower.md) suggested it, and an independent model's test showed it on real processes. 74edac2 has it too.
 
 - **Symptom:** All clocks of one tower were 20 s behind. A station of another tower opened a retry that left out the slow member, and was cut off. `cancel` exited with 0 at the slow member, which then stopped. The clocks were corrected, the link returned, and the retry switched. With right clocks it ended as `cancelled`.

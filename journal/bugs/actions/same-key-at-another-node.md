@@ -1,5 +1,7 @@
 # One request with one key switched again at another member, and at a centre
 
+> The mechanism of repeats, retries and cancellations in this entry has been replaced: see [actions at a station](../../decisions/station-actions.md).
+
 Found by an independent model's test of f96d07f. No fault was needed. A later test found that two keys with equal 47-bit digests counted as one.
 
 **Cause.** A key's tag included its station, and only tags were compared.

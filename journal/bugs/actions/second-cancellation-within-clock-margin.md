@@ -1,5 +1,7 @@
 # A second cancellation within the clock margin missed a retry
 
+> The mechanism of repeats, retries and cancellations in this entry has been replaced: see [actions at a station](../../decisions/station-actions.md).
+
 Found by an independent model's reading of the code, and shown on the virtual clock.
 
 - **Symptom:** A station whose clock is 0.4 s ahead confirmed a cancellation, and took a retry 0.2 s later. After another 0.2 s a second cancellation succeeded at another member. The retry switched.

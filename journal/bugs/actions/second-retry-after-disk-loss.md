@@ -1,5 +1,7 @@
 # A second retry switched after the shared member lost its disk
 
+> The mechanism of repeats, retries and cancellations in this entry has been replaced: see [actions at a station](../../decisions/station-actions.md).
+
 **Found by.** An independent model's test of f96d07f.
 
 **Symptom.** Another member and a centre held the first retry as completed.

@@ -1,5 +1,7 @@
 # A member that had missed a decision confirmed its cancellation
 
+> The mechanism of repeats, retries and cancellations in this entry has been replaced: see [actions at a station](../../decisions/station-actions.md).
+
 Found by an independent model's test of the first fixes for retries and cancellations, on real processes.
 
 - **Symptom:** `cancel` exited 0 with all links up, and the retry without that member switched.

@@ -1,5 +1,7 @@
 # A waiting retry survived a cancellation when the clocks differed
 
+> The mechanism of repeats, retries and cancellations in this entry has been replaced: see [actions at a station](../../decisions/station-actions.md).
+
 Found by an independent model's test of 1041fec, on real processes.
 
 - **Symptom:** A retry waited 2 s at a centre whose clock was 0.4 s ahead. A cancellation succeeded 0.1 s after the request, and the retry switched.

@@ -1,5 +1,7 @@
 # A retry that was requested before a cancellation switched after it
 
+> The mechanism of repeats, retries and cancellations in this entry has been replaced: see [actions at a station](../../decisions/station-actions.md).
+
 Found by an independent model's test of ea77f21, on real processes.
 
 - **Symptom:** `cancel` exited 0 while the retry's opening call waited out a 2 s outage, or just after its opening by a clock that was 0.35 s ahead.

@@ -1,5 +1,7 @@
 # A centre's wrong clock misdated its cancellation
 
+> The mechanism of repeats, retries and cancellations in this entry has been replaced: see [actions at a station](../../decisions/station-actions.md).
+
 Found by an independent model's test of 36af473, which caused all three, on real processes. Nothing checks a centre's clock.
 
 | Symptom | Cause | Fix | Test in `internal/centre` |
