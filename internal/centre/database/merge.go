@@ -26,7 +26,8 @@ var (
 	// A reason that is not listed names a member's own cause, and outranks these.
 	reasonOrder = []decision.Reason{
 		decision.ReasonNone, decision.ReasonDiskLost, decision.ReasonRecovered, decision.ReasonThresholdReached, decision.ReasonRestarted,
-		decision.ReasonBelowThreshold, decision.ReasonVotesMissing, decision.ReasonUnreachable, decision.ReasonNoLocalVote, decision.ReasonVetoed,
+		// A member with ReasonBelowThreshold knows that no vote was missing.
+		decision.ReasonVotesMissing, decision.ReasonBelowThreshold, decision.ReasonUnreachable, decision.ReasonNoLocalVote, decision.ReasonVetoed,
 	}
 )
 
@@ -124,30 +125,4 @@ func inferLateExecution(state, reported *decision.MemberState) bool {
 func compareResults(a, b *decision.MemberState) int {
 	// The conversion turns the zero time into the highest value.
 	return cmp.Or(cmp.Compare(uint64(a.ResultAt.UnixMilli()), uint64(b.ResultAt.UnixMilli())), compareInOrder(resultOrder, b.Result, a.Result))
-}
-
-func (s *Summary) mergeCause(entry *feed.Entry) {
-	// A member that was down after a drain has not voted, so it explains no more than one that restarted.
-	getRankedReason := func(reason decision.Reason, heldUpBy protocol.MemberSet) decision.Reason {
-		if reason == decision.ReasonDraining && heldUpBy == 0 {
-			return decision.ReasonRestarted
-		}
-		return reason
-	}
-	rankedOrder := compareReasons(getRankedReason(s.Reason, s.HeldUpBy), getRankedReason(entry.Own.Reason, entry.HeldUpBy))
-	switch order := cmp.Or(rankedOrder, compareReasons(s.Reason, entry.Own.Reason)); {
-	case order < 0:
-		s.Reason, s.HeldUpBy, s.Note = entry.Own.Reason, entry.HeldUpBy, entry.Note
-	case order > 0:
-	case s.Reason == decision.ReasonCancelled && (s.CancelledBy == "") != (entry.CancelledBy == ""):
-		// A draining station cancels too, and has no caller.
-		if s.HeldUpBy |= entry.HeldUpBy; entry.CancelledBy != "" {
-			s.Note = entry.Note
-		}
-	case s.Reason != decision.ReasonVotesMissing && s.Reason != decision.ReasonBelowThreshold:
-		s.HeldUpBy, s.Note = s.HeldUpBy|entry.HeldUpBy, max(s.Note, entry.Note)
-	case s.HeldUpBy == 0 || entry.HeldUpBy != 0 && cmp.Or(entry.HeldUpBy.Count()-s.HeldUpBy.Count(), cmp.Compare(entry.HeldUpBy, s.HeldUpBy)) < 0:
-		// A member also lists those that it had merely not heard of yet, so the shortest list is the best.
-		s.HeldUpBy = entry.HeldUpBy
-	}
 }

@@ -1,6 +1,7 @@
 package database
 
 import (
+	"slices"
 	"time"
 
 	"github.com/pelham-grid/gonogo/internal/base/codec"
@@ -21,6 +22,7 @@ type Summary struct {
 	// Reason is the most specific one that a member gave. HeldUpBy and Note belong to it.
 	Reason decision.Reason
 	feed.GroupState
+	witnesses witnesses
 	// ChangedAt is when the centre last stored a change.
 	ChangedAt time.Time
 	// IsOverdue means that the centre's own timer has expired, and that missing reports are an alarm.
@@ -34,6 +36,16 @@ type Summary struct {
 func (s *Summary) selectMembers(matches func(*decision.MemberState) bool) (set protocol.MemberSet) {
 	for index := range s.States {
 		if matches(&s.States[index]) {
+			set |= protocol.OnlyMember(index)
+		}
+	}
+	return set
+}
+
+// selectStations returns the indexes of those of stations that s lists.
+func (s *Summary) selectStations(stations ...fleet.StationID) (set protocol.MemberSet) {
+	for index, station := range s.Stations {
+		if slices.Contains(stations, station) {
 			set |= protocol.OnlyMember(index)
 		}
 	}
@@ -86,4 +98,7 @@ func (s *Summary) codeFields(c *codec.Coder) {
 	}
 	c.Flags(&s.IsOverdue)
 	codec.Slice(c, &s.Alarms, maxAlarms, func(alarm *Alarm) { alarm.codeFields(c) })
+	if !s.witnesses.firstAt.IsZero() || c.HasInput() {
+		s.witnesses.codeFields(c)
+	}
 }

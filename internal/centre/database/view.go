@@ -86,8 +86,9 @@ func (s *Summary) BuildGroupView(now time.Time) decision.View {
 	if view.Status == decision.StatusGo && !s.Spec.Test {
 		s.describeExecution(now, positions, &view)
 	}
-	if view.Status == decision.StatusGo && view.Group == protocol.GroupAllGo {
-		view.Reason, view.HeldUpBy = decision.ReasonThresholdReached, nil
+	if view.Status == decision.StatusGo {
+		// The reason belongs to the outcome. Where a group is not unanimous, each member's state has its own.
+		view.Reason, view.Note, view.HeldUpBy = decision.ReasonThresholdReached, "", nil
 	}
 	return view
 }
@@ -114,19 +115,6 @@ func (s *Summary) inferUnprovenStatus(now time.Time) decision.Status {
 	default:
 		return decision.StatusPending
 	}
-}
-
-// explainOutcome adds what only the members' reports together show: who restarted or was draining,
-// where the others saw no more than a member that did not answer.
-func (s *Summary) explainOutcome() (decision.Reason, protocol.MemberSet) {
-	isTimeout := slices.Contains([]decision.Reason{decision.ReasonBelowThreshold, decision.ReasonVotesMissing, decision.ReasonUnreachable}, s.Reason)
-	for _, reason := range []decision.Reason{decision.ReasonDraining, decision.ReasonRestarted} {
-		members := s.selectMembers(func(state *decision.MemberState) bool { return state.Reason == reason })
-		if s.Reason == reason && s.HeldUpBy == 0 || isTimeout && members != 0 && members.Covers(s.HeldUpBy) {
-			return reason, members
-		}
-	}
-	return s.Reason, s.HeldUpBy
 }
 
 func (s *Summary) describeExecution(now time.Time, positions decision.Positions, view *decision.View) {

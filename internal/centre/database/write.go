@@ -161,6 +161,7 @@ func (t *Transaction) AddEntry(station fleet.StationID, entry *feed.Entry) {
 	isPruned := createdAt.Before(selectLatestTime(d.header.prunedBefore, d.header.format2PrunedBefore)) && d.IsExpired(t.now, createdAt)
 	if !entry.IsReplay || !isPruned || len(summary.Stations) > 0 {
 		summary.mergeEntry(station, entry)
+		summary.witnesses.observeEntry(t.now, station, entry)
 	}
 	if entry.IsReplay && t.predatesDatabase(entry.ID) {
 		t.StartRefill(station)

@@ -1,0 +1,52 @@
+package centre_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/pelham-grid/gonogo/client"
+	"github.com/pelham-grid/gonogo/internal/domain/decision"
+	"github.com/pelham-grid/gonogo/internal/domain/fleet"
+	"github.com/pelham-grid/gonogo/internal/domain/protocol"
+)
+
+func TestHeldUpByNamesTheMembersThatWereCutOff(t *testing.T) {
+	t.Parallel()
+	// Station 1 is the initiator and the relay.
+	for _, cutOff := range [][]fleet.StationID{{1}, {1, 2}, {4}, {2, 3, 4, 5}} {
+		for _, cutAfterCommit := range []time.Duration{-time.Minute, -time.Second, 50 * time.Millisecond} {
+			t.Run(fmt.Sprint(cutOff, cutAfterCommit), func(t *testing.T) {
+				runVirtualFleet(t, 5, func(f *virtualFleet) {
+					order := buildOrder(f.stations...)
+					order.Rounds, order.VoteTime, order.CancelTime = 50, time.Second, new(3*time.Second)
+					id := f.openDecision(f.stations[0], order)
+					commitAt := id.CreatedAt().Add(f.getView(f.stations[0], id).Spec.CommitAt)
+					f.runFor(time.Until(commitAt.Add(cutAfterCommit)))
+					for _, station := range cutOff {
+						f.stations[station-1].cutLink(40 * time.Second)
+					}
+					f.runFor(90 * time.Second)
+					view := f.getView(f.centres[0], id)
+					require.Equal(t, decision.StatusNoGo, view.Status)
+					require.Equal(t, cutOff, view.HeldUpBy, view.Reason)
+				})
+			})
+		}
+	}
+}
+
+func TestReasonOfASplitBelongsToItsOutcome(t *testing.T) {
+	t.Parallel()
+	s := startScriptedFleet(t)
+	record := s.newIncident("")
+	s.saveRecord(record, 3)
+	record.Outcome, record.Reason, record.HeldUpBy = protocol.OutcomeNoGo, decision.ReasonBelowThreshold, 0b001
+	s.saveRecord(record, 1, 2)
+	d, err := s.client.Get(t.Context(), record.Spec.ID.String(), 0)
+	require.NoError(t, err)
+	require.Equal(t, []any{client.OutcomeGo, client.GroupSplit, client.Reason(decision.ReasonThresholdReached), client.Reason(decision.ReasonBelowThreshold)},
+		[]any{d.Outcome, d.Group, d.Reason, d.MemberStates[2].Reason})
+}

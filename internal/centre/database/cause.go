@@ -1,0 +1,109 @@
+package database
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/pelham-grid/gonogo/internal/base/codec"
+	"github.com/pelham-grid/gonogo/internal/domain/decision"
+	"github.com/pelham-grid/gonogo/internal/domain/fleet"
+	"github.com/pelham-grid/gonogo/internal/domain/protocol"
+	"github.com/pelham-grid/gonogo/internal/station/feed"
+)
+
+// witnessWindow covers the spread of the reports that members in contact send when they close together.
+const witnessWindow = 3 * time.Second
+
+// witnesses are the first members to report a timeout. Each side of a cut names the other, and only the time
+// of their reports shows which side still had a link.
+type witnesses struct {
+	firstAt time.Time
+	// stations is immutable.
+	stations []fleet.StationID
+	heldUpBy protocol.MemberSet
+}
+
+func (w *witnesses) codeFields(c *codec.Coder) {
+	c.Time(&w.firstAt)
+	codec.Slice(c, &w.stations, protocol.MaxMembers, func(station *fleet.StationID) { codec.Unsigned(c, station, uint64(fleet.MaxStationID)) })
+	codec.Unsigned(c, &w.heldUpBy, math.MaxUint64)
+}
+
+func (w *witnesses) observeEntry(now time.Time, station fleet.StationID, entry *feed.Entry) {
+	isInWindow := w.firstAt.IsZero() || now.Sub(w.firstAt).Abs() <= witnessWindow
+	if isInWindow && isTimeout(entry.Own.Reason) && !entry.IsReplay && !slices.Contains(w.stations, station) && len(w.stations) < protocol.MaxMembers {
+		*w = witnesses{cmp.Or(w.firstAt, now), append(slices.Clip(w.stations), station), selectShorterList(w.heldUpBy, entry.HeldUpBy)}
+	}
+}
+
+// isTimeout reports whether a member with reason knows only that others did not answer.
+func isTimeout(reason decision.Reason) bool {
+	return reason == decision.ReasonBelowThreshold || reason == decision.ReasonVotesMissing || reason == decision.ReasonUnreachable
+}
+
+// selectShorterList ignores an empty list. A member also lists those that it had merely not heard of yet, so the shortest is the best.
+func selectShorterList(a, b protocol.MemberSet) protocol.MemberSet {
+	if a == 0 || b != 0 && cmp.Or(b.Count()-a.Count(), cmp.Compare(b, a)) < 0 {
+		return b
+	}
+	return a
+}
+
+func (s *Summary) mergeCause(entry *feed.Entry) {
+	if isTimeout(s.Reason) && isTimeout(entry.Own.Reason) {
+		s.Reason, s.HeldUpBy, s.Note = selectLater(reasonOrder, s.Reason, entry.Own.Reason), selectShorterList(s.HeldUpBy, entry.HeldUpBy), max(s.Note, entry.Note)
+		return
+	}
+	// A member that was down after a drain has not voted, so it explains no more than one that restarted.
+	getRankedReason := func(reason decision.Reason, heldUpBy protocol.MemberSet) decision.Reason {
+		if reason == decision.ReasonDraining && heldUpBy == 0 {
+			return decision.ReasonRestarted
+		}
+		return reason
+	}
+	rankedOrder := compareReasons(getRankedReason(s.Reason, s.HeldUpBy), getRankedReason(entry.Own.Reason, entry.HeldUpBy))
+	switch order := cmp.Or(rankedOrder, compareReasons(s.Reason, entry.Own.Reason)); {
+	case order < 0:
+		s.Reason, s.HeldUpBy, s.Note = entry.Own.Reason, entry.HeldUpBy, entry.Note
+	case order > 0:
+	case s.Reason == decision.ReasonCancelled && (s.CancelledBy == "") != (entry.CancelledBy == ""):
+		// A draining station cancels too, and has no caller.
+		if s.HeldUpBy |= entry.HeldUpBy; entry.CancelledBy != "" {
+			s.Note = entry.Note
+		}
+	default:
+		s.HeldUpBy, s.Note = s.HeldUpBy|entry.HeldUpBy, max(s.Note, entry.Note)
+	}
+}
+
+// explainOutcome adds what only the members' reports together show: who was cut off, restarted or was draining,
+// where the others saw no more than a member that did not answer. It requires a spec.
+func (s *Summary) explainOutcome() (decision.Reason, protocol.MemberSet) {
+	heldUpBy := s.HeldUpBy
+	if isTimeout(s.Reason) {
+		heldUpBy = s.findCutOffMembers()
+	}
+	for _, reason := range []decision.Reason{decision.ReasonDraining, decision.ReasonRestarted} {
+		members := s.selectMembers(func(state *decision.MemberState) bool { return state.Reason == reason })
+		if s.Reason == reason && heldUpBy == 0 || isTimeout(s.Reason) && members != 0 && members.Covers(heldUpBy) {
+			return reason, members
+		}
+	}
+	return s.Reason, heldUpBy
+}
+
+// findCutOffMembers prefers the witnesses' account of a timeout, unless their reports were late too, as after an outage of the centre.
+func (s *Summary) findCutOffMembers() protocol.MemberSet {
+	w := &s.witnesses
+	if w.firstAt.After(s.Spec.ExecuteAt().Add(feed.HeartbeatInterval)) {
+		return s.HeldUpBy
+	}
+	inContact, initiator := s.selectStations(w.stations...), s.selectStations(s.ID.Initiator())
+	if w.heldUpBy == 0 && inContact&initiator == 0 && s.HeldUpBy&inContact != 0 {
+		// The witnesses heard nothing from the route, and the initiator, which reports at once if it can, names some of them.
+		return initiator | s.HeldUpBy&^inContact
+	}
+	return cmp.Or(w.heldUpBy, s.HeldUpBy)
+}

@@ -1,0 +1,21 @@
+# A centre named the wrong members, and a reason that contradicted the outcome
+
+**`held_up_by` after a dark tower.** Five stations on the virtual clock, with the initiator as their relay, were cut in 5 ways at 4 times. With the initiator cut off,
+it named the four others, and they named nobody, since the route had said nothing. With one other member cut off before the votes were gathered, its `votes_missing` outranked
+the others' `below_threshold`, and erased their list.
+
+The accounts alone cannot settle the first case: an initiator whose four members all go dark gives the same five.
+
+| Option | Result |
+|---|---|
+| Take the shortest list of all timeouts | Kept, and fixes the second case. The first has only one list |
+| Blame the smaller side of the cut | Wrong whenever the larger side is dark |
+| A member records whether it heard any peer before it closed | Not built: an idle link has a keepalive every 8 to 25 s, so a healthy member hears nothing either |
+| Prefer the members whose reports arrive first | Chosen. They had a link when the others had none |
+
+The centre keeps the members that reported a timeout within 3 s of the first, and their shortest list. If they name nobody, and a later initiator names some of them, it names the initiator and
+the rest of its list. The evidence is ignored if the first report itself came late.
+
+**What remains.** A centre that was down at the time, or is refilled, has only the accounts. So does one whose dark initiator never got its proposal out. A station's own `held_up_by` is its own view.
+
+**A split** read `outcome go, reason below_threshold`, because the outcome came from any GO and the reason from the most specific account. A GO now always has `threshold_reached`, and each member's state has its own reason.
