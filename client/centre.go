@@ -88,6 +88,7 @@ type AlarmHistoryRequest struct {
 type AlarmPage struct {
 	Alarms        []Alarm `json:"alarms"`
 	NextPageToken string  `json:"next_page_token,omitempty" doc:"Absent on the last page. With filters, an earlier page can be short or empty."`
+	Incomplete    string  `json:"incomplete,omitempty" doc:"Why alarms may be missing, as while the stations refill the centre."`
 }
 
 // AcknowledgeRequest names the alarms that an operator has seen.

@@ -35,7 +35,7 @@ type AlarmCounts struct {
 	Uncertain   int `json:"uncertain" doc:"Groups that have not compared their outcomes long after the deadline."`
 
 	TimeUnverified int `json:"time_unverified"`
-	Conflicting    int `json:"conflicting,omitempty" doc:"At a control centre: its open conflicting_result and conflicting_resolution alarms."`
+	Conflicting    int `json:"conflicting,omitempty" doc:"Open conflicting_result alarms and, at a control centre, conflicting_resolution."`
 }
 
 // Status is a snapshot of a station.

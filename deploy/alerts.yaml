@@ -35,7 +35,7 @@ groups:
         annotations:
           summary: A deadline passed with the outcome not on disk, so this station did not execute.
       - alert: GonogoConflictingResult
-        expr: increase(gonogo_conflicting_results_total[1d]) > 0
+        expr: last_over_time(gonogo_open_alarms{alarm="conflicting_result"}[1d]) > 0
         labels: {severity: critical}
         annotations:
           summary: A controller's result contradicts the saved result or outcome. The station's log names the decision.
@@ -120,10 +120,10 @@ groups:
   - name: gonogo-centre
     rules:
       - alert: GonogoConflictingPosition
-        expr: gonogo_centre_decisions_with_alarm{alarm=~"conflicting_result|conflicting_resolution"} > 0
+        expr: last_over_time(gonogo_open_alarms{alarm="conflicting_resolution"}[1d]) > 0
         labels: {severity: critical}
         annotations:
-          summary: Results or resolutions disagree on the position of a member's equipment. "gonogo alarms" names it.
+          summary: A resolution and another one, or a later report, disagree on the position of a member's equipment. "gonogo alarms" names it.
       - alert: GonogoStationSilent
         expr: gonogo_centre_station_alarm{alarm="silent"} == 1
         labels: {severity: critical}

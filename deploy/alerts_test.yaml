@@ -11,6 +11,8 @@ tests:
       - {series: 'gonogo_open_alarms{alarm="time_unverified"}', values: 0 1x180 stale _x30 0x10}
       - {series: 'gonogo_open_alarms{alarm="split"}', values: 0 1x180 stale _x30 0x10}
       - {series: 'gonogo_open_alarms{alarm="unsaved"}', values: 0 1x180 stale _x30 0x10}
+      - {series: 'gonogo_open_alarms{alarm="conflicting_result"}', values: 0 1x180 stale _x30 0x10}
+      - {series: 'gonogo_open_alarms{alarm="conflicting_resolution"}', values: 0 1x180 stale _x30 0x10}
     promql_expr_test:
       - {eval_time: 0m, expr: ALERTS, exp_samples: []}
       - eval_time: 1m
@@ -22,6 +24,8 @@ tests:
           - {labels: '{alertname="GonogoTimeUnverified"}', value: 1}
           - {labels: '{alertname="GonogoSplit"}', value: 1}
           - {labels: '{alertname="GonogoOutcomeUnsaved"}', value: 1}
+          - {labels: '{alertname="GonogoConflictingResult"}', value: 1}
+          - {labels: '{alertname="GonogoConflictingPosition"}', value: 1}
       - {eval_time: 180m, expr: *firing, exp_samples: *decisionAlarms}
       - {eval_time: 205m, expr: *firing, exp_samples: *decisionAlarms}
       - {eval_time: 215m, expr: ALERTS, exp_samples: []}
@@ -76,12 +80,6 @@ tests:
           - {labels: '{alertname="GonogoSlowSync"}', value: 1}
       - {eval_time: 210m, expr: ALERTS, exp_samples: []}
 
-  - name: one conflicting result is reported for a day
-    interval: 1m
-    input_series: [{series: gonogo_conflicting_results_total, values: 0 1x600}]
-    promql_expr_test:
-      - {eval_time: 600m, expr: *firing, exp_samples: [{labels: '{alertname="GonogoConflictingResult"}', value: 1}]}
-
   - name: a certificate is reported 14 days before it expires
     interval: 1m
     input_series:
@@ -105,7 +103,6 @@ tests:
       - {series: 'gonogo_centre_station_alarm{alarm="no_controller", station="c"}', values: 1x30 stale}
       - {series: 'gonogo_centre_station_alarm{alarm="no_controller", station="restarting"}', values: _x30 1 stale}
       - {series: 'gonogo_centre_stations_with_alarm{alarm="fleet_mismatch"}', values: 3x30 0x5}
-      - {series: 'gonogo_centre_decisions_with_alarm{alarm="conflicting_resolution"}', values: 1x30 0x5}
     promql_expr_test:
       - eval_time: 30m
         expr: count by (alertname, station) (ALERTS{alertstate="firing"})
@@ -114,5 +111,4 @@ tests:
           - {labels: '{alertname="GonogoStationNotReady", station="b"}', value: 1}
           - {labels: '{alertname="GonogoStationNoController", station="c"}', value: 1}
           - {labels: '{alertname="GonogoFleetMismatch"}', value: 1}
-          - {labels: '{alertname="GonogoConflictingPosition"}', value: 1}
       - {eval_time: 32m, expr: ALERTS, exp_samples: []}

@@ -84,6 +84,9 @@ func newAlarmHistoryCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
+			if page.Incomplete != "" && request.PageToken == "" {
+				fmt.Fprintln(centre.stderr, display.Escape(page.Incomplete))
+			}
 			alarms, request.PageToken = append(alarms, page.Alarms...), page.NextPageToken
 		}
 		if request.PageToken != "" {

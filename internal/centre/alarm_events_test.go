@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pelham-grid/gonogo/internal/centre/database"
+	"github.com/pelham-grid/gonogo/internal/domain/alarm"
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
 )
 
@@ -22,13 +23,13 @@ func TestEveryAlarmOfACentreHasAnEvent(t *testing.T) {
 
 	before, err := d.db.FindSummary(record.Spec.ID)
 	require.NoError(t, err)
-	for _, alarmType := range []database.AlarmType{database.AlarmUncertain, database.AlarmConflictingResult, database.AlarmConflictingResolution} {
+	for _, alarmType := range []alarm.Type{alarm.Uncertain, alarm.ConflictingResult, alarm.ConflictingResolution} {
 		after := *before
 		after.Alarms = append(slices.Clip(before.Alarms), database.Alarm{Type: alarmType, Members: 0b10})
 		var eventTypes []string
 		for _, event := range listEvents(d.now.Wall, []database.Change{{Before: before, After: &after}}) {
 			eventTypes = append(eventTypes, string(event.Type))
-			require.Equal(t, alarmType != database.AlarmUncertain, event.Member == partnerID, "the event names the member")
+			require.Equal(t, alarmType != alarm.Uncertain, event.Member == partnerID, "the event names the member")
 		}
 		require.Equal(t, []string{alarmType.String()}, eventTypes, "events")
 	}

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/pelham-grid/gonogo/internal/centre/database"
+	"github.com/pelham-grid/gonogo/internal/domain/alarm"
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
 )
 
@@ -22,8 +23,8 @@ func (c *Centre) DescribeAlarm(summary *database.Summary, number int) DecisionAl
 
 // ListDecisionAlarms returns the newest limit open alarms of each type, most severe type first, and the
 // counts of all. Each names the members that it concerns now.
-func (c *Centre) ListDecisionAlarms(limit int) (alarms []DecisionAlarm, counts [database.AlarmTypeCount]int, err error) {
-	for alarmType := range database.AlarmTypeCount {
+func (c *Centre) ListDecisionAlarms(limit int) (alarms []DecisionAlarm, counts alarm.Counts, err error) {
+	for alarmType := range alarm.DecisionTypeCount {
 		summaries, err := c.db.ListAlarmed(alarmType, database.Span{IsDescending: true, Limit: limit})
 		if err != nil {
 			return nil, counts, err
@@ -33,8 +34,8 @@ func (c *Centre) ListDecisionAlarms(limit int) (alarms []DecisionAlarm, counts [
 				// Its table is damaged, so only the index entry is known.
 				alarms = append(alarms, DecisionAlarm{Alarm: database.Alarm{Type: alarmType}, View: decision.View{Spec: decision.Spec{ID: summary.ID}, Status: decision.StatusUnknown}})
 			}
-			for index, alarm := range summary.Alarms {
-				if alarm.Type == alarmType && alarm.IsOpen() {
+			for index, occurrence := range summary.Alarms {
+				if occurrence.Type == alarmType && occurrence.IsOpen() {
 					described := c.DescribeAlarm(summary, index+1)
 					described.Members = summary.FindAlarmCauses()[alarmType]
 					alarms = append(alarms, described)

@@ -131,6 +131,7 @@ func (c *Centre) Run(ctx context.Context) {
 	maintenance.Go(func() { c.greetStations(ctx) })
 	maintenance.Go(func() { c.serveRequests(ctx.Done()) })
 	maintenance.Go(func() { c.watchOverdue(ctx) })
+	maintenance.Go(func() { c.watchUnsaved(ctx) })
 	maintenance.Go(func() { c.answerRetryQueries(ctx) })
 	maintenance.Go(func() { c.deliverResolutions(ctx) })
 	maintenance.Go(func() { c.repeatTask(ctx, stationAlarmInterval, "save the stations' alarms", c.saveStationAlarms) })
@@ -224,11 +225,6 @@ func (c *Centre) GetStatus(ctx context.Context) (engine.Status, error) {
 		status.NotReadyReason = c.findNotReadyReason()
 		status.Ready = status.NotReadyReason == ""
 	}
-	counts := c.db.GetAlarmCounts()
-	status.OpenAlarms = decision.AlarmCounts{
-		Split: counts[database.AlarmSplit], Failed: counts[database.AlarmFailed], Missed: counts[database.AlarmMissed], TimeUnverified: counts[database.AlarmTimeUnverified],
-		Unconfirmed: counts[database.AlarmUnconfirmed], Unsaved: counts[database.AlarmUnsaved], Uncertain: counts[database.AlarmUncertain],
-		Conflicting: counts[database.AlarmConflictingResult] + counts[database.AlarmConflictingResolution],
-	}
+	status.OpenAlarms = c.db.GetAlarmCounts()
 	return status, err
 }

@@ -11,7 +11,7 @@ import (
 	"github.com/pelham-grid/gonogo/client"
 	"github.com/pelham-grid/gonogo/internal/base/testutil"
 	"github.com/pelham-grid/gonogo/internal/centre"
-	"github.com/pelham-grid/gonogo/internal/centre/database"
+	"github.com/pelham-grid/gonogo/internal/domain/alarm"
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
 	"github.com/pelham-grid/gonogo/internal/domain/fleet"
 	"github.com/pelham-grid/gonogo/internal/domain/protocol"
@@ -161,7 +161,7 @@ func TestUncertainGroupIsAnAlarmOnlyOnceItLasts(t *testing.T) {
 		_, _, err := centre.SaveReports(s.db, time.Now().Add(-age), reports)
 		require.NoError(t, err)
 	}
-	testutil.WaitUntil(t, "an alarm is open", func() bool { return s.db.GetAlarmCounts()[database.AlarmUncertain] > 0 })
+	testutil.WaitUntil(t, "an alarm is open", func() bool { return s.db.GetAlarmCounts()[alarm.Uncertain] > 0 })
 	list, err := s.client.ListAlarms(t.Context(), 0)
 	require.NoError(t, err)
 	require.Equal(t, []int{1, 1}, []int{list.Counts[client.AlarmUncertain], len(list.Alarms)}, "alarms")

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/pelham-grid/gonogo/internal/centre/database"
+	"github.com/pelham-grid/gonogo/internal/domain/alarm"
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
 	"github.com/pelham-grid/gonogo/internal/domain/fleet"
 	"github.com/pelham-grid/gonogo/internal/domain/protocol"
@@ -104,10 +105,10 @@ func listEvents(now time.Time, changes []database.Change) (events []decision.Eve
 		raised := change.After.Raised &^ change.Before.Raised
 		isUnanimous := after.Group == protocol.GroupAllGo || after.Group == protocol.GroupAllNoGo
 		addEvent(change.Before.Spec == nil && after.Status == decision.StatusPending, decision.EventProposed)
-		addEvent(opened.Has(database.AlarmUnsaved) || raised&feed.RaisedUnsaved != 0, decision.EventUnsaved)
+		addEvent(opened.Has(alarm.Unsaved) || raised&feed.RaisedUnsaved != 0, decision.EventUnsaved)
 		addEvent(!before.Status.IsSaved() && after.Status.IsSaved(), decision.EventDecided)
 		addEvent(before.Group == protocol.GroupUncertain && isUnanimous, decision.EventReconciled)
-		addEvent(opened.Has(database.AlarmSplit), decision.EventSplit)
+		addEvent(opened.Has(alarm.Split), decision.EventSplit)
 		for _, member := range after.TimeUnverifiedBy {
 			if !slices.Contains(before.TimeUnverifiedBy, member) {
 				events = append(events, decision.Event{Type: decision.EventTimeUnverified, View: after, Member: member})
@@ -122,7 +123,7 @@ func listEvents(now time.Time, changes []database.Change) (events []decision.Eve
 		isSettled := after.Confirmation != decision.ConfirmationNone && after.Confirmation != decision.ConfirmationPending
 		addEvent(isSettled && after.Confirmation != before.Confirmation, decision.EventType(after.Confirmation))
 		if before.Confirmation == decision.ConfirmationFailed {
-			added := change.After.FindAlarmCauses()[database.AlarmFailed] &^ change.Before.FindAlarmCauses()[database.AlarmFailed]
+			added := change.After.FindAlarmCauses()[alarm.Failed] &^ change.Before.FindAlarmCauses()[alarm.Failed]
 			for _, member := range after.Spec.ListMembers(added) {
 				events = append(events, decision.Event{Type: decision.EventFailed, View: after, Member: member})
 			}

@@ -15,6 +15,7 @@ import (
 
 	"github.com/pelham-grid/gonogo/internal/base/clock"
 	"github.com/pelham-grid/gonogo/internal/centre/database"
+	"github.com/pelham-grid/gonogo/internal/domain/alarm"
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
 	"github.com/pelham-grid/gonogo/internal/domain/fleet"
 	"github.com/pelham-grid/gonogo/internal/domain/protocol"
@@ -246,17 +247,17 @@ func TestLateResultOfOldDecisionSurvivesRestart(t *testing.T) {
 	d.saveRecord(unconfirmed)
 	d.now.Wall = d.now.Wall.Add(10 * time.Hour)
 	d.runFor(time.Minute)
-	require.Equal(t, 1, d.db.GetAlarmCounts()[database.AlarmUnconfirmed], "open alarms")
+	require.Equal(t, 1, d.db.GetAlarmCounts()[alarm.Unconfirmed], "open alarms")
 	d.saveRecord(completed)
 	d.restartStation()
 	d.runFor(time.Minute)
 	d.requireAllDelivered()
-	require.Zero(t, d.db.GetAlarmCounts()[database.AlarmUnconfirmed], "open alarms")
+	require.Zero(t, d.db.GetAlarmCounts()[alarm.Unconfirmed], "open alarms")
 }
 
 func TestAlarmThatEndsBeforeItsDeliveryIsStillRaised(t *testing.T) {
 	t.Parallel()
-	for _, alarm := range []decision.EventType{decision.EventUnsaved, decision.EventUnconfirmed} {
+	for _, occurrence := range []decision.EventType{decision.EventUnsaved, decision.EventUnconfirmed} {
 		for _, isCentreDown := range []bool{false, true} {
 			d := newDeliveryTest(t, 1, 0.2)
 			if d.runFor(5 * time.Second); isCentreDown {
@@ -265,41 +266,41 @@ func TestAlarmThatEndsBeforeItsDeliveryIsStillRaised(t *testing.T) {
 			completed := d.newRecord(stationID, 0)
 			d.saveRecord(decision.Record{Spec: completed.Spec})
 			view := decision.View{Spec: completed.Spec, Status: decision.StatusUnsaved}
-			if alarm == decision.EventUnconfirmed {
+			if occurrence == decision.EventUnconfirmed {
 				view.Status, view.Confirmation, view.Unreported = decision.StatusGo, decision.ConfirmationUnconfirmed, []fleet.StationID{partnerID}
 			}
-			d.station.ObserveEvent(d.now, &decision.Event{Type: alarm, View: view})
+			d.station.ObserveEvent(d.now, &decision.Event{Type: occurrence, View: view})
 			if d.saveRecord(completed); isCentreDown {
 				d.runFor(time.Minute)
 				d.startCentre()
 			}
 			d.runFor(time.Minute)
-			requireEndedAlarmDelivered(t, d, alarm)
+			requireEndedAlarmDelivered(t, d, occurrence)
 		}
 	}
 }
 
-func requireEndedAlarmDelivered(t *testing.T, d *deliveryTest, alarm decision.EventType) {
+func requireEndedAlarmDelivered(t *testing.T, d *deliveryTest, occurrence decision.EventType) {
 	t.Helper()
 	d.requireAllDelivered()
-	require.Equal(t, 1, d.eventCounts[alarm], string(alarm)+" events")
-	require.Equal(t, [database.AlarmTypeCount]int{}, d.db.GetAlarmCounts(), "open alarms")
+	require.Equal(t, 1, d.eventCounts[occurrence], string(occurrence)+" events")
+	require.Equal(t, alarm.Counts{}, d.db.GetAlarmCounts(), "open alarms")
 }
 
 func TestAlarmThatEndsDuringAnOutageSurvivesTheStationsRestart(t *testing.T) {
 	t.Parallel()
-	for _, alarm := range []decision.EventType{decision.EventUnsaved, decision.EventUnconfirmed} {
+	for _, occurrence := range []decision.EventType{decision.EventUnsaved, decision.EventUnconfirmed} {
 		d := newDeliveryTest(t, 1, 0.2)
 		d.runFor(5 * time.Second)
 		d.stopCentre()
 		completed := d.newRecord(stationID, 0)
-		completed.WasUnsaved, completed.WasUnconfirmed = alarm == decision.EventUnsaved, alarm == decision.EventUnconfirmed
+		completed.WasUnsaved, completed.WasUnconfirmed = occurrence == decision.EventUnsaved, occurrence == decision.EventUnconfirmed
 		d.saveRecord(completed)
 		d.startCentre()
 		for range 2 {
 			d.restartStation()
 			d.runFor(time.Minute)
-			requireEndedAlarmDelivered(t, d, alarm)
+			requireEndedAlarmDelivered(t, d, occurrence)
 		}
 	}
 }
@@ -355,7 +356,7 @@ func TestAlarmOvertakesBacklogThatExceedsTheOutbox(t *testing.T) {
 		failed.Confirmation, failed.Switched, failed.Failed = decision.ConfirmationFailed, 0b01, 0b10
 		d.saveRecord(failed)
 		d.runFor(5 * time.Second)
-		require.Equal(t, count, d.db.GetAlarmCounts()[database.AlarmFailed], "open alarms")
+		require.Equal(t, count, d.db.GetAlarmCounts()[alarm.Failed], "open alarms")
 	}
 	// The 1,904 oldest records have left the outbox, and are read from the disk last.
 	last, err := d.db.FindSummary(d.records[1900].Spec.ID)
@@ -382,7 +383,7 @@ func TestNearlyFullDiskTakesOnlyAlarmsAndLosesNothing(t *testing.T) {
 	d.runFor(5 * time.Second)
 	stored, err := d.db.ListAll(database.Span{Limit: 2})
 	require.NoError(t, err)
-	require.Equal(t, []any{1, 1, true}, []any{len(stored), d.db.GetAlarmCounts()[database.AlarmFailed], d.db.ListStations()[stationID].Health.HasController}, "decisions, alarms and controller")
+	require.Equal(t, []any{1, 1, true}, []any{len(stored), d.db.GetAlarmCounts()[alarm.Failed], d.db.ListStations()[stationID].Health.HasController}, "decisions, alarms and controller")
 
 	d.now.Wall = d.now.Wall.Add(2 * time.Hour)
 	d.runFor(time.Minute)

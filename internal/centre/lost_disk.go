@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/pelham-grid/gonogo/internal/centre/database"
+	"github.com/pelham-grid/gonogo/internal/domain/alarm"
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
 	"github.com/pelham-grid/gonogo/internal/domain/fleet"
 	"github.com/pelham-grid/gonogo/internal/domain/protocol"
@@ -62,7 +63,7 @@ func (h recoveryHistory) ListAlarmedSpecs(raisedAt time.Time, from decision.ID, 
 	if err != nil {
 		return nil, err
 	}
-	for alarmType := range database.AlarmTypeCount {
+	for alarmType := range alarm.DecisionTypeCount {
 		summaries, err := h.db.ListAlarmed(alarmType, database.Span{From: from, Limit: limit})
 		if err != nil {
 			return nil, err
@@ -82,7 +83,7 @@ func (h recoveryHistory) ListAlarmedSpecs(raisedAt time.Time, from decision.ID, 
 // findAlarmedSpec returns nil unless the cause of one of the decision's alarms still holds, acknowledged or not.
 func (h recoveryHistory) findAlarmedSpec(id decision.ID) *decision.Spec {
 	summary, _ := h.db.FindSummary(id) // A damaged summary must not hold back the others.
-	if summary == nil || !slices.ContainsFunc(summary.Alarms, func(alarm database.Alarm) bool { return alarm.EndedAt.IsZero() }) {
+	if summary == nil || !slices.ContainsFunc(summary.Alarms, func(occurrence database.Alarm) bool { return occurrence.EndedAt.IsZero() }) {
 		return nil
 	}
 	return summary.Spec

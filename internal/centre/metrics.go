@@ -6,7 +6,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/pelham-grid/gonogo/client"
-	"github.com/pelham-grid/gonogo/internal/centre/database"
+	"github.com/pelham-grid/gonogo/internal/domain/alarm"
 )
 
 func newDescription(name, help string, labels ...string) *prometheus.Desc {
@@ -46,18 +46,18 @@ func (c *Centre) Collect(out chan<- prometheus.Metric) {
 		sendGauge(lastContactMetric, contactSeconds, station.Name)
 		sendGauge(controllerMetric, controllerCount, station.Name)
 	}
-	for _, alarm := range client.StationAlarmTypes {
+	for _, alarmType := range client.StationAlarmTypes {
 		var count float64
 		for _, station := range stations {
-			if slices.Contains(station.Alarms, alarm) {
+			if slices.Contains(station.Alarms, alarmType) {
 				count++
-				sendGauge(stationAlarmMetric, 1, station.Name, string(alarm))
+				sendGauge(stationAlarmMetric, 1, station.Name, string(alarmType))
 			}
 		}
-		sendGauge(stationAlarmsMetric, count, string(alarm))
+		sendGauge(stationAlarmsMetric, count, string(alarmType))
 	}
-	for alarm, count := range c.db.GetAlarmCounts() {
-		sendGauge(decisionAlarmsMetric, float64(count), database.AlarmType(alarm).String())
+	for alarmType, count := range c.db.GetAlarmCounts() {
+		sendGauge(decisionAlarmsMetric, float64(count), alarm.Type(alarmType).String())
 	}
 	sendGauge(diskMetric, float64(c.db.GetDiskBytes()))
 	out <- prometheus.MustNewConstMetric(reportsMetric, prometheus.CounterValue, float64(c.reportCount.Load()))

@@ -6,7 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/pelham-grid/gonogo/internal/centre/database"
+	"github.com/pelham-grid/gonogo/internal/domain/alarm"
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
 )
 
@@ -29,7 +29,7 @@ func TestFewAlarmsDoNotWaitForTheReportRate(t *testing.T) {
 	d.station.SetReportRate(d.now, narrowReportRate)
 	d.saveFailedRecords(6)
 	d.runFor(time.Second)
-	require.Equal(t, 6, d.db.GetAlarmCounts()[database.AlarmFailed], "open alarms")
+	require.Equal(t, 6, d.db.GetAlarmCounts()[alarm.Failed], "open alarms")
 }
 
 func TestOutageOfACentreDoesNotDelayLaterAlarms(t *testing.T) {
@@ -44,5 +44,5 @@ func TestOutageOfACentreDoesNotDelayLaterAlarms(t *testing.T) {
 	d.runFor(20 * time.Second)
 	d.saveFailedRecords(3)
 	d.runFor(time.Second)
-	require.Equal(t, 5, d.db.GetAlarmCounts()[database.AlarmFailed], "open alarms")
+	require.Equal(t, 5, d.db.GetAlarmCounts()[alarm.Failed], "open alarms")
 }

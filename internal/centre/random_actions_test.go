@@ -12,6 +12,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/pelham-grid/gonogo/internal/domain/alarm"
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
 	"github.com/pelham-grid/gonogo/internal/domain/fleet"
 	"github.com/pelham-grid/gonogo/internal/domain/protocol"
@@ -234,7 +235,7 @@ func (r *actionRun) checkPartialSwitches() {
 		r.runFor(orderDuration)
 		for _, centre := range r.centres {
 			status, err := centre.GetStatus(r.t.Context())
-			if isResolved := r.getView(centre, id).Resolution != nil; err != nil || status.OpenAlarms == (decision.AlarmCounts{}) && !isResolved {
+			if isResolved := r.getView(centre, id).Resolution != nil; err != nil || status.OpenAlarms == (alarm.Counts{}) && !isResolved {
 				r.t.Errorf("a centre has no alarm for the partial switch of %s; error: %v", id, err)
 			}
 		}

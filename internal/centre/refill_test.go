@@ -8,7 +8,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
-	"github.com/pelham-grid/gonogo/internal/centre/database"
+	"github.com/pelham-grid/gonogo/internal/domain/alarm"
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
 )
 
@@ -108,7 +108,7 @@ func TestChangeOfAnOldDecisionArrivesAfterARestartOrARestore(t *testing.T) {
 		}
 		d.restoreCentre(backup)
 		d.runFor(time.Minute)
-		require.Equal(t, [database.AlarmTypeCount]int{database.AlarmConflictingResult: 1}, d.db.GetAlarmCounts(), "open alarms")
+		require.Equal(t, alarm.Counts{alarm.ConflictingResult: 1}, d.db.GetAlarmCounts(), "open alarms")
 	}
 }
 
@@ -126,7 +126,7 @@ func TestAlarmsOvertakeTheHistoryAfterADiskReplacement(t *testing.T) {
 	d.runFor(time.Minute)
 	d.restoreCentre(vfs.NewCrashableMem())
 	d.runFor(20 * time.Second)
-	require.Equal(t, [database.AlarmTypeCount]int{database.AlarmFailed: 1, database.AlarmConflictingResult: 1}, d.db.GetAlarmCounts(), "open alarms")
+	require.Equal(t, alarm.Counts{alarm.Failed: 1, alarm.ConflictingResult: 1}, d.db.GetAlarmCounts(), "open alarms")
 }
 
 func TestRecordFromTheEndOfAnOutageOvertakesItsBacklog(t *testing.T) {

@@ -8,7 +8,7 @@ import (
 
 	"github.com/pelham-grid/gonogo/client"
 	"github.com/pelham-grid/gonogo/internal/base/testutil"
-	"github.com/pelham-grid/gonogo/internal/centre/database"
+	"github.com/pelham-grid/gonogo/internal/domain/alarm"
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
 	"github.com/pelham-grid/gonogo/internal/domain/protocol"
 )
@@ -49,5 +49,5 @@ func TestCentreTimesUncertainAlarmFromEarlyClose(t *testing.T) {
 		Spec: completed.Spec, Threshold: completed.Threshold, FirstCutoff: completed.FirstCutoff, Group: protocol.GroupUncertain,
 		Durable: protocol.Durable{Vote: protocol.VoteYes, Level: completed.Threshold - 1, Outcome: protocol.OutcomeNoGo},
 	}, completed.Spec.Members[1])
-	testutil.WaitUntil(t, "the uncertain alarm is open", func() bool { return s.db.GetAlarmCounts()[database.AlarmUncertain] == 1 })
+	testutil.WaitUntil(t, "the uncertain alarm is open", func() bool { return s.db.GetAlarmCounts()[alarm.Uncertain] == 1 })
 }

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pelham-grid/gonogo/internal/centre/database"
+	"github.com/pelham-grid/gonogo/internal/domain/alarm"
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
 	"github.com/pelham-grid/gonogo/internal/domain/protocol"
 )
@@ -28,7 +29,7 @@ func TestNearlyFullDiskTakesAnUncertainGroupAndItsEnd(t *testing.T) {
 			d.runFor(time.Minute)
 			_, err := d.db.Update(d.now.Wall, func(transaction *database.Transaction) { transaction.MarkOverdue(record.Spec.ID, d.now.Wall) })
 			require.NoError(t, err)
-			return d.db.GetAlarmCounts()[database.AlarmUncertain]
+			return d.db.GetAlarmCounts()[alarm.Uncertain]
 		}
 		require.Equal(t, 1, countAlarms(), "alarms of the uncertain group")
 		record.Finished, record.Group = true, protocol.GroupAllNoGo

@@ -10,6 +10,7 @@ import (
 	"github.com/pelham-grid/gonogo/client"
 	"github.com/pelham-grid/gonogo/internal/base/testutil"
 	"github.com/pelham-grid/gonogo/internal/centre"
+	"github.com/pelham-grid/gonogo/internal/domain/alarm"
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
 	"github.com/pelham-grid/gonogo/internal/domain/protocol"
 	"github.com/pelham-grid/gonogo/internal/station/feed"
@@ -96,7 +97,7 @@ func TestStatusCountsAConflictingResult(t *testing.T) {
 	s.saveRecord(record)
 	status, err := s.centre.GetStatus(t.Context())
 	require.NoError(t, err)
-	require.Equal(t, decision.AlarmCounts{Conflicting: 1}, status.OpenAlarms, "open alarms")
+	require.Equal(t, alarm.Counts{alarm.ConflictingResult: 1}, status.OpenAlarms, "open alarms")
 }
 
 func TestFurtherFailureHasItsOwnEvent(t *testing.T) {

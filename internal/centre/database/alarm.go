@@ -6,46 +6,18 @@ import (
 	"time"
 
 	"github.com/pelham-grid/gonogo/internal/base/codec"
+	"github.com/pelham-grid/gonogo/internal/domain/alarm"
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
 	"github.com/pelham-grid/gonogo/internal/domain/protocol"
 	"github.com/pelham-grid/gonogo/internal/station/feed"
 )
-
-// AlarmType is a kind of alarm about a decision, most severe first. The values are part of the disk format.
-type AlarmType uint8
-
-// Alarm types.
-const (
-	AlarmSplit AlarmType = iota
-	AlarmFailed
-	AlarmMissed
-	AlarmUnconfirmed
-	AlarmUnsaved
-	AlarmUncertain
-	AlarmConflictingResult
-	AlarmConflictingResolution
-	AlarmTimeUnverified
-	AlarmTypeCount
-)
-
-func (t AlarmType) String() string {
-	return [AlarmTypeCount]string{"split", "failed", "missed", "unconfirmed", "unsaved", "uncertain", "conflicting_result", "conflicting_resolution", "time_unverified"}[t]
-}
-
-// AlarmSet has one bit for each AlarmType.
-type AlarmSet uint16
-
-const allAlarms AlarmSet = 1<<AlarmTypeCount - 1
-
-// Has reports whether alarm is in the set.
-func (s AlarmSet) Has(alarm AlarmType) bool { return s&(1<<alarm) != 0 }
 
 // maxAlarms is the limit of a key of the history. The facts about a member only accumulate, so each raises a few alarms at most.
 const maxAlarms = math.MaxUint16
 
 // Alarm is one occurrence of an alarm about a decision. Its number is its index in Summary.Alarms plus 1.
 type Alarm struct {
-	Type AlarmType
+	Type alarm.Type
 	// Members are those that it concerned when it was raised.
 	Members protocol.MemberSet
 	// EndedAt is when its cause ended, another alarm replaced it, or the decision was resolved.
@@ -57,7 +29,7 @@ type Alarm struct {
 func (a *Alarm) IsOpen() bool { return a.EndedAt.IsZero() && a.AcknowledgedAt.IsZero() }
 
 func (a *Alarm) codeFields(c *codec.Coder) {
-	codec.Unsigned(c, &a.Type, uint64(AlarmTypeCount-1))
+	codec.Unsigned(c, &a.Type, uint64(alarm.DecisionTypeCount-1))
 	codec.Unsigned(c, &a.Members, math.MaxUint64)
 	for _, at := range []*time.Time{&a.RaisedAt, &a.EndedAt, &a.AcknowledgedAt} {
 		c.Time(at)
@@ -66,47 +38,45 @@ func (a *Alarm) codeFields(c *codec.Coder) {
 }
 
 // GetOpenAlarms returns the types of the open alarms. At most one of each type is open.
-func (s *Summary) GetOpenAlarms() (open AlarmSet) {
-	for _, alarm := range s.Alarms {
-		if alarm.IsOpen() {
-			open |= 1 << alarm.Type
-		}
+func (s *Summary) GetOpenAlarms() (open alarm.Set) {
+	for _, occurrence := range s.Alarms {
+		open |= occurrence.Type.If(occurrence.IsOpen())
 	}
 	return open
 }
 
 // FindAlarmCauses returns, for each type of alarm, the members for which its cause holds. It requires a spec.
-func (s *Summary) FindAlarmCauses() (causes [AlarmTypeCount]protocol.MemberSet) {
+func (s *Summary) FindAlarmCauses() (causes [alarm.DecisionTypeCount]protocol.MemberSet) {
 	view, all := s.BuildGroupView(time.Time{}), protocol.AllMembers(len(s.States))
 	switch view.Group {
 	case protocol.GroupSplit:
-		causes[AlarmSplit] = all
+		causes[alarm.Split] = all
 	case protocol.GroupUncertain:
-		causes[AlarmUncertain] = all&^s.selectMembers(hasSavedOutcome) | s.selectMembers(hasUnprovenNoGo)
+		causes[alarm.Uncertain] = all&^s.selectMembers(hasSavedOutcome) | s.selectMembers(hasUnprovenNoGo)
 	}
 	positions := s.findPositions()
 	if view.Confirmation == decision.ConfirmationFailed {
-		causes[AlarmFailed] = positions.NotSwitched
+		causes[alarm.Failed] = positions.NotSwitched
 	}
 	if view.Unreported != nil && s.areResultsOverdue() {
-		causes[AlarmUnconfirmed] = s.findUnreported(positions)
+		causes[alarm.Unconfirmed] = s.findUnreported(positions)
 	}
-	causes[AlarmMissed], causes[AlarmConflictingResult] = positions.Missed, positions.Conflicting
-	causes[AlarmTimeUnverified] = s.TimeUnverified
-	causes[AlarmUnsaved] = s.selectMembers(func(state *decision.MemberState) bool { return state.Status == decision.StatusUnsaved })
+	causes[alarm.Missed], causes[alarm.ConflictingResult] = positions.Missed, positions.Conflicting
+	causes[alarm.TimeUnverified] = s.TimeUnverified
+	causes[alarm.Unsaved] = s.selectMembers(func(state *decision.MemberState) bool { return state.Status == decision.StatusUnsaved })
 	if s.Resolution != nil {
 		found := s.Resolution.FindContradictions(positions)
-		for alarm := range causes {
-			causes[alarm] &= found.Failed
+		for alarmType := range causes {
+			causes[alarmType] &= found.Failed
 		}
-		causes[AlarmMissed], causes[AlarmConflictingResult], causes[AlarmTimeUnverified] = found.Missed, found.Conflicting, found.TimeUnverified
+		causes[alarm.Missed], causes[alarm.ConflictingResult], causes[alarm.TimeUnverified] = found.Missed, found.Conflicting, found.TimeUnverified
 		// Without GO there is no failed alarm for a member that was entered as switched.
-		causes[AlarmConflictingResolution] = found.Disputed | found.Failed&^causes[AlarmFailed]
+		causes[alarm.ConflictingResolution] = found.Disputed | found.Failed&^causes[alarm.Failed]
 	}
 	return causes
 }
 
-var transientAlarms = [AlarmTypeCount]feed.TransientAlarms{AlarmUnconfirmed: feed.RaisedUnconfirmed, AlarmUnsaved: feed.RaisedUnsaved}
+var transientAlarms = [alarm.DecisionTypeCount]feed.TransientAlarms{alarm.Unconfirmed: feed.RaisedUnconfirmed, alarm.Unsaved: feed.RaisedUnsaved}
 
 // updateAlarms raises a new alarm whenever a cause reaches a further member or returns, so that an earlier
 // acknowledgement does not cover it. before is the stored version of s.
@@ -114,23 +84,23 @@ func (s *Summary) updateAlarms(now time.Time, before *Summary) {
 	if s.Spec == nil {
 		return
 	}
-	var previousCauses [AlarmTypeCount]protocol.MemberSet
+	var previousCauses [alarm.DecisionTypeCount]protocol.MemberSet
 	if len(before.Alarms) > 0 {
 		previousCauses = before.FindAlarmCauses()
 	}
 	causes := s.FindAlarmCauses()
-	for alarmType := range AlarmTypeCount {
+	for alarmType := range alarm.DecisionTypeCount {
 		var latest *Alarm
 		for index := range s.Alarms {
-			if alarm := &s.Alarms[index]; alarm.Type == alarmType {
-				latest = alarm
+			if occurrence := &s.Alarms[index]; occurrence.Type == alarmType {
+				latest = occurrence
 			}
 		}
 		added := causes[alarmType]
 		if latest != nil && latest.EndedAt.IsZero() {
 			added &^= latest.Members & previousCauses[alarmType]
 		}
-		if alarmType == AlarmUncertain && !s.IsOverdue {
+		if alarmType == alarm.Uncertain && !s.IsOverdue {
 			added = 0
 		}
 		if latest != nil && latest.EndedAt.IsZero() && (causes[alarmType] == 0 || added != 0) {
@@ -158,8 +128,8 @@ func (s *Summary) acknowledgeShown(now time.Time, numbers []int, caller string) 
 		}
 	}
 	for index := range s.Alarms {
-		if alarm := &s.Alarms[index]; alarm.IsOpen() && s.isShown(index, numbers) {
-			alarm.AcknowledgedAt, alarm.AcknowledgedBy, s.AcknowledgedBy = now, caller, caller
+		if occurrence := &s.Alarms[index]; occurrence.IsOpen() && s.isShown(index, numbers) {
+			occurrence.AcknowledgedAt, occurrence.AcknowledgedBy, s.AcknowledgedBy = now, caller, caller
 			closedCount++
 		}
 	}
@@ -167,10 +137,10 @@ func (s *Summary) acknowledgeShown(now time.Time, numbers []int, caller string) 
 }
 
 func (s *Summary) checkNoneOpen() error {
-	for index, alarm := range s.Alarms {
-		if alarm.IsOpen() {
+	for index, occurrence := range s.Alarms {
+		if occurrence.IsOpen() {
 			return decision.NewError(decision.CodeConflict, "alarms",
-				"alarm %d (%v) was raised at %s, and the request does not name it; review it, and give its number", index+1, alarm.Type, alarm.RaisedAt.Format(time.RFC3339))
+				"alarm %d (%v) was raised at %s, and the request does not name it; review it, and give its number", index+1, occurrence.Type, occurrence.RaisedAt.Format(time.RFC3339))
 		}
 	}
 	return nil

@@ -21,6 +21,7 @@ import (
 
 	"github.com/pelham-grid/gonogo/internal/base/codec"
 	"github.com/pelham-grid/gonogo/internal/base/durable"
+	"github.com/pelham-grid/gonogo/internal/domain/alarm"
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
 	"github.com/pelham-grid/gonogo/internal/domain/fleet"
 	"github.com/pelham-grid/gonogo/internal/station/feed"
@@ -123,7 +124,7 @@ type Database struct {
 	// mutex guards the copies in memory. Changing them needs writeLock too.
 	mutex       sync.Mutex
 	stations    map[fleet.StationID]Station
-	alarmCounts [AlarmTypeCount]int
+	alarmCounts alarm.Counts
 	// refills holds each refill.until.
 	refills map[fleet.StationID]time.Time
 	// timerStarts holds each Summary.GetTimerStart that is set.
@@ -233,7 +234,7 @@ func (d *Database) loadStations() error {
 }
 
 func (d *Database) countAlarms() error {
-	var counts [AlarmTypeCount]int
+	var counts alarm.Counts
 	err := d.scanPrefix([]byte{alarmPrefix}, func(key, _ []byte) error {
 		counts[key[1]]++
 		return nil
@@ -288,7 +289,7 @@ func (d *Database) ListStations() map[fleet.StationID]Station {
 }
 
 // GetAlarmCounts returns the number of decisions with an open alarm of each type.
-func (d *Database) GetAlarmCounts() [AlarmTypeCount]int {
+func (d *Database) GetAlarmCounts() alarm.Counts {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	return d.alarmCounts

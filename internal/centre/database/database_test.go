@@ -10,6 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
+	"github.com/pelham-grid/gonogo/internal/domain/alarm"
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
 	"github.com/pelham-grid/gonogo/internal/domain/fleet"
 	"github.com/pelham-grid/gonogo/internal/domain/protocol"
@@ -97,40 +98,40 @@ func TestListByMemberEqualsFilteredList(t *testing.T) {
 
 func TestAlarmsOpenAndClose(t *testing.T) {
 	d, spec := openInMemory(t), newSpec(benchmarkStart, 0, 1, 2, 3)
-	report := func(station fleet.StationID, status decision.Status, result decision.Result, state feed.GroupState, expected ...AlarmType) {
+	report := func(station fleet.StationID, status decision.Status, result decision.Result, state feed.GroupState, expected ...alarm.Type) {
 		t.Helper()
 		addEntry(t, d, station, &feed.Entry{ID: spec.ID, Spec: spec, Own: decision.MemberState{Status: status, Result: result}, GroupState: state})
-		var counts [AlarmTypeCount]int
-		for _, alarm := range expected {
-			counts[alarm]++
-			listed, err := d.ListAlarmed(alarm, Span{Limit: 9})
+		var counts alarm.Counts
+		for _, alarmType := range expected {
+			counts[alarmType]++
+			listed, err := d.ListAlarmed(alarmType, Span{Limit: 9})
 			require.NoError(t, err)
 			require.Equal(t, 1, len(listed), "listed alarms")
 		}
 		require.Equal(t, counts, d.GetAlarmCounts(), "alarm counts")
 	}
 	unconfirmed := feed.GroupState{Group: protocol.GroupUncertain, Confirmation: decision.ConfirmationUnconfirmed}
-	report(1, decision.StatusGo, decision.ResultSwitched, unconfirmed, AlarmUnconfirmed)
+	report(1, decision.StatusGo, decision.ResultSwitched, unconfirmed, alarm.Unconfirmed)
 	_, err := d.Update(benchmarkStart, func(transaction *Transaction) { transaction.MarkOverdue(spec.ID, benchmarkStart.Add(time.Minute)) })
 	require.NoError(t, err)
-	report(1, decision.StatusGo, decision.ResultSwitched, unconfirmed, AlarmUnconfirmed, AlarmUncertain)
+	report(1, decision.StatusGo, decision.ResultSwitched, unconfirmed, alarm.Unconfirmed, alarm.Uncertain)
 	// No member knows of the split yet.
-	report(2, decision.StatusNoGo, "", feed.GroupState{Group: protocol.GroupUncertain}, AlarmUnconfirmed, AlarmSplit, AlarmFailed)
+	report(2, decision.StatusNoGo, "", feed.GroupState{Group: protocol.GroupUncertain}, alarm.Unconfirmed, alarm.Split, alarm.Failed)
 	_, err = d.Update(benchmarkStart, func(transaction *Transaction) {
 		transaction.EditSummary(spec.ID, func(summary *Summary, now time.Time) error { return summary.Acknowledge(now, nil, "operator") })
 	})
 	require.NoError(t, err)
 	report(1, decision.StatusGo, decision.ResultSwitched, unconfirmed)
-	report(3, decision.StatusGo, decision.ResultFailed, unconfirmed, AlarmFailed)
+	report(3, decision.StatusGo, decision.ResultFailed, unconfirmed, alarm.Failed)
 
 	deleteBefore(t, d, benchmarkStart.Add(23*time.Hour))
-	report(3, decision.StatusGo, decision.ResultFailed, unconfirmed, AlarmFailed)
+	report(3, decision.StatusGo, decision.ResultFailed, unconfirmed, alarm.Failed)
 	deleteBefore(t, d, benchmarkStart.Add(24*time.Hour))
 	_, err = d.Update(benchmarkStart.Add(24*time.Hour), func(transaction *Transaction) {
 		transaction.AddEntry(3, &feed.Entry{ID: spec.ID, Spec: spec, Own: decision.MemberState{Status: decision.StatusGo}, GroupState: unconfirmed, IsReplay: true})
 	})
 	require.NoError(t, err)
-	require.Equal(t, [AlarmTypeCount]int{}, d.GetAlarmCounts(), "alarm counts after retention")
+	require.Equal(t, alarm.Counts{}, d.GetAlarmCounts(), "alarm counts after retention")
 	remaining, err := d.ListByMember(3, Span{Limit: 9})
 	require.NoError(t, err)
 	require.Zero(t, len(remaining), "decisions after retention")
@@ -152,9 +153,9 @@ func TestStoredSummaryKeepsItsFormat(t *testing.T) {
 		}},
 	}
 	expected.Alarms = []Alarm{
-		{Type: AlarmSplit, Members: 3, RaisedAt: benchmarkStart, AcknowledgedAt: benchmarkStart, AcknowledgedBy: "c"},
-		{Type: AlarmFailed, Members: 3, RaisedAt: benchmarkStart, AcknowledgedAt: benchmarkStart, AcknowledgedBy: "c"},
-		{Type: AlarmMissed, Members: 2, RaisedAt: benchmarkStart},
+		{Type: alarm.Split, Members: 3, RaisedAt: benchmarkStart, AcknowledgedAt: benchmarkStart, AcknowledgedBy: "c"},
+		{Type: alarm.Failed, Members: 3, RaisedAt: benchmarkStart, AcknowledgedAt: benchmarkStart, AcknowledgedBy: "c"},
+		{Type: alarm.Missed, Members: 2, RaisedAt: benchmarkStart},
 	}
 	format1, err := hex.DecodeString(stored)
 	require.NoError(t, err)

@@ -17,6 +17,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 
+	"github.com/pelham-grid/gonogo/internal/domain/alarm"
 	"github.com/pelham-grid/gonogo/internal/domain/fleet"
 	"github.com/pelham-grid/gonogo/internal/storage/store"
 )
@@ -87,7 +88,7 @@ func TestOpenOnFullDiskServesReadsAndResumes(t *testing.T) {
 	isFull.Store(false)
 	require.NoError(t, d.CheckDisk())
 	newIncident(t, d, 1).reportRecord(0, setFailed)
-	require.Equal(t, 2, d.GetAlarmCounts()[AlarmFailed], "failed alarms")
+	require.Equal(t, 2, d.GetAlarmCounts()[alarm.Failed], "failed alarms")
 	require.NoError(t, d.Close())
 }
 
@@ -102,7 +103,7 @@ func TestLostDirectoryConfirmsNothingUntilItIsBack(t *testing.T) {
 		}
 		require.ErrorIs(t, useKey(d, "key", benchmarkStart), store.ErrDirectoryLost, "error of a write")
 		require.ErrorIs(t, d.CheckDisk(), store.ErrDirectoryLost, "fault")
-		_, err = d.ListAlarmed(AlarmFailed, Span{})
+		_, err = d.ListAlarmed(alarm.Failed, Span{})
 		require.ErrorIs(t, err, store.ErrDirectoryLost, "error of a read")
 		require.NoError(t, os.RemoveAll(path))
 		require.NoError(t, os.Rename(path+".moved", path))
@@ -212,7 +213,7 @@ func TestFlippedBitInALogLosesNoOperation(t *testing.T) {
 			d = reopenDatabase(t, d, damaged)
 			undelivered, err := d.ListUndelivered(Span{})
 			require.NoError(t, err)
-			require.Equal(t, []any{true, 2, [AlarmTypeCount]int{}, 1}, []any{hasKey(t, d, "key"), countDecisions(t, d), d.GetAlarmCounts(), len(undelivered)}, fmt.Sprintf("key, decisions, open alarms and undelivered resolutions after damage at %d%% of %s", percent, suffix))
+			require.Equal(t, []any{true, 2, alarm.Counts{}, 1}, []any{hasKey(t, d, "key"), countDecisions(t, d), d.GetAlarmCounts(), len(undelivered)}, fmt.Sprintf("key, decisions, open alarms and undelivered resolutions after damage at %d%% of %s", percent, suffix))
 		}
 	}
 	require.NoError(t, d.Close())
@@ -232,13 +233,13 @@ func TestDamagedTableFailsOnlyTheReadsThatNeedIt(t *testing.T) {
 	d = reopenDatabase(t, nil, disk)
 	_, err := d.ListAll(Span{})
 	require.ErrorContains(t, err, "checksum mismatch")
-	alarmed, err := d.ListAlarmed(AlarmFailed, Span{})
+	alarmed, err := d.ListAlarmed(alarm.Failed, Span{})
 	require.NoError(t, err)
 	require.Equal(t, decisionCount, len(alarmed), "listed alarms")
 	for index := range decisionCount + 1 {
 		newIncident(t, d, index).reportRecord(0, setFailed)
 	}
-	require.Equal(t, decisionCount+1, d.GetAlarmCounts()[AlarmFailed], "failed alarms after the stations have reported again")
+	require.Equal(t, decisionCount+1, d.GetAlarmCounts()[alarm.Failed], "failed alarms after the stations have reported again")
 	require.NoError(t, d.Close())
 }
 

@@ -4,6 +4,8 @@ import (
 	"errors"
 
 	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/pelham-grid/gonogo/internal/domain/alarm"
 )
 
 // maxMigratedDecisions is about a day's, and takes a few seconds to read. Older summaries with no open
@@ -11,21 +13,21 @@ import (
 const maxMigratedDecisions = 1 << 20
 
 // restoreFormat1Alarms fills in the alarms of a summary that was stored without them. ChangedAt stands in for their times.
-func (s *Summary) restoreFormat1Alarms(acknowledged AlarmSet) {
+func (s *Summary) restoreFormat1Alarms(acknowledged alarm.Set) {
 	if s.Spec == nil {
 		return
 	}
 	causes := s.FindAlarmCauses()
-	for alarmType := range AlarmTypeCount {
-		alarm := Alarm{Type: alarmType, Members: causes[alarmType], RaisedAt: s.ChangedAt}
+	for alarmType := range alarm.DecisionTypeCount {
+		occurrence := Alarm{Type: alarmType, Members: causes[alarmType], RaisedAt: s.ChangedAt}
 		if acknowledged.Has(alarmType) {
-			alarm.AcknowledgedAt, alarm.AcknowledgedBy = s.ChangedAt, s.AcknowledgedBy
+			occurrence.AcknowledgedAt, occurrence.AcknowledgedBy = s.ChangedAt, s.AcknowledgedBy
 		}
-		if alarm.Members == 0 {
-			alarm.EndedAt = s.ChangedAt
+		if occurrence.Members == 0 {
+			occurrence.EndedAt = s.ChangedAt
 		}
-		if alarm.Members != 0 || acknowledged.Has(alarmType) || s.Raised&transientAlarms[alarmType] != 0 {
-			s.Alarms = append(s.Alarms, alarm)
+		if occurrence.Members != 0 || acknowledged.Has(alarmType) || s.Raised&transientAlarms[alarmType] != 0 {
+			s.Alarms = append(s.Alarms, occurrence)
 		}
 	}
 }

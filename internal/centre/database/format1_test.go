@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/pelham-grid/gonogo/internal/domain/alarm"
 	"github.com/pelham-grid/gonogo/internal/station/feed"
 )
 
@@ -18,13 +19,13 @@ func TestFormat1OpensWithItsAlarms(t *testing.T) {
 		summaries, err := d.ListAll(Span{})
 		require.NoError(t, err)
 		require.Equal(t, 5, len(summaries), "decision count")
-		require.Equal(t, [AlarmTypeCount]int{AlarmFailed: 1}, d.GetAlarmCounts(), "open alarms")
+		require.Equal(t, alarm.Counts{alarm.Failed: 1}, d.GetAlarmCounts(), "open alarms")
 		require.Equal(t, "["+summaries[4].ID.String()+"]", fmt.Sprint(d.ListTimersBefore(benchmarkStart.Add(time.Hour))), "timers")
 		require.Equal(t, Station{Receipt: 7, ResumeFrom: benchmarkStart, LastContact: benchmarkStart.Add(time.Hour), Health: feed.Health{IsReady: true, Version: "v1"}}, d.ListStations()[1], "station")
 		var history []string
 		_, err = d.ScanHistory(HistorySpan{}, func(entry HistoryEntry) bool {
-			alarm := entry.Summary.Alarms[entry.Number-1]
-			history = append(history, fmt.Sprintf("%s: %v %t %q", entry.Summary.Spec.Action, alarm.Type, alarm.IsOpen(), alarm.AcknowledgedBy))
+			occurrence := entry.Summary.Alarms[entry.Number-1]
+			history = append(history, fmt.Sprintf("%s: %v %t %q", entry.Summary.Spec.Action, occurrence.Type, occurrence.IsOpen(), occurrence.AcknowledgedBy))
 			return true
 		})
 		require.NoError(t, err)

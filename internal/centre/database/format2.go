@@ -10,6 +10,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"github.com/pelham-grid/gonogo/internal/domain/alarm"
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
 )
 
@@ -108,7 +109,7 @@ func (d *Database) IndexMigratedSummaries(now time.Time) (isComplete bool, err e
 			}
 			if change := rederiveAlarms(decision.TruncateTime(now), summary); !change.isEmpty() {
 				_ = batch.Set(makeSummaryKey(summary.ID), encodeValue(change.After), nil)
-				d.updateIndexes(batch, change, new([AlarmTypeCount]int))
+				d.updateIndexes(batch, change, new(alarm.Counts))
 			}
 		}
 		return nil
@@ -127,12 +128,12 @@ func rederiveAlarms(now time.Time, stored *Summary) Change {
 	}
 	causes := stored.FindAlarmCauses()
 	after.Alarms = slices.Clone(stored.Alarms)
-	for index, alarm := range slices.Backward(after.Alarms) {
+	for index, occurrence := range slices.Backward(after.Alarms) {
 		// An operator has seen this cause, so it continues that alarm and raises no new one.
-		if causes[alarm.Type] != 0 && !alarm.AcknowledgedAt.IsZero() && alarm.Members.Covers(causes[alarm.Type]) {
+		if causes[occurrence.Type] != 0 && !occurrence.AcknowledgedAt.IsZero() && occurrence.Members.Covers(causes[occurrence.Type]) {
 			after.Alarms[index].EndedAt = time.Time{}
 		}
-		causes[alarm.Type] = 0
+		causes[occurrence.Type] = 0
 	}
 	after.updateAlarms(now, stored)
 	return Change{Before: stored, After: &after}

@@ -12,6 +12,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
+	"github.com/pelham-grid/gonogo/internal/domain/alarm"
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
 	"github.com/pelham-grid/gonogo/internal/station/feed"
 )
@@ -54,7 +55,7 @@ func TestFormat2OpensWhole(t *testing.T) {
 		require.Equal(t, resolved.spec.Members[1:], resolved.getSummary().ListUndelivered(), "undelivered")
 		resolved.reportRecord(1, setSwitched)
 		newIncident(t, d, 0).reportRecord(1, setSwitched)
-		require.Equal(t, []any{3, [AlarmTypeCount]int{AlarmFailed: 1}, 5, true, benchmarkStart}, []any{countDecisions(t, d), d.GetAlarmCounts(), countHistory(t, d), hasKey(t, d, "key"), d.ListStations()[1].ResumeFrom}, "decisions, open alarms, past alarms, key and position")
+		require.Equal(t, []any{3, alarm.Counts{alarm.Failed: 1}, 5, true, benchmarkStart}, []any{countDecisions(t, d), d.GetAlarmCounts(), countHistory(t, d), hasKey(t, d, "key"), d.ListStations()[1].ResumeFrom}, "decisions, open alarms, past alarms, key and position")
 		d = reopenDatabase(t, d, fs)
 	}
 	deleteBefore(t, d, benchmarkStart.Add(3*oneDay))
@@ -93,7 +94,7 @@ func TestMigrationRaisesTheAlarmsThatFormat2LeftOut(t *testing.T) {
 	completeMigration(t, d)
 	resolved.requireOpenAlarms("conflicting_resolution 100")
 	acknowledged.requireOpenAlarms()
-	require.Equal(t, [AlarmTypeCount]int{AlarmFailed: 1, AlarmConflictingResolution: 1}, d.GetAlarmCounts(), "open alarms")
+	require.Equal(t, alarm.Counts{alarm.Failed: 1, alarm.ConflictingResolution: 1}, d.GetAlarmCounts(), "open alarms")
 	require.Equal(t, 2, len(d.ListTimersBefore(benchmarkStart.Add(3*oneDay))), "timers for unreported members")
 	require.NoError(t, d.Close())
 }

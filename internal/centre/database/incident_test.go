@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/pelham-grid/gonogo/internal/domain/alarm"
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
 	"github.com/pelham-grid/gonogo/internal/domain/protocol"
 	"github.com/pelham-grid/gonogo/internal/station/feed"
@@ -86,9 +87,9 @@ func (i *incident) resolveDecision(by string, switched, failed protocol.MemberSe
 func (i *incident) requireOpenAlarms(expected ...string) {
 	i.t.Helper()
 	var actual []string
-	for _, alarm := range i.getSummary().Alarms {
-		if alarm.IsOpen() {
-			actual = append(actual, fmt.Sprintf("%v %03b", alarm.Type, alarm.Members))
+	for _, occurrence := range i.getSummary().Alarms {
+		if occurrence.IsOpen() {
+			actual = append(actual, fmt.Sprintf("%v %03b", occurrence.Type, occurrence.Members))
 		}
 	}
 	require.Equal(i.t, expected, actual, "open alarms")
@@ -287,8 +288,8 @@ type randomIncident struct {
 
 func (i *incident) findAlarmedMembers() (named protocol.MemberSet) {
 	summary := i.getSummary()
-	for alarm, members := range summary.FindAlarmCauses() {
-		if summary.GetOpenAlarms().Has(AlarmType(alarm)) {
+	for occurrence, members := range summary.FindAlarmCauses() {
+		if summary.GetOpenAlarms().Has(alarm.Type(occurrence)) {
 			named |= members
 		}
 	}

@@ -4,13 +4,14 @@ import (
 	"encoding/binary"
 	"time"
 
+	"github.com/pelham-grid/gonogo/internal/domain/alarm"
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
 	"github.com/pelham-grid/gonogo/internal/domain/fleet"
 )
 
 // The first byte of each key. An index entry has no value.
 const (
-	// alarmPrefix + AlarmType + ID is the index of open alarms.
+	// alarmPrefix + alarm.Type + ID is the index of open alarms.
 	alarmPrefix = 'a'
 	// summaryPrefix + ID maps to a Summary. IDs sort by creation time, so this is also the time index.
 	summaryPrefix = 'd'
@@ -58,7 +59,7 @@ func makeKey(prefix []byte, id decision.ID) []byte {
 
 func makeSummaryKey(id decision.ID) []byte { return makeKey([]byte{summaryPrefix}, id) }
 
-func makeAlarmPrefix(alarm AlarmType) []byte { return []byte{alarmPrefix, byte(alarm)} }
+func makeAlarmPrefix(alarmType alarm.Type) []byte { return []byte{alarmPrefix, byte(alarmType)} }
 
 func makeStationKey(station fleet.StationID) []byte {
 	return binary.BigEndian.AppendUint32([]byte{stationPrefix}, uint32(station))
@@ -102,8 +103,8 @@ func findFirstID(millisecond int64) decision.ID {
 // listIDIndexPrefixes returns the indexes whose keys are a fixed prefix and an ID.
 func listIDIndexPrefixes() [][]byte {
 	prefixes := [][]byte{{specLackingPrefix}, {pendingPrefix}, {timerPrefix}, {undeliveredPrefix}}
-	for alarm := range AlarmTypeCount {
-		prefixes = append(prefixes, makeAlarmPrefix(alarm))
+	for alarmType := range alarm.DecisionTypeCount {
+		prefixes = append(prefixes, makeAlarmPrefix(alarmType))
 	}
 	return prefixes
 }
@@ -122,10 +123,10 @@ func listIndexPrefixes(summary *Summary) (prefixes []string) {
 	if summary.ListUndelivered() != nil {
 		prefixes = append(prefixes, string(rune(undeliveredPrefix)))
 	}
-	for index, alarm := range summary.Alarms {
-		prefixes = append(prefixes, string(makeHistoryPrefix(alarm.RaisedAt, index+1)))
-		if alarm.IsOpen() {
-			prefixes = append(prefixes, string(makeAlarmPrefix(alarm.Type)))
+	for index, occurrence := range summary.Alarms {
+		prefixes = append(prefixes, string(makeHistoryPrefix(occurrence.RaisedAt, index+1)))
+		if occurrence.IsOpen() {
+			prefixes = append(prefixes, string(makeAlarmPrefix(occurrence.Type)))
 		}
 	}
 	return prefixes

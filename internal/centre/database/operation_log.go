@@ -12,6 +12,7 @@ import (
 
 	"github.com/pelham-grid/gonogo/internal/base/codec"
 	"github.com/pelham-grid/gonogo/internal/base/durable"
+	"github.com/pelham-grid/gonogo/internal/domain/alarm"
 )
 
 const (
@@ -138,6 +139,6 @@ func (d *Database) restoreOperation(batch *pebble.Batch, lost *operation) error 
 	}
 	change, err := d.startChange(summary.ID)
 	change.After = summary
-	d.updateIndexes(batch, change, new([AlarmTypeCount]int))
+	d.updateIndexes(batch, change, new(alarm.Counts))
 	return err
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/pelham-grid/gonogo/internal/domain/alarm"
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
 	"github.com/pelham-grid/gonogo/internal/domain/fleet"
 )
@@ -142,8 +143,8 @@ func (d *Database) ListSpecLacking(span Span) ([]*Summary, error) {
 }
 
 // ListAlarmed returns the decisions in span that have an open alarm of the given type.
-func (d *Database) ListAlarmed(alarm AlarmType, span Span) ([]*Summary, error) {
-	return d.listIndexed(makeAlarmPrefix(alarm), span)
+func (d *Database) ListAlarmed(alarmType alarm.Type, span Span) ([]*Summary, error) {
+	return d.listIndexed(makeAlarmPrefix(alarmType), span)
 }
 
 // ListByMember returns the decisions in span of which station is a member, or with an error those that precede it.

@@ -7,6 +7,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
+	"github.com/pelham-grid/gonogo/internal/domain/alarm"
 	"github.com/pelham-grid/gonogo/internal/station/feed"
 )
 
@@ -61,7 +62,7 @@ func TestRetentionNeedsBothTheClockAndTheUptime(t *testing.T) {
 			d = reopenDatabase(t, d, fs)
 		}
 		require.NoError(t, d.DeleteExpired(t.Context(), benchmarkStart.Add(test.clockAge)))
-		require.Equal(t, []any{test.expectedCount, test.expectedCount, test.expectedCount == 1, true}, []any{countDecisions(t, d), d.GetAlarmCounts()[AlarmFailed], hasKey(t, d, "old"), hasKey(t, d, "new")}, "decisions, alarms, old key and new key")
+		require.Equal(t, []any{test.expectedCount, test.expectedCount, test.expectedCount == 1, true}, []any{countDecisions(t, d), d.GetAlarmCounts()[alarm.Failed], hasKey(t, d, "old"), hasKey(t, d, "new")}, "decisions, alarms, old key and new key")
 		require.NoError(t, d.Close())
 	}
 }
@@ -72,5 +73,5 @@ func TestAlarmOfStationsWhoseClocksAreBehindTheRetentionPeriodIsStored(t *testin
 	deleteBefore(t, d, benchmarkStart.Add(oneDay))
 	spec := newSpec(benchmarkStart.AddDate(-19, 0, 0), 0, 1, 2)
 	addEntry(t, d, 1, &feed.Entry{ID: spec.ID, Spec: spec, GroupState: feed.GroupState{Details: feed.Details{Missed: 1}}})
-	require.Equal(t, 1, d.GetAlarmCounts()[AlarmMissed], "missed alarms")
+	require.Equal(t, 1, d.GetAlarmCounts()[alarm.Missed], "missed alarms")
 }

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/pelham-grid/gonogo/internal/base/codec"
+	"github.com/pelham-grid/gonogo/internal/domain/alarm"
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
 	"github.com/pelham-grid/gonogo/internal/domain/fleet"
 	"github.com/pelham-grid/gonogo/internal/domain/protocol"
@@ -88,8 +89,8 @@ func (s *Summary) codeFields(c *codec.Coder) {
 	}
 	feed.CodeReason(c, &s.Reason)
 	feed.CodeGroupState(c, &s.GroupState)
-	var format1Acknowledged AlarmSet
-	codec.Unsigned(c, &format1Acknowledged, uint64(allAlarms))
+	var format1Acknowledged alarm.Set
+	codec.Unsigned(c, &format1Acknowledged, 1<<alarm.DecisionTypeCount-1)
 	c.Text(&s.AcknowledgedBy, decision.MaxCallerBytes)
 	c.Time(&s.ChangedAt)
 	if c.IsDecoding() && !c.HasInput() {
@@ -97,7 +98,7 @@ func (s *Summary) codeFields(c *codec.Coder) {
 		return
 	}
 	c.Flags(&s.IsOverdue)
-	codec.Slice(c, &s.Alarms, maxAlarms, func(alarm *Alarm) { alarm.codeFields(c) })
+	codec.Slice(c, &s.Alarms, maxAlarms, func(occurrence *Alarm) { occurrence.codeFields(c) })
 	if !s.witnesses.firstAt.IsZero() || c.HasInput() {
 		s.witnesses.codeFields(c)
 	}

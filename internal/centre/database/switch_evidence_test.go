@@ -5,6 +5,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/pelham-grid/gonogo/internal/domain/alarm"
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
 	"github.com/pelham-grid/gonogo/internal/domain/protocol"
 	"github.com/pelham-grid/gonogo/internal/station/feed"
@@ -18,6 +19,6 @@ func TestAbstentionLeavesTheGroupUncertainAndNeedsAManualResult(t *testing.T) {
 		summary.mergeEntry(spec.Members[index], feed.NewRecordEntry(&record, spec.Members[index]))
 	}
 	require.Equal(t, protocol.GroupUncertain, summary.inferGroup(), "group")
-	require.Equal(t, protocol.OnlyMember(1), summary.FindAlarmCauses()[AlarmUncertain], "members of the alarm")
+	require.Equal(t, protocol.OnlyMember(1), summary.FindAlarmCauses()[alarm.Uncertain], "members of the alarm")
 	require.Equal(t, protocol.OnlyMember(1), summary.findUnreported(summary.findPositions()), "members with an unknown position")
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/pelham-grid/gonogo/internal/base/codec"
+	"github.com/pelham-grid/gonogo/internal/domain/alarm"
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
 	"github.com/pelham-grid/gonogo/internal/domain/fleet"
 	"github.com/pelham-grid/gonogo/internal/station/feed"
@@ -94,7 +95,7 @@ func (d *Database) Update(now time.Time, change func(*Transaction)) ([]Change, e
 	return changes, nil
 }
 
-func (d *Database) updateIndexes(batch *pebble.Batch, c Change, alarmCounts *[AlarmTypeCount]int) {
+func (d *Database) updateIndexes(batch *pebble.Batch, c Change, alarmCounts *alarm.Counts) {
 	id := c.After.ID
 	createdAt := id.CreatedAt().UnixMilli()
 	for _, station := range c.After.Stations {
@@ -108,8 +109,8 @@ func (d *Database) updateIndexes(batch *pebble.Batch, c Change, alarmCounts *[Al
 	if len(c.Before.Stations) == 0 {
 		d.markDay(batch, id.CreatedAt())
 	}
-	for _, alarm := range c.After.Alarms[min(len(c.Before.Alarms), len(c.After.Alarms)):] {
-		d.markDay(batch, alarm.RaisedAt)
+	for _, occurrence := range c.After.Alarms[min(len(c.Before.Alarms), len(c.After.Alarms)):] {
+		d.markDay(batch, occurrence.RaisedAt)
 	}
 	before, after := append(listIndexPrefixes(c.Before), c.stalePrefixes...), listIndexPrefixes(c.After)
 	for _, prefix := range slices.Concat(before, after) {

@@ -13,7 +13,9 @@ var importPattern = regexp.MustCompile(`from "\./(.+)";`)
 func TestScriptsHaveNoImportCycle(t *testing.T) {
 	var visitScript func(importers []string, name string)
 	visitScript = func(importers []string, name string) {
-		if slices.Contains(importers, name) {
+		if name == "alarm_types.js" {
+			return // It is generated, and imports nothing.
+		} else if slices.Contains(importers, name) {
 			t.Fatalf("the imports %v lead back to %s", importers, name)
 		}
 		source, err := embeddedFiles.ReadFile("files/" + name)

@@ -34,15 +34,6 @@ const (
 	ConfirmationUnconfirmed Confirmation = "unconfirmed"
 )
 
-// AlarmCounts holds the numbers of decisions whose alarm is open at a station.
-type AlarmCounts struct {
-	Unconfirmed, Failed, Missed, Split, Unsaved, TimeUnverified int
-	// Conflicting counts the alarms about conflicting results and resolutions, at a control centre only.
-	Conflicting int
-	// Uncertain counts the groups that are still uncertain several seconds after their results were due.
-	Uncertain int
-}
-
 // GetUnreported returns the members with no known result.
 func (r *Record) GetUnreported() protocol.MemberSet {
 	return protocol.AllMembers(len(r.Spec.Members)) &^ (r.Switched | r.Failed)

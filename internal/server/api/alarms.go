@@ -8,6 +8,7 @@ import (
 	"github.com/pelham-grid/gonogo/client"
 	"github.com/pelham-grid/gonogo/internal/centre"
 	"github.com/pelham-grid/gonogo/internal/centre/database"
+	"github.com/pelham-grid/gonogo/internal/domain/alarm"
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
 	"github.com/pelham-grid/gonogo/internal/domain/fleet"
 )
@@ -35,12 +36,12 @@ type acknowledgeInput struct {
 	Body *client.AcknowledgeRequest
 }
 
-func (s *server) convertDecisionAlarm(alarm centre.DecisionAlarm) client.Alarm {
-	names := s.getGroupNames(&alarm.View.Spec)
+func (s *server) convertDecisionAlarm(occurrence centre.DecisionAlarm) client.Alarm {
+	names := s.getGroupNames(&occurrence.View.Spec)
 	return client.Alarm{
-		Type: client.AlarmType(alarm.Type.String()), Number: alarm.Number, Decision: new(names.convertView(&alarm.View)),
-		Stations: append([]string{}, names.formatStations(alarm.View.Spec.ListMembers(alarm.Members))...),
-		RaisedAt: alarm.RaisedAt, EndedAt: alarm.EndedAt, AcknowledgedAt: alarm.AcknowledgedAt, AcknowledgedBy: alarm.AcknowledgedBy,
+		Type: client.AlarmType(occurrence.Type.String()), Number: occurrence.Number, Decision: new(names.convertView(&occurrence.View)),
+		Stations: append([]string{}, names.formatStations(occurrence.View.Spec.ListMembers(occurrence.Members))...),
+		RaisedAt: occurrence.RaisedAt, EndedAt: occurrence.EndedAt, AcknowledgedAt: occurrence.AcknowledgedAt, AcknowledgedBy: occurrence.AcknowledgedBy,
 	}
 }
 
@@ -48,9 +49,9 @@ func (s *server) convertHistoryEntry(entry database.HistoryEntry) client.Alarm {
 	if entry.Summary != nil {
 		return s.convertDecisionAlarm(s.findCentre().DescribeAlarm(entry.Summary, entry.Number))
 	}
-	alarm := &entry.StationAlarm
-	name := s.getNames(decision.GetLowestID(alarm.RaisedAt)).formatStation(alarm.Station)
-	return client.Alarm{Type: alarm.Type, Stations: []string{name}, RaisedAt: alarm.RaisedAt, EndedAt: alarm.EndedAt, Detail: alarm.Detail}
+	occurrence := &entry.StationAlarm
+	name := s.getNames(decision.GetLowestID(occurrence.RaisedAt)).formatStation(occurrence.Station)
+	return client.Alarm{Type: occurrence.Type, Stations: []string{name}, RaisedAt: occurrence.RaisedAt, EndedAt: occurrence.EndedAt, Detail: occurrence.Detail}
 }
 
 func (s *server) listAlarms(_ context.Context, input *alarmsInput) (*response[client.AlarmList], error) {
@@ -59,11 +60,11 @@ func (s *server) listAlarms(_ context.Context, input *alarmsInput) (*response[cl
 		return nil, err
 	}
 	list := client.AlarmList{Counts: map[client.AlarmType]int{}, Alarms: []client.Alarm{}}
-	for alarm := range database.AlarmTypeCount {
-		list.Counts[client.AlarmType(alarm.String())] = counts[alarm]
+	for alarmType := range alarm.DecisionTypeCount {
+		list.Counts[client.AlarmType(alarmType.String())] = counts[alarmType]
 	}
-	for _, alarm := range alarms {
-		list.Alarms = append(list.Alarms, s.convertDecisionAlarm(alarm))
+	for _, occurrence := range alarms {
+		list.Alarms = append(list.Alarms, s.convertDecisionAlarm(occurrence))
 	}
 	byType := s.findCentre().ListStationAlarms()
 	for _, alarmType := range client.StationAlarmTypes {
@@ -104,14 +105,18 @@ func (s *server) listAlarmHistory(_ context.Context, input *alarmHistoryInput) (
 		return nil, err
 	}
 	isSelected := func(entry *database.HistoryEntry) bool {
-		alarm := &entry.StationAlarm
-		about, alarmType, spec := client.AboutStation, alarm.Type, &decision.Spec{ID: decision.GetLowestID(alarm.RaisedAt), Members: []fleet.StationID{alarm.Station}}
+		occurrence := &entry.StationAlarm
+		about, alarmType, spec := client.AboutStation, occurrence.Type, &decision.Spec{ID: decision.GetLowestID(occurrence.RaisedAt), Members: []fleet.StationID{occurrence.Station}}
 		if entry.Summary != nil {
 			about, alarmType, spec = client.AboutDecision, client.AlarmType(entry.Summary.Alarms[entry.Number-1].Type.String()), entry.Summary.Spec
 		}
 		return cmp.Or(input.About, about) == about && cmp.Or(input.Type, alarmType) == alarmType && hasMember(spec)
 	}
 	page, scannedCount := client.AlarmPage{Alarms: []client.Alarm{}}, 0
+	// A decision of any age can raise an alarm.
+	if err := s.findCentre().CheckHistory(decision.ID{}, decision.ID{}); err != nil {
+		page.Incomplete = err.Error()
+	}
 	cursor, err := s.findCentre().ScanAlarmHistory(span, func(entry database.HistoryEntry) bool {
 		if scannedCount++; len(page.Alarms) == input.Limit || scannedCount > maxScannedPerPage {
 			return false

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/pelham-grid/gonogo/client"
+	"github.com/pelham-grid/gonogo/internal/domain/alarm"
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
 	"github.com/pelham-grid/gonogo/internal/domain/fleet"
 	"github.com/pelham-grid/gonogo/internal/domain/protocol"
@@ -136,8 +137,9 @@ func convertStatus(stations *fleet.Fleet, status engine.Status) client.Status {
 		LiveDecisions: status.LiveDecisions, RelayedDecisions: status.RelayedDecisions, UnresolvedDecisions: status.UnresolvedDecisions,
 		FleetRevision: stations.GetRevision().String(), ClonedStations: names.formatStations(status.ClonedStations),
 		OpenAlarms: client.AlarmCounts{
-			Failed: alarms.Failed, Unconfirmed: alarms.Unconfirmed, Missed: alarms.Missed, Split: alarms.Split, Unsaved: alarms.Unsaved, Uncertain: alarms.Uncertain,
-			TimeUnverified: alarms.TimeUnverified, Conflicting: alarms.Conflicting,
+			Failed: alarms[alarm.Failed], Unconfirmed: alarms[alarm.Unconfirmed], Missed: alarms[alarm.Missed],
+			Split: alarms[alarm.Split], Unsaved: alarms[alarm.Unsaved], Uncertain: alarms[alarm.Uncertain],
+			TimeUnverified: alarms[alarm.TimeUnverified], Conflicting: alarms[alarm.ConflictingResult] + alarms[alarm.ConflictingResolution],
 		},
 		Counters: client.Counters{
 			Opened: counters.Opened, Busy: counters.Busy, Infeasible: counters.Infeasible,

@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/pelham-grid/gonogo/internal/domain/alarm"
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
 	"github.com/pelham-grid/gonogo/internal/domain/fleet"
 	"github.com/pelham-grid/gonogo/internal/domain/protocol"
@@ -84,25 +85,9 @@ func newLogger(config LogConfig, output io.Writer) *slog.Logger {
 // logEvent logs alarms, and other events at the debug level. An event holds no threshold or level.
 func logEvent(logger *slog.Logger, stations *fleet.Fleet, event *decision.Event) {
 	level, message := slog.LevelDebug, "decision event"
-	switch {
-	case event.Type == decision.EventSplit:
-		level, message = slog.LevelError, "the group split"
-	case event.Type == decision.EventMissed:
-		level, message = slog.LevelError, "a member missed execution"
-	case event.Type == decision.EventTimeUnverified:
-		level, message = slog.LevelError, "a member cannot verify that it executed inside the window"
-	case event.Type == decision.EventUnsaved:
-		level, message = slog.LevelError, "the outcome is not on disk at the deadline"
-	case event.Type == decision.EventFailed:
-		level, message = slog.LevelError, "a member failed to switch"
-	case event.Type == decision.EventUnconfirmed:
-		level, message = slog.LevelError, "a member has not confirmed execution"
-	case event.Type == decision.EventConflictingResult:
-		level, message = slog.LevelError, "a controller has contradicted its result"
-	case event.Type == decision.EventConflictingResolution:
-		level, message = slog.LevelError, "a report or another resolution contradicts the resolution"
-	case event.Type == decision.EventUncertain:
-		level, message = slog.LevelError, "the group's outcome has stayed uncertain"
+	switch alarmType, isAlarm := alarm.FindByCode(event.Type); {
+	case isAlarm:
+		level, message = slog.LevelError, alarmType.GetDefinition().LogMessage
 	case isUncertainResult(event):
 		level, message = slog.LevelWarn, "the group's outcome is uncertain"
 	case event.Type == decision.EventReconciled:

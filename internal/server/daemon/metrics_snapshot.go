@@ -8,6 +8,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
 	"github.com/pelham-grid/gonogo/client"
+	"github.com/pelham-grid/gonogo/internal/domain/alarm"
 	"github.com/pelham-grid/gonogo/internal/domain/fleet"
 )
 
@@ -49,12 +50,8 @@ func (c snapshotCollector) Collect(out chan<- prometheus.Metric) {
 	self := stations.FindByID(c.self)
 	info := prometheus.Labels{"name": self.Name, "version": getVersion(), "fleet_revision": stations.GetRevision().String()}
 	out <- prometheus.MustNewConstMetric(prometheus.NewDesc(metricPrefix+"station_info", "1, with the station's identity as labels.", nil, info), prometheus.GaugeValue, 1)
-	alarms := status.OpenAlarms
-	for alarm, count := range map[string]int{
-		"failed": alarms.Failed, "unconfirmed": alarms.Unconfirmed, "missed": alarms.Missed, "time_unverified": alarms.TimeUnverified,
-		"split": alarms.Split, "unsaved": alarms.Unsaved, "uncertain": alarms.Uncertain,
-	} {
-		out <- prometheus.MustNewConstMetric(openAlarmsDescription, prometheus.GaugeValue, float64(count), alarm)
+	for alarmType := range alarm.DecisionTypeCount {
+		out <- prometheus.MustNewConstMetric(openAlarmsDescription, prometheus.GaugeValue, float64(status.OpenAlarms[alarmType]), alarmType.String())
 	}
 	sendGauge("member", convertBool(self.CanBeMember()), "1 if the station can be a member, and so needs a controller.")
 	sendGauge("cloned_stations", float64(len(status.ClonedStations)), "Stations whose key two running processes hold.")

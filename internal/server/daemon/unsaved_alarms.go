@@ -67,6 +67,7 @@ func (f unsavedAlarmFile) storeAlarms(alarms []engine.UnsavedAlarm) {
 	}
 }
 
+// replaceFile makes no sync, since the engine waits for it while syncs are stalled.
 func (f unsavedAlarmFile) replaceFile(alarms []engine.UnsavedAlarm) error {
 	temporary, err := os.CreateTemp(filepath.Split(f.path))
 	if err != nil {

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pelham-grid/gonogo/internal/base/clock"
+	"github.com/pelham-grid/gonogo/internal/domain/alarm"
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
 	"github.com/pelham-grid/gonogo/internal/domain/protocol"
 	"github.com/pelham-grid/gonogo/internal/station/engine"
@@ -119,7 +120,7 @@ func TestStalledDiskDoesNotSilenceAlarm(t *testing.T) {
 	f.advanceToDeadline(id, -time.Millisecond)
 	f.applyFault(scenario.FaultSpec{Kind: scenario.FaultDiskStall, For: time.Hour}, 1)
 	f.advanceToDeadline(id, overdueTime+time.Millisecond)
-	if count, alarms := f.countEvents(1, id, decision.EventUnconfirmed), f.getStatus(1).OpenAlarms; count != 1 || alarms.Unconfirmed != 1 {
+	if count, alarms := f.countEvents(1, id, decision.EventUnconfirmed), f.getStatus(1).OpenAlarms; count != 1 || alarms[alarm.Unconfirmed] != 1 {
 		t.Errorf("%d unconfirmed events and the open alarms %+v, expected one", count, alarms)
 	}
 }

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pelham-grid/gonogo/internal/base/clock"
+	"github.com/pelham-grid/gonogo/internal/domain/alarm"
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
 	"github.com/pelham-grid/gonogo/internal/station/engine"
 	"github.com/pelham-grid/gonogo/internal/testbed/scenario"
@@ -32,5 +33,5 @@ func TestMemberThatAwaitsResultsSavesAResolution(t *testing.T) {
 	}
 	require.Equal(t, resolution, f.getView(1, id).Resolution, "resolution")
 	f.advance(30 * time.Second)
-	require.Equal(t, decision.AlarmCounts{}, f.getStatus(1).OpenAlarms, "open alarms")
+	require.Equal(t, alarm.Counts{}, f.getStatus(1).OpenAlarms, "open alarms")
 }

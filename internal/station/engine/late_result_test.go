@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/pelham-grid/gonogo/internal/domain/alarm"
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
 	"github.com/pelham-grid/gonogo/internal/testbed/scenario"
 )
@@ -24,7 +25,7 @@ func TestSwitchedAfterMissedEndsFailed(t *testing.T) {
 			f.advance(30 * time.Second)
 			for member := range 3 {
 				alarms := f.getStatus(member).OpenAlarms
-				require.Equal(t, expected, fmt.Sprintln(f.getView(member, id).Confirmation, alarms.Failed, alarms.Missed), fmt.Sprintf("confirmation and open failed and missed alarms at station %d, with a delay of %v", member, delay))
+				require.Equal(t, expected, fmt.Sprintln(f.getView(member, id).Confirmation, alarms[alarm.Failed], alarms[alarm.Missed]), fmt.Sprintf("confirmation and open failed and missed alarms at station %d, with a delay of %v", member, delay))
 			}
 		}
 	}

@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pelham-grid/gonogo/internal/base/clock"
+	"github.com/pelham-grid/gonogo/internal/domain/alarm"
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
 	"github.com/pelham-grid/gonogo/internal/station/engine"
 	"github.com/pelham-grid/gonogo/internal/testbed/history"
@@ -55,7 +56,7 @@ func runMachinePauses(t *testing.T, lead, outage time.Duration, check func(f *te
 func (f *testFleet) requireMissedAlarm(id decision.ID, members []int, missedBy int) {
 	f.t.Helper()
 	require.Equal(f.t, decision.ExecutionMissed, f.getView(missedBy, id).Execution, "execution")
-	require.Equal(f.t, 1, f.getStatus(missedBy).OpenAlarms.Missed, "open missed alarms")
+	require.Equal(f.t, 1, f.getStatus(missedBy).OpenAlarms[alarm.Missed], "open missed alarms")
 	for _, member := range members {
 		require.Equal(f.t, 1, f.countEvents(member, id, decision.EventMissed), fmt.Sprint("missed events at station ", member))
 	}
@@ -178,7 +179,7 @@ func TestMembersThatRebootedTogetherCannotConfirmEachOther(t *testing.T) {
 			}
 			for _, station := range members {
 				alarms := f.getStatus(station).OpenAlarms
-				require.Equal(t, 1, alarms.Unconfirmed+alarms.Failed, "open unconfirmed and failed alarms")
+				require.Equal(t, 1, alarms[alarm.Unconfirmed]+alarms[alarm.Failed], "open unconfirmed and failed alarms")
 			}
 		})
 	}
@@ -261,7 +262,7 @@ func TestRestartAfterPeerContactRaisesNoAlarm(t *testing.T) {
 		f.Kill(restarted, 5*time.Second, scenario.DiskKeep)
 		f.advance(time.Minute)
 		f.requireExecuted(id, members...)
-		require.Equal(t, decision.AlarmCounts{}, f.getStatus(restarted).OpenAlarms, "open alarms")
+		require.Equal(t, alarm.Counts{}, f.getStatus(restarted).OpenAlarms, "open alarms")
 	}
 }
 

@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/pelham-grid/gonogo/internal/domain/alarm"
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
 	"github.com/pelham-grid/gonogo/internal/testbed/scenario"
 	"github.com/pelham-grid/gonogo/internal/testbed/sim"
@@ -32,7 +33,7 @@ func TestCentreRestoresGoThatNoMemberKnows(t *testing.T) {
 			f.hooks.OnSend = nil
 			f.advance(2 * time.Minute)
 			for _, member := range []int{relay, other} {
-				require.Equal(t, 1, f.getStatus(member).OpenAlarms.Split, "open split alarms")
+				require.Equal(t, 1, f.getStatus(member).OpenAlarms[alarm.Split], "open split alarms")
 			}
 			restored := f.getView(relay, id)
 			require.Equal(t, fmt.Sprintln(lost.Status, lost.Result, lost.Lead), fmt.Sprintln(restored.Status, restored.Result, restored.Lead), "status, result and lead")

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/pelham-grid/gonogo/internal/base/clock"
+	"github.com/pelham-grid/gonogo/internal/domain/alarm"
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
 )
 
@@ -49,23 +50,14 @@ func (e *Engine) GetStatus(now clock.Now) Status {
 	}
 	status.Ready = status.NotReadyReason == ""
 	for _, m := range e.live {
-		m.countAlarms(&status.OpenAlarms)
+		status.OpenAlarms.Add(m.getOpenAlarms())
 	}
 	e.addNetworkStatus(now, &status)
 	return status
 }
 
-func (m *liveDecision) countAlarms(counts *decision.AlarmCounts) {
-	switch m.record.Confirmation {
-	case decision.ConfirmationUnconfirmed:
-		counts.Unconfirmed++
-	case decision.ConfirmationFailed:
-		counts.Failed++
-	}
-	if m.record.Execution == decision.ExecutionMissed {
-		counts.Missed++
-	}
-	if m.record.WasUnsaved && !m.hasDecided {
-		counts.Unsaved++
-	}
+func (m *liveDecision) getOpenAlarms() alarm.Set {
+	record := &m.record
+	return alarm.Unconfirmed.If(record.Confirmation == decision.ConfirmationUnconfirmed) | alarm.Failed.If(record.Confirmation == decision.ConfirmationFailed) |
+		alarm.Missed.If(record.Execution == decision.ExecutionMissed) | alarm.Unsaved.If(record.WasUnsaved && !m.hasDecided)
 }

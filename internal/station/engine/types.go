@@ -4,6 +4,7 @@ import (
 	"io"
 	"time"
 
+	"github.com/pelham-grid/gonogo/internal/domain/alarm"
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
 	"github.com/pelham-grid/gonogo/internal/domain/fleet"
 	"github.com/pelham-grid/gonogo/internal/overlay/rpc"
@@ -106,7 +107,7 @@ type Status struct {
 	IsRelay        bool
 	// ControllerConnected is the last value passed to SetControllerConnected.
 	ControllerConnected bool
-	OpenAlarms          decision.AlarmCounts
+	OpenAlarms          alarm.Counts
 	// ClonedStations lists the stations, possibly this one, whose key has two live holders.
 	ClonedStations []fleet.StationID
 	// ClockOffset is the proven part of this station's clock minus its peers' clocks.

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pelham-grid/gonogo/internal/base/clock"
+	"github.com/pelham-grid/gonogo/internal/domain/alarm"
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
 	"github.com/pelham-grid/gonogo/internal/domain/protocol"
 )
@@ -30,14 +31,17 @@ func TestAbstentionOfAMemberThatSwitchedAloneAllowsNoRetry(t *testing.T) {
 		s.assertAnswer(id, "abstained/uncertain/")
 		other.assertAnswer(id, "no_go/uncertain/")
 		other.assertMaySwitch(id, true)
-		other.assertAlarms(decision.AlarmCounts{Uncertain: 1})
+		other.assertAlarms(alarm.Counts{alarm.Uncertain: 1})
+		other.start()
+		other.assertAlarms(alarm.Counts{alarm.Uncertain: 1})
+		c.runFor(time.Minute)
 		_, err := repeatCall(other, func(now clock.Now) (any, error) {
 			return nil, other.reconciler.Resolve(now, id, &decision.Resolution{By: "operator", Failed: 0b1, KnownFailed: 0b110})
 		})
 		require.NoError(t, err)
 		c.runFor(time.Second)
 		other.assertMaySwitch(id, false)
-		other.assertAlarms(decision.AlarmCounts{})
+		other.assertAlarms(alarm.Counts{})
 		c.assertIdle()
 	}
 }

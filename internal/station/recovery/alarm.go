@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/pelham-grid/gonogo/internal/base/clock"
+	"github.com/pelham-grid/gonogo/internal/domain/alarm"
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
 	"github.com/pelham-grid/gonogo/internal/domain/fleet"
 	"github.com/pelham-grid/gonogo/internal/domain/protocol"
@@ -12,30 +13,22 @@ import (
 
 // A record with an open alarm stays unfinished, so that the alarm survives a restart.
 
-type alarmSet uint8
-
-const (
-	alarmUnconfirmed alarmSet = 1 << iota
-	alarmFailed
-	alarmMissed
-	alarmSplit
-	// alarmUncertain keeps a group that no answer can settle among the counted ones.
-	alarmUncertain
-	alarmTimeUnverified
-)
-
-func getAlarms(record *decision.Record, self fleet.StationID) alarmSet {
+// getAlarms returns those whose cause record shows. alarm.Uncertain keeps a group that no answer can settle among the counted ones.
+func getAlarms(record *decision.Record, self fleet.StationID) alarm.Set {
+	isConflicting := record.HasConflictingResult
 	if record.Resolution != nil {
-		if found := record.Resolution.FindContradictions(record.GetPositions(self)); found.Failed == 0 {
-			return encodeFlag(found.Missed != 0, alarmMissed) | encodeFlag(found.TimeUnverified != 0, alarmTimeUnverified)
+		found := record.Resolution.FindContradictions(record.GetPositions(self))
+		if isConflicting = isConflicting && found.Conflicting != 0; found.Failed == 0 {
+			return alarm.Missed.If(found.Missed != 0) | alarm.TimeUnverified.If(found.TimeUnverified != 0) | alarm.ConflictingResult.If(isConflicting)
 		}
 	}
-	return encodeFlag(record.Confirmation == decision.ConfirmationUnconfirmed, alarmUnconfirmed) |
-		encodeFlag(record.Confirmation == decision.ConfirmationFailed, alarmFailed) |
-		encodeFlag(record.GetMissed(self) != 0 || record.WasLate, alarmMissed) |
-		encodeFlag(record.TimeUnverifiedBy != 0, alarmTimeUnverified) |
-		encodeFlag(needsResolution(record, self), alarmUncertain) |
-		encodeFlag(record.Group == protocol.GroupSplit, alarmSplit)
+	return alarm.Unconfirmed.If(record.Confirmation == decision.ConfirmationUnconfirmed) |
+		alarm.Failed.If(record.Confirmation == decision.ConfirmationFailed) |
+		alarm.Missed.If(record.GetMissed(self) != 0 || record.WasLate) |
+		alarm.TimeUnverified.If(record.TimeUnverifiedBy != 0) |
+		alarm.Uncertain.If(needsResolution(record, self)) |
+		alarm.Split.If(record.Group == protocol.GroupSplit) |
+		alarm.ConflictingResult.If(isConflicting)
 }
 
 // raiseAlarms brings e.alarms up to date with e.latest.
@@ -59,18 +52,18 @@ func (e *entry) reopenRecord(now clock.Now) {
 }
 
 // getOpenAlarms keeps unconfirmed open for as long as a missing result can still arrive.
-func (r *Reconciler) getOpenAlarms(now clock.Now, e *entry) (open alarmSet) {
+func (r *Reconciler) getOpenAlarms(now clock.Now, e *entry) (open alarm.Set) {
 	if e.isRetired {
 		return 0
 	}
 	if now.Mono < e.alarmUntil {
-		open = e.alarms &^ alarmUnconfirmed
+		open = e.alarms.Without(alarm.Unconfirmed)
 	}
 	// As in the store, a wrong wall clock alone expires nothing.
 	isExpired := r.isExpired(now, e.getID()) && now.Mono-e.dueAt >= r.config.Retention
-	if record := &e.latest; e.alarms&alarmUnconfirmed != 0 && !isExpired &&
+	if record := &e.latest; e.alarms.Has(alarm.Unconfirmed) && !isExpired &&
 		slices.ContainsFunc(record.Spec.ListMembers(record.GetUnreported()), r.host.HasStation) {
-		open |= alarmUnconfirmed
+		open |= alarm.Unconfirmed.If(true)
 	}
 	return open
 }
@@ -89,18 +82,30 @@ func (r *Reconciler) setAlarmOnly(e *entry, isAlarmOnly bool) {
 
 // CountAlarms returns the open alarms of the decisions that are not live. An alarm counts even if
 // the disk cannot save it.
-func (r *Reconciler) CountAlarms(now clock.Now) (counts decision.AlarmCounts) {
+func (r *Reconciler) CountAlarms(now clock.Now) (counts alarm.Counts) {
 	for _, evicted := range r.evicted {
-		addAlarmCounts(&counts, evicted.open)
-		counts.Uncertain += encodeFlag(evicted.open&alarmUncertain != 0, 1)
+		counts.Add(evicted.open)
 	}
 	for _, e := range r.entries {
-		addAlarmCounts(&counts, r.getOpenAlarms(now, e))
-		isUncertain := e.latest.Group == protocol.GroupUncertain || e.latest.Outcome == protocol.OutcomeNone && !r.predatesLoss(e.getID())
-		counts.Uncertain += encodeFlag(isUncertain && e.latest.Resolution == nil && !e.latest.Finished && now.Mono >= e.overdueAt+unknownTimeout, 1)
-		counts.Unsaved += encodeFlag(r.isUnsaved(now, e), 1)
+		open := r.getOpenAlarms(now, e).Without(alarm.Uncertain)
+		counts.Add(open | alarm.Uncertain.If(r.isLongUncertain(now, e)) | alarm.Unsaved.If(r.isUnsaved(now, e)))
 	}
 	return counts
+}
+
+// isLongUncertain reports whether the group's outcome is still unknown several seconds after the results were due.
+func (r *Reconciler) isLongUncertain(now clock.Now, e *entry) bool {
+	record, overdueAt := &e.latest, e.overdueAt
+	switch {
+	case record.Resolution != nil || record.Finished:
+		return false
+	case record.Group == protocol.GroupUncertain:
+		// A start postpones e.overdueAt, and must not end the alarm meanwhile.
+		overdueAt = min(overdueAt, e.deadlineAt+r.getResultTime())
+	case record.Outcome != protocol.OutcomeNone || r.predatesLoss(e.getID()):
+		return false
+	}
+	return now.Mono >= overdueAt+unknownTimeout
 }
 
 // ReportResult records the controller's result for a decision that is not live, and announces it to

@@ -6,7 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/pelham-grid/gonogo/internal/domain/decision"
+	"github.com/pelham-grid/gonogo/internal/domain/alarm"
 )
 
 func TestLateAlarmKeepsItsLifetimeAcrossRestart(t *testing.T) {
@@ -17,9 +17,9 @@ func TestLateAlarmKeepsItsLifetimeAcrossRestart(t *testing.T) {
 	c.runFor(time.Minute)
 	s.start()
 	c.runFor(alarmLifetime - time.Hour)
-	s.assertAlarms(decision.AlarmCounts{Failed: 1})
+	s.assertAlarms(alarm.Counts{alarm.Failed: 1})
 	c.runFor(time.Hour)
-	s.assertAlarms(decision.AlarmCounts{})
+	s.assertAlarms(alarm.Counts{})
 }
 
 func TestStepBeyondRetentionLeavesUnconfirmedOpen(t *testing.T) {
@@ -28,5 +28,5 @@ func TestStepBeyondRetentionLeavesUnconfirmedOpen(t *testing.T) {
 	for _, c.wallOffset = range []time.Duration{0, 2 * testRetention, 0} {
 		c.runFor(2 * minAlarmLifetime)
 	}
-	c.stations[0].assertAlarms(decision.AlarmCounts{Unconfirmed: 1})
+	c.stations[0].assertAlarms(alarm.Counts{alarm.Unconfirmed: 1})
 }

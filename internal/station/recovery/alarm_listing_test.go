@@ -7,7 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/pelham-grid/gonogo/internal/domain/decision"
+	"github.com/pelham-grid/gonogo/internal/domain/alarm"
 )
 
 func TestReplacedDiskGetsEveryOpenAlarmBack(t *testing.T) {
@@ -29,7 +29,7 @@ func TestReplacedDiskGetsEveryOpenAlarmBack(t *testing.T) {
 			c.runFor(time.Minute)
 			replaced.startOnLostDisk()
 			c.runFor(10 * time.Minute)
-			replaced.assertAlarms(decision.AlarmCounts{Failed: test.alarmCount})
+			replaced.assertAlarms(alarm.Counts{alarm.Failed: test.alarmCount})
 			require.Equal(t, test.alarmCount+1, len(replaced.disk.records), "records, with the recent completed one")
 		})
 	}

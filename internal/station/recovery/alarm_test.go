@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/pelham-grid/gonogo/internal/domain/alarm"
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
 	"github.com/pelham-grid/gonogo/internal/domain/fleet"
 	"github.com/pelham-grid/gonogo/internal/domain/protocol"
@@ -28,7 +29,7 @@ func (c *testCluster) executeDecision(results ...decision.Result) decision.ID {
 	return spec.ID
 }
 
-func (s *testStation) assertAlarms(expected decision.AlarmCounts) {
+func (s *testStation) assertAlarms(expected alarm.Counts) {
 	s.cluster.t.Helper()
 	if actual := s.reconciler.CountAlarms(s.cluster.getNow()); actual != expected {
 		s.cluster.t.Errorf("station %d at %v: CountAlarms = %+v, expected %+v", s.id, s.cluster.mono, actual, expected)
@@ -62,7 +63,7 @@ func TestUnconfirmedLastsUntilTheMissingInitiatorAnswers(t *testing.T) {
 			c.runFor(2 * exchangeTimeout)
 			for _, s := range others {
 				s.assertConfirmation(id, decision.ConfirmationUnconfirmed, initiator.id)
-				s.assertAlarms(decision.AlarmCounts{Unconfirmed: 1})
+				s.assertAlarms(alarm.Counts{alarm.Unconfirmed: 1})
 			}
 			initiator.isDark = false
 			c.runFor(3 * time.Minute)
@@ -70,7 +71,7 @@ func TestUnconfirmedLastsUntilTheMissingInitiatorAnswers(t *testing.T) {
 			for _, s := range others {
 				s.assertEventCount(id, decision.EventUnconfirmed, 1)
 				s.assertEventCount(id, decision.EventType(expected), 1)
-				s.assertAlarms(decision.AlarmCounts{Failed: encodeFlag(result == failed, 1)})
+				s.assertAlarms(alarm.Counts{alarm.Failed: encodeFlag(result == failed, 1)})
 			}
 			c.assertIdle()
 		})
@@ -103,7 +104,7 @@ func TestSilentControllerCausesNoTrafficUntilItReports(t *testing.T) {
 	c.runFor(5 * time.Second)
 	for _, s := range c.stations {
 		s.assertConfirmation(id, decision.ConfirmationCompleted)
-		s.assertAlarms(decision.AlarmCounts{})
+		s.assertAlarms(alarm.Counts{})
 	}
 	c.assertIdle()
 }
@@ -111,14 +112,14 @@ func TestSilentControllerCausesNoTrafficUntilItReports(t *testing.T) {
 func TestMemberThatDidNotSwitchFailsTheConfirmation(t *testing.T) {
 	for name, test := range map[string]struct {
 		lastRecord func(decision.Spec) decision.Record
-		expected   decision.AlarmCounts
+		expected   alarm.Counts
 	}{
-		"NO-GO": {func(spec decision.Spec) decision.Record { return closeRecord(newOpenRecord(spec, k-1)) }, decision.AlarmCounts{Failed: 1, Split: 1}},
+		"NO-GO": {func(spec decision.Spec) decision.Record { return closeRecord(newOpenRecord(spec, k-1)) }, alarm.Counts{alarm.Failed: 1, alarm.Split: 1}},
 		"missed": {func(spec decision.Spec) decision.Record {
 			record := closeRecord(newOpenRecord(spec, k))
 			record.Execution = decision.ExecutionMissed
 			return record
-		}, decision.AlarmCounts{Failed: 1, Missed: 1}},
+		}, alarm.Counts{alarm.Failed: 1, alarm.Missed: 1}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			c := newTestCluster(t, 4, 1)
@@ -158,7 +159,7 @@ func TestMissedReachesMemberThatHasTheFailedResult(t *testing.T) {
 	switcher.release(live)
 	c.runFor(alarmTime)
 	switcher.assertEventCount(spec.ID, decision.EventMissed, 1)
-	switcher.assertAlarms(decision.AlarmCounts{Failed: 1, Missed: 1})
+	switcher.assertAlarms(alarm.Counts{alarm.Failed: 1, alarm.Missed: 1})
 	c.assertIdle()
 }
 
@@ -169,7 +170,7 @@ func TestFaultyDiskDoesNotSilenceUnconfirmed(t *testing.T) {
 	id := c.executeDecision(switched, switched)
 	c.runFor(alarmTime)
 	s.assertConfirmation(id, decision.ConfirmationUnconfirmed, 2)
-	s.assertAlarms(decision.AlarmCounts{Unconfirmed: 1})
+	s.assertAlarms(alarm.Counts{alarm.Unconfirmed: 1})
 	s.syncError, c.stations[1].isDark = nil, false
 	c.assertIdle()
 	s.assertEventCount(id, decision.EventUnconfirmed, 1)
@@ -201,7 +202,7 @@ func TestLostDiskGetsItsResultAndAlarmsBack(t *testing.T) {
 	s.startOnLostDisk()
 	c.runFor(alarmTime)
 	s.assertConfirmation(id, decision.ConfirmationFailed, 3)
-	s.assertAlarms(decision.AlarmCounts{Failed: 1})
+	s.assertAlarms(alarm.Counts{alarm.Failed: 1})
 	if err := s.reportResult(id, failed); getErrorCode(err) != decision.CodeConflict {
 		t.Errorf("a second, different result: error = %v, expected conflict", err)
 	}
@@ -291,9 +292,9 @@ func TestUnconfirmedClosesWhenTheMemberLeavesTheFleet(t *testing.T) {
 	gone.reconciler = nil
 	id := c.executeDecision(switched, noResult)
 	c.runFor(time.Hour)
-	s.assertAlarms(decision.AlarmCounts{Unconfirmed: 1})
+	s.assertAlarms(alarm.Counts{alarm.Unconfirmed: 1})
 	gone.isRemoved = true
-	s.assertAlarms(decision.AlarmCounts{})
+	s.assertAlarms(alarm.Counts{})
 	if c.runFor(exchangeTimeout); !s.disk.records[id].Finished {
 		t.Errorf("the record is unfinished: %+v", s.disk.records[id])
 	}
@@ -308,20 +309,20 @@ func TestAlarmsBeyondTheEntryLimitStayCounted(t *testing.T) {
 	c.runFor(time.Minute)
 	c.executeDecision(switched, failed)
 	c.runFor(time.Minute)
-	s.assertAlarms(decision.AlarmCounts{Unconfirmed: maxAlarmOnlyEntries + 10, Failed: 1})
+	s.assertAlarms(alarm.Counts{alarm.Unconfirmed: maxAlarmOnlyEntries + 10, alarm.Failed: 1})
 	if count := len(s.reconciler.entries); count != maxAlarmOnlyEntries || s.reconciler.CountUnresolved() != 0 {
 		t.Errorf("%d entries and %d unresolved, expected %d and 0", count, s.reconciler.CountUnresolved(), maxAlarmOnlyEntries)
 	}
 	s.start()
 	c.runFor(25 * time.Hour)
-	s.assertAlarms(decision.AlarmCounts{Unconfirmed: maxAlarmOnlyEntries + 10})
+	s.assertAlarms(alarm.Counts{alarm.Unconfirmed: maxAlarmOnlyEntries + 10})
 	for _, id := range slices.SortedFunc(maps.Keys(s.reconciler.evicted), decision.CompareIDs) {
 		if err := c.stations[1].reportResult(id, switched); err != nil {
 			t.Fatal(err)
 		}
 	}
 	c.runFor(time.Minute)
-	s.assertAlarms(decision.AlarmCounts{Unconfirmed: maxAlarmOnlyEntries})
+	s.assertAlarms(alarm.Counts{alarm.Unconfirmed: maxAlarmOnlyEntries})
 }
 
 func TestResultIsRefusedWithoutExecutableGo(t *testing.T) {

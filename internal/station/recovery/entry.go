@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/pelham-grid/gonogo/internal/base/clock"
+	"github.com/pelham-grid/gonogo/internal/domain/alarm"
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
 	"github.com/pelham-grid/gonogo/internal/domain/protocol"
 )
@@ -31,7 +32,7 @@ type entry struct {
 	rounds
 
 	// alarms are those of latest. They are open until alarmUntil, but for unconfirmed, which has no time limit.
-	alarms     alarmSet
+	alarms     alarm.Set
 	alarmUntil time.Duration
 	// showAlarmAt is when the first alarm that is still not on disk is shown all the same.
 	showAlarmAt time.Duration
@@ -179,7 +180,7 @@ func (r *Reconciler) advanceEntry(now clock.Now, e *entry) {
 		r.host.Emit(decision.Event{Type: decision.EventUnsaved, View: r.describeEntry(now, e)})
 	}
 	recheckAt := clock.Never
-	if e.alarms&alarmUnconfirmed != 0 {
+	if e.alarms.Has(alarm.Unconfirmed) {
 		// The record may expire, or the missing member may leave the fleet.
 		recheckAt = now.Mono + minAlarmLifetime
 	}

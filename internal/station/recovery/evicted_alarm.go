@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/pelham-grid/gonogo/internal/base/clock"
+	"github.com/pelham-grid/gonogo/internal/domain/alarm"
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
 	"github.com/pelham-grid/gonogo/internal/domain/fleet"
 )
@@ -13,7 +14,7 @@ const maxEvictedAlarms = 20_000
 
 // evictedAlarm keeps the open alarms of an unfinished record counted while it has no entry.
 type evictedAlarm struct {
-	open, alarms alarmSet
+	open, alarms alarm.Set
 	alarmUntil   time.Duration
 	timer        clock.Timer
 	members      []fleet.StationID
@@ -52,12 +53,4 @@ func (r *Reconciler) removeEvictedAlarm(id decision.ID) {
 		r.timers.Set(&evicted.timer, clock.Never)
 		delete(r.evicted, id)
 	}
-}
-
-func addAlarmCounts(counts *decision.AlarmCounts, open alarmSet) {
-	counts.Unconfirmed += encodeFlag(open&alarmUnconfirmed != 0, 1)
-	counts.Failed += encodeFlag(open&alarmFailed != 0, 1)
-	counts.Missed += encodeFlag(open&alarmMissed != 0, 1)
-	counts.TimeUnverified += encodeFlag(open&alarmTimeUnverified != 0, 1)
-	counts.Split += encodeFlag(open&alarmSplit != 0, 1)
 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/pelham-grid/gonogo/internal/base/clock"
+	"github.com/pelham-grid/gonogo/internal/domain/alarm"
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
 	"github.com/pelham-grid/gonogo/internal/domain/fleet"
 	"github.com/pelham-grid/gonogo/internal/domain/protocol"
@@ -98,7 +99,7 @@ func TestRolledBackStationClaimsNothingAboutTheGroup(t *testing.T) {
 	s.start()
 	c.runFor(time.Minute)
 	s.assertAnswer(id, "recovering//")
-	s.assertAlarms(decision.AlarmCounts{Uncertain: 1})
+	s.assertAlarms(alarm.Counts{alarm.Uncertain: 1})
 	s.isDark = false
 	c.runFor(time.Hour)
 	s.assertAnswer(id, "abstained/uncertain/")

@@ -2,6 +2,7 @@ package recovery
 
 import (
 	"github.com/pelham-grid/gonogo/internal/base/clock"
+	"github.com/pelham-grid/gonogo/internal/domain/alarm"
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
 	"github.com/pelham-grid/gonogo/internal/domain/fleet"
 	"github.com/pelham-grid/gonogo/internal/domain/protocol"
@@ -55,7 +56,7 @@ func (r *Reconciler) publishRecord(now clock.Now, e *entry) {
 		emitEvent(decision.EventTimeUnverified, member)
 	}
 	// After the event of a resolution, nothing would close this one.
-	isResolvedAlready := before.Resolution != nil && record.Confirmation == decision.ConfirmationUnconfirmed && getAlarms(record, self)&alarmUnconfirmed == 0
+	isResolvedAlready := before.Resolution != nil && record.Confirmation == decision.ConfirmationUnconfirmed && !getAlarms(record, self).Has(alarm.Unconfirmed)
 	if before.Confirmation != record.Confirmation && record.Confirmation != decision.ConfirmationPending && !isResolvedAlready {
 		emitEvent(decision.EventType(record.Confirmation), 0)
 		if record.Confirmation == decision.ConfirmationFailed {

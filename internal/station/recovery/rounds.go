@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/pelham-grid/gonogo/internal/base/clock"
+	"github.com/pelham-grid/gonogo/internal/domain/alarm"
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
 	"github.com/pelham-grid/gonogo/internal/domain/protocol"
 )
@@ -63,7 +64,7 @@ func (r *Reconciler) getMissingMembers(now clock.Now, e *entry) (missing protoco
 	// A member without GO needs the results of a split too, as the proof for a retry.
 	needsResults := record.Confirmation != decision.ConfirmationNone ||
 		record.Group == protocol.GroupSplit && record.Outcome != protocol.OutcomeNone && !record.Spec.Test && record.Spec.GathersResults()
-	if isActive && needsResults || r.getOpenAlarms(now, e)&alarmUnconfirmed != 0 {
+	if isActive && needsResults || r.getOpenAlarms(now, e).Has(alarm.Unconfirmed) {
 		missing |= e.others &^ (t.getAccounted() | e.progress.silent | e.progress.unknown)
 	}
 	return missing

@@ -62,7 +62,7 @@ function describeAlarm(alarm) {
     describeButton([
       describeAlarmBadge(type),
       describe("strong", null, formatNames(stations)),
-      describe("span", { class: "hint line" }, getAlarmText(type).meaning + detail),
+      describe("span", { class: "hint line" }, getAlarmText(type).cause + detail),
       unknownNames && describe("span", { class: "advice error line" }, `Position unknown at ${unknownNames}`),
       describeAdvice(type),
     ], () => (decision ? showDecision(decision) : showStation(station.name)), { class: "entry" }),
@@ -82,7 +82,7 @@ function renderAlarms() {
   render(getElement("alarms"),
     describe("ul", { class: "entries" }, shown.map(describeAlarm)),
     describe("p", { class: "hint row" },
-      shown.length ? `${shown.length < countAlarms() ? `Showing ${shown.length} of ` : ""}${counts.join(", ")}.` : "None.",
+      shown.length ? `${shown.length < countAlarms() ? `Showing ${shown.length} of ${countAlarms().toLocaleString("en")}: ` : ""}${counts.join(", ")}.` : "None.",
       (isExpanded || shown.length < countAlarms()) && describeButton(isExpanded ? "Show fewer" : "Show more", toggleLength)));
 }
 

@@ -1,3 +1,4 @@
+import alarmTypes from "./alarm_types.js";
 import { getDataTime, getNow } from "./state.js";
 
 const timeFormat = new Intl.DateTimeFormat(undefined, { hour: "2-digit", minute: "2-digit", second: "2-digit", hourCycle: "h23" });
@@ -118,31 +119,6 @@ export function getPosition(decision, { station, result, outcome, vote }) {
   return ["failed", "unconfirmed"].includes(decision.confirmation) && !decision.unreported?.includes(station) ? "switched" : "";
 }
 
-const createAlarmText = (label, meaning, advice) => ({ label, meaning, advice });
+export const getAlarmText = (type) => alarmTypes.find(({ code }) => code === type) ?? { label: type, cause: "", advice: "" };
 
-export const alarmTexts = {
-  split: createAlarmText("Split", "Some members have GO and others do not",
-    "Stop the order. Check the equipment at every member, resolve, then complete or reverse the action."),
-  failed: createAlarmText("Failed", "The equipment did not switch",
-    "Stop the order. Check this equipment and its controller’s log, resolve, then complete or reverse the action."),
-  missed: createAlarmText("Missed", "No controller took the command in time",
-    "Stop the order. Restart this controller, check its equipment, resolve, then complete or reverse the action."),
-  time_unverified: createAlarmText("Time unverified", "It may have switched later than the others",
-    "Stop the order. Check when this equipment switched, and for damage if it was late. Then resolve."),
-  unconfirmed: createAlarmText("Unconfirmed", "No report of switching",
-    "Stop the order. Restore the station, controller or link. Failing that, have the equipment checked, and resolve with its position."),
-  unsaved: createAlarmText("Unsaved", "The outcome is not on disk", "Stop the order: this station did not switch, and others may have. Repair its disk."),
-  uncertain: createAlarmText("Uncertain", "The members have not yet compared outcomes", "Restore the link. Until then treat this equipment as in doubt."),
-  conflicting_result: createAlarmText("Conflicting result", "A controller contradicted the saved result",
-    "Stop the order. Check this equipment, and look for a second controller."),
-  conflicting_resolution: createAlarmText("Conflicting resolution", "Another resolution or a later report contradicts the resolution",
-    "Stop the order. Check this equipment again, then acknowledge."),
-  silent: createAlarmText("Silent", "No contact", "If its whole tower is silent, check the tower. Otherwise check the station’s power, process and link."),
-  not_ready: createAlarmText("Not ready", "It refuses decisions", "Remove that cause, and the station resumes by itself. After a start, wait a few seconds."),
-  no_controller: createAlarmText("No controller", "Its decisions end in NO-GO", "Start the station’s controller, and check its token."),
-  fleet_mismatch: createAlarmText("Fleet file", "Its fleet file differs from the centre’s", "Copy the current fleet file to whichever is behind, and reload it."),
-};
-
-export const getAlarmText = (type) => alarmTexts[type] ?? createAlarmText(type, "", "");
-
-export const getAlarmTone = (type) => (["uncertain", "not_ready", "no_controller", "fleet_mismatch"].includes(type) ? "warning" : "bad");
+export const getAlarmTone = (type) => (getAlarmText(type).severity === "warning" ? "warning" : "bad");

@@ -1,8 +1,9 @@
 // The alarm history.
+import alarmTypes from "./alarm_types.js";
 import { sendRequest } from "./api.js";
 import { describe, describeButton, getElement, handleSubmit, render } from "./dom.js";
 import { describeAlarmBadge, describeAlarmTimes, describePager } from "./elements.js";
-import { alarmTexts, formatNames, listResolutions } from "./format.js";
+import { formatNames, listResolutions } from "./format.js";
 import { showDecision, showStation } from "./selection.js";
 import { findStation, renderers } from "./state.js";
 
@@ -55,7 +56,7 @@ function renderHistory() {
 
 export function installHistory() {
   renderers.push(renderHistory);
-  getElement("history-kind").append(...Object.entries(alarmTexts).map(([type, { label }]) => new Option(label, `type=${type}`)));
+  getElement("history-kind").append(...alarmTypes.map(({ code, label }) => new Option(label, `type=${code}`)));
   const applyFilter = () => {
     tokens = [];
     reloadHistory();

@@ -1,7 +1,7 @@
 import { describe, getElement, render } from "./dom.js";
 import { getAlarmTone, listBlockers } from "./format.js";
 import { hasCurrentReport, hooks, renderers, state } from "./state.js";
-import { describeTowers } from "./towers.js";
+import { describeTowers, listSilentTowers } from "./towers.js";
 
 // Lengths are in CSS pixels.
 const margin = 24;
@@ -86,7 +86,8 @@ function renderMap() {
   if (layout.revision !== state.fleet.fleet_revision) layout = { revision: state.fleet.fleet_revision, points: layOutStations(state.fleet.stations) };
   const [width, height, scale, tones, faults] = [map.clientWidth, map.clientHeight, getScale(), getTones(), hooks.getMapFaults()];
   const members = new Set(state.selectedDecision?.members ?? state.group);
-  const signature = JSON.stringify([layout.revision, width, height, viewport, state.selectedStation, faults.cuts, ...[tones, members, faults.isolated, faults.down].map((set) => [...set])]);
+  const silentTowers = listSilentTowers(state.fleet.stations);
+  const signature = JSON.stringify([layout.revision, silentTowers, width, height, viewport, state.selectedStation, faults.cuts, ...[tones, members, faults.isolated, faults.down].map((set) => [...set])]);
   if (signature === renderedSignature) return;
   renderedSignature = signature;
 
@@ -102,7 +103,7 @@ function renderMap() {
     .map(({ name, x, y }) => describe("circle", { key: `${className} ${name}`, class: className, cx: x, cy: y, r: radius + extra }));
   map.classList.toggle("zoomed", viewport.zoom > 1);
   render(map,
-    describe("g", null, describeTowers(state.fleet.stations, project)),
+    describe("g", null, describeTowers(state.fleet.stations, silentTowers, project)),
     describe("g", null, faults.cuts.filter((pair) => pair.every((name) => layout.points.has(name))).map((pair) => pair.map(project))
       .map(([a, b]) => describe("line", { class: "cut", x1: a.x, y1: a.y, x2: b.x, y2: b.y }))),
     describe("g", null, visibleDots.toReversed().map(({ name, x, y }) => describe("circle", {

@@ -16,13 +16,19 @@ function findHull(points) {
   return [...findHalf(sorted), ...findHalf(sorted.toReversed())];
 }
 
+const groupByTower = (stations) => Map.groupBy(stations.filter((station) => station.tower), (station) => station.tower);
+
+// listSilentTowers returns the towers whose stations are all silent.
+export function listSilentTowers(stations) {
+  return [...groupByTower(stations)].filter(([, members]) => members.every((station) => station.alarms?.includes("silent"))).map(([tower]) => tower);
+}
+
 // describeTowers takes the function that gives a station's position on the screen.
-export function describeTowers(stations, project) {
-  return [...Map.groupBy(stations.filter((station) => station.tower), (station) => station.tower)].map(([tower, members]) => {
+export function describeTowers(stations, silentTowers, project) {
+  return [...groupByTower(stations)].map(([tower, members]) => {
     const points = members.map(({ name }) => project(name));
     const findMean = (axis) => Math.round(points.reduce((sum, point) => sum + point[axis], 0) / points.length);
-    const isSilent = members.every((station) => station.alarms?.includes("silent"));
-    return describe("g", { key: tower, "data-tower": tower, class: isSilent ? "tower bad" : "tower" },
+    return describe("g", { key: tower, "data-tower": tower, class: silentTowers.includes(tower) ? "tower bad" : "tower" },
       describe("polygon", { points: findHull(points).map(({ x, y }) => `${x},${y}`).join(" ") }),
       describe("text", { x: findMean("x"), y: findMean("y") }, `▲ ${tower}`));
   });

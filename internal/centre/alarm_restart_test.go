@@ -1,0 +1,75 @@
+package centre_test
+
+import (
+	"context"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/pelham-grid/gonogo/internal/base/clock"
+	"github.com/pelham-grid/gonogo/internal/base/testutil"
+	"github.com/pelham-grid/gonogo/internal/domain/alarm"
+	"github.com/pelham-grid/gonogo/internal/domain/decision"
+	"github.com/pelham-grid/gonogo/internal/domain/fleet"
+	"github.com/pelham-grid/gonogo/internal/station/feed"
+)
+
+func (f *virtualFleet) countOpenAlarms(alarmType alarm.Type) int {
+	_, counts, err := f.centres[0].ListDecisionAlarms(1)
+	require.NoError(f.t, err)
+	return counts[alarmType]
+}
+
+func TestUnsavedAlarmEndsOnceTheMemberRunsOnAWorkingDisk(t *testing.T) {
+	for name, replacesDisk := range map[string]bool{"restart": false, "replaced disk": true} {
+		t.Run(name, func(t *testing.T) {
+			runVirtualFleet(t, 3, func(f *virtualFleet) {
+				member := f.stations[2]
+				member.extraSyncTime = time.Hour
+				f.openDecision(f.stations[0], buildOrder(f.stations...))
+				f.runFor(20 * time.Minute)
+				require.Equal(t, 1, f.countOpenAlarms(alarm.Unsaved), "while the disk is stalled")
+				if member.extraSyncTime = 0; replacesDisk {
+					member.disk = newVirtualDisk()
+				}
+				member.startProcess()
+				f.runFor(30 * time.Second)
+				require.Zero(t, f.countOpenAlarms(alarm.Unsaved), "after the start")
+			})
+		})
+	}
+}
+
+func TestUnsavedAlarmEndsIfNoStationHasStoredTheDecision(t *testing.T) {
+	t.Parallel()
+	s := startScriptedFleet(t)
+	spec := &decision.Spec{ID: decision.NewID(time.Now(), 1, [6]byte{}), Members: []fleet.StationID{1, 2}, Action: "close tie", Rounds: 50, Deadline: time.Hour}
+	s.setDownStations(1)
+	report := s.newReport(1, &feed.Entry{ID: spec.ID, Spec: spec, Own: decision.MemberState{Status: decision.StatusUnsaved}})
+	s.centre.Receive(feed.Envelope{Peer: 1, Payload: feed.Encode(report.Report)})
+	testutil.WaitUntil(t, "the alarm is open", func() bool { return s.db.GetAlarmCounts()[alarm.Unsaved] == 1 })
+	s.setDownStations()
+	testutil.WaitUntil(t, "the alarm has ended", func() bool { return s.db.GetAlarmCounts()[alarm.Unsaved] == 0 })
+}
+
+func TestStationCountsAConflictingResultAcrossARestartUntilItIsResolved(t *testing.T) {
+	runVirtualFleet(t, 2, func(f *virtualFleet) {
+		member := f.stations[1]
+		countAlarms := func() int { return member.engine.GetStatus(f.getNow()).OpenAlarms[alarm.ConflictingResult] }
+		id := f.openDecision(f.stations[0], buildOrder(f.stations...))
+		f.runFor(orderDuration)
+		member.startCall(func(now clock.Now) error { return member.engine.ReportResult(now, id, decision.ResultFailed) })
+		f.runFor(time.Minute)
+		require.Equal(t, 1, countAlarms(), "before the restart")
+		member.startProcess()
+		require.Equal(t, 1, countAlarms(), "after the restart")
+		f.runFor(time.Minute)
+		f.runCall(func(ctx context.Context) {
+			_, err := f.centres[0].Resolve(ctx, id, decision.Resolution{Note: "both checked"}, 0, nil, "operator")
+			require.NoError(t, err)
+		})
+		f.runFor(time.Minute)
+		require.Zero(t, countAlarms(), "after the resolution")
+	})
+}
