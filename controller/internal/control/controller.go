@@ -36,6 +36,8 @@ type controller struct {
 	unplannedIDs sync.Map
 	// needsFirstListing means that completeRestoredState has yet to finish its first attempt.
 	needsFirstListing atomic.Bool
+	// needsAdoption means that adoptUnrecordedOperations has yet to return.
+	needsAdoption atomic.Bool
 	// An error of a task stops the controller.
 	tasks *errgroup.Group
 	// unansweredCount is the number of proposals that have no vote yet.
@@ -46,6 +48,10 @@ type controller struct {
 	isStopping atomic.Bool
 	// recheckedIDs holds the decisions for which castVote or cancelIfUnsafe is running.
 	recheckedIDs sync.Map
+	// cancelledIDs holds the pending holders whose cancellation the station has answered. Each further one would count against the action's retries.
+	cancelledIDs sync.Map
+	// stream is nil until the station has answered.
+	stream atomic.Pointer[client.Stream]
 	// disconnectedAt is when the event stream last failed.
 	disconnectedAt atomic.Pointer[time.Time]
 	schedule       operationSchedule
@@ -76,8 +82,9 @@ func Run(ctx context.Context, station *client.Client, settings *config.Config, l
 		}
 	}
 	saved := c.file.state
-	c.switchgear.importWriteTimes(saved.WriteTimes)
+	c.switchgear.importCommandHistory(&saved)
 	c.loadSavedHolders(saved)
+	c.needsAdoption.Store(true)
 	// Interlocks saves one change at a time. The write is left to checkExecutable, which precedes every YES and shares it.
 	c.interlocks = station.NewInterlocks(saved.Interlocks, func(holders map[string]string) error {
 		c.file.update(func(s *state) { s.Interlocks = holders })
@@ -96,6 +103,7 @@ func Run(ctx context.Context, station *client.Client, settings *config.Config, l
 	}
 	c.tasks.Go(func() error { return c.superviseHolders(ctx) })
 	c.tasks.Go(func() error { return c.handleEvents(ctx, saved.Stream) })
+	c.rehearseAllDevices(ctx)
 	logger.Info("started", "equipment", c.switchgear.listNames(), "interlocks", saved.Interlocks)
 	err = c.tasks.Wait()
 	saveCtx, cancel := context.WithTimeout(context.WithoutCancel(ctx), superviseInterval)
@@ -137,6 +145,11 @@ func (c *controller) handleEvents(ctx context.Context, saved client.StreamState)
 	if err := c.waitForStation(ctx); err != nil {
 		return err
 	}
+	saved, err := c.adoptUnrecordedOperations(ctx, saved)
+	if err != nil {
+		return err
+	}
+	c.needsAdoption.Store(false)
 	stream := c.station.NewStream(ctx, client.StreamOptions{
 		Role: client.RoleController, State: saved,
 		OnDisconnect: func(err error) {
@@ -145,11 +158,13 @@ func (c *controller) handleEvents(ctx context.Context, saved client.StreamState)
 		},
 	})
 	defer stream.Close()
+	c.stream.Store(stream)
 	for {
 		event, err := stream.Next()
 		if err != nil {
 			return err
 		}
+		stream.WatchExecute(event.Decision)
 		if err := c.handleEvent(ctx, event, stream.GetState()); err != nil {
 			return err
 		}
@@ -205,13 +220,12 @@ func (c *controller) castVote(ctx context.Context, proposal client.Decision, log
 	owner := new(int)
 	c.recheckedIDs.Store(proposal.ID, owner)
 	defer c.recheckedIDs.CompareAndDelete(proposal.ID, owner)
-	action, actionErr := c.switchgear.findAction(proposal.ID, proposal.Action)
+	action, actionErr := c.switchgear.findPermittedAction(proposal)
 	c.waitForFirstReview(ctx)
 	c.recordProposal(proposal.CreatedAt)
 	c.releaseSupersededHolders(ctx, action)
 	refusal, err := c.interlocks.Vote(ctx, proposal, listEquipment(action), func(ctx context.Context) error {
-		// A test with any other text tests the links alone.
-		if actionErr != nil && !proposal.Test {
+		if actionErr != nil {
 			return actionErr
 		}
 		if c.needsFirstReview.Load() {
@@ -227,7 +241,9 @@ func (c *controller) castVote(ctx context.Context, proposal client.Decision, log
 		if c.isCommitNear(proposal.CommitAt.Sub(c.estimateStationTime())) {
 			checkCapacity = c.checkLatestCapacity
 		}
-		err = cmp.Or(c.checkNotStopping(), checkCapacity(proposal, action))
+		if err = cmp.Or(c.checkNotStopping(), checkCapacity(proposal, action)); err == nil {
+			err = c.schedule.checkLastChecks(proposal.ID, c.estimateStationTime())
+		}
 		// The response to the YES may be delayed, and the rechecks must not wait for it.
 		if err == nil && c.checkInterlock(proposal.ID, action) == nil {
 			c.recheckedIDs.CompareAndDelete(proposal.ID, owner)

@@ -5,6 +5,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/pelham-grid/gonogo/internal/domain/alarm"
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
 	"github.com/pelham-grid/gonogo/internal/domain/fleet"
 	"github.com/pelham-grid/gonogo/internal/station/action"
@@ -65,7 +66,7 @@ func TestFormat3KeepsEveryAttemptAndCancellation(t *testing.T) {
 		completeMigration(t, d)
 		d = reopenDatabase(t, d, fs)
 	}
-	require.Equal(t, []any{formatVersion, [AlarmTypeCount]int{}}, []any{d.header.version, d.GetAlarmCounts()}, "version and open alarms")
+	require.Equal(t, []any{formatVersion, [alarm.DecisionTypeCount]int{}}, []any{d.header.version, d.GetAlarmCounts()}, "version and open alarms")
 	require.NoError(t, d.Close())
 }
 

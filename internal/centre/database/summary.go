@@ -1,9 +1,11 @@
 package database
 
 import (
+	"slices"
 	"time"
 
 	"github.com/pelham-grid/gonogo/internal/base/codec"
+	"github.com/pelham-grid/gonogo/internal/domain/alarm"
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
 	"github.com/pelham-grid/gonogo/internal/domain/fleet"
 	"github.com/pelham-grid/gonogo/internal/domain/protocol"
@@ -21,6 +23,7 @@ type Summary struct {
 	// Reason is the most specific one that a member gave. HeldUpBy and Note belong to it.
 	Reason decision.Reason
 	feed.GroupState
+	witnesses witnesses
 	// ChangedAt is when the centre last stored a change.
 	ChangedAt time.Time
 	// IsOverdue means that the centre's own timer has expired, and that missing reports are an alarm.
@@ -34,6 +37,16 @@ type Summary struct {
 func (s *Summary) selectMembers(matches func(*decision.MemberState) bool) (set protocol.MemberSet) {
 	for index := range s.States {
 		if matches(&s.States[index]) {
+			set |= protocol.OnlyMember(index)
+		}
+	}
+	return set
+}
+
+// selectStations returns the indexes of those of stations that s lists.
+func (s *Summary) selectStations(stations ...fleet.StationID) (set protocol.MemberSet) {
+	for index, station := range s.Stations {
+		if slices.Contains(stations, station) {
 			set |= protocol.OnlyMember(index)
 		}
 	}
@@ -76,8 +89,8 @@ func (s *Summary) codeFields(c *codec.Coder) {
 	}
 	feed.CodeReason(c, &s.Reason)
 	feed.CodeGroupState(c, &s.GroupState)
-	var format1Acknowledged AlarmSet
-	codec.Unsigned(c, &format1Acknowledged, uint64(allAlarms))
+	var format1Acknowledged alarm.Set
+	codec.Unsigned(c, &format1Acknowledged, 1<<alarm.DecisionTypeCount-1)
 	c.Text(&s.AcknowledgedBy, decision.MaxCallerBytes)
 	c.Time(&s.ChangedAt)
 	if c.IsDecoding() && !c.HasInput() {
@@ -85,5 +98,8 @@ func (s *Summary) codeFields(c *codec.Coder) {
 		return
 	}
 	c.Flags(&s.IsOverdue)
-	codec.Slice(c, &s.Alarms, maxAlarms, func(alarm *Alarm) { alarm.codeFields(c) })
+	codec.Slice(c, &s.Alarms, maxAlarms, func(occurrence *Alarm) { occurrence.codeFields(c) })
+	if !s.witnesses.firstAt.IsZero() || c.HasInput() {
+		s.witnesses.codeFields(c)
+	}
 }

@@ -43,8 +43,6 @@ func (e *Engine) handleControl(now clock.Now, control network.Control) {
 	switch {
 	case control.Message == nil:
 		e.reconciler.ResetBackoff(now, control.Source)
-	case control.Message[0] == ageMessageKind:
-		e.receiveAgeMessage(now, control.Source, control.Message)
 	case feed.IsMessage(control.Message), e.self.IsCentre && recovery.IsCentreRequest(control.Message):
 		e.receiveCentreMessage(control.Source, control.Message)
 	default:
@@ -68,10 +66,7 @@ func (h *host) SendRequests(peer fleet.StationID, message []byte, answerBytes in
 func (h *host) Emit(event decision.Event) { h.events = append(h.events, event) }
 
 func (h *host) EstimateCreationTime(now clock.Now, spec *decision.Spec) time.Duration {
-	if createdAt, found := (*Engine)(h).findPastCreationTime(now, spec.ID); found {
-		return createdAt
-	}
-	return (*Engine)(h).estimateCreationTime(now, spec).createdAt
+	return h.timing.EstimateCreationTime(now, spec)
 }
 
 func (h *host) IsLive(id decision.ID) bool { return h.live[id] != nil }

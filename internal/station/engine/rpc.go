@@ -20,6 +20,9 @@ func (e *Engine) pollRPC(now clock.Now) {
 			e.handleVetoNotice(now, event)
 		case event.Kind == rpc.KindCentreCall && e.centre.station != nil:
 			e.centre.station.HandleCall(event)
+		case event.Kind == rpc.KindTime:
+			e.timing.HandleEvent(now, &event)
+			e.applyTimingOutput(now)
 		case e.self.IsCentre:
 			e.centre.events = append(e.centre.events, event)
 		case event.Type == rpc.EventRequest:

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/pelham-grid/gonogo/internal/base/clock"
+	"github.com/pelham-grid/gonogo/internal/domain/alarm"
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
 )
 
@@ -12,7 +13,7 @@ func (e *Engine) isCloned(now clock.Now) bool { return e.sessions.IsCloned(now.M
 
 // findNotReadyReason returns why the station opens no decision, or the empty string.
 func (e *Engine) findNotReadyReason(now clock.Now) string {
-	switch clockError := e.getClockError(now); {
+	switch clockError := e.timing.GetClockError(now); {
 	case clockError != 0:
 		return fmt.Sprintf("its clock is %v from its peers' clocks, beyond max_clock_error of %v", clockError.Round(time.Millisecond), e.settings.MaxClockError)
 	case e.isCloned(now):
@@ -29,7 +30,7 @@ func (e *Engine) findNotReadyReason(now clock.Now) string {
 		return "it is reading its recent decisions from its disk"
 	case !e.network.IsMeasured(now.Mono):
 		return "its links are being measured"
-	case e.isAwaitingRemoteClock(now):
+	case e.timing.IsAwaitingRemoteClock(now):
 		return "it is comparing its clock with another tower's"
 	case !now.Wall.After(e.joinAfter.Add(time.Millisecond)):
 		// A decision dated before the start would be taken for one of the previous process.
@@ -49,23 +50,14 @@ func (e *Engine) GetStatus(now clock.Now) Status {
 	}
 	status.Ready = status.NotReadyReason == ""
 	for _, m := range e.live {
-		m.countAlarms(&status.OpenAlarms)
+		status.OpenAlarms.Add(m.getOpenAlarms())
 	}
 	e.addNetworkStatus(now, &status)
 	return status
 }
 
-func (m *liveDecision) countAlarms(counts *decision.AlarmCounts) {
-	switch m.record.Confirmation {
-	case decision.ConfirmationUnconfirmed:
-		counts.Unconfirmed++
-	case decision.ConfirmationFailed:
-		counts.Failed++
-	}
-	if m.record.Execution == decision.ExecutionMissed {
-		counts.Missed++
-	}
-	if m.record.WasUnsaved && !m.hasDecided {
-		counts.Unsaved++
-	}
+func (m *liveDecision) getOpenAlarms() alarm.Set {
+	record := &m.record
+	return alarm.Unconfirmed.If(record.Confirmation == decision.ConfirmationUnconfirmed) | alarm.Failed.If(record.Confirmation == decision.ConfirmationFailed) |
+		alarm.Missed.If(record.Execution == decision.ExecutionMissed) | alarm.Unsaved.If(record.WasUnsaved && !m.hasDecided)
 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/pelham-grid/gonogo/internal/base/clock"
+	"github.com/pelham-grid/gonogo/internal/domain/alarm"
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
 	"github.com/pelham-grid/gonogo/internal/domain/protocol"
 )
@@ -29,10 +30,9 @@ type entry struct {
 	reported, final, lost protocol.MemberSet
 	progress              progress
 	rounds
-	ageRounds ageRounds
 
 	// alarms are those of latest. They are open until alarmUntil, but for unconfirmed, which has no time limit.
-	alarms     alarmSet
+	alarms     alarm.Set
 	alarmUntil time.Duration
 	// showAlarmAt is when the first alarm that is still not on disk is shown all the same.
 	showAlarmAt time.Duration
@@ -180,12 +180,12 @@ func (r *Reconciler) advanceEntry(now clock.Now, e *entry) {
 		r.host.Emit(decision.Event{Type: decision.EventUnsaved, View: r.describeEntry(now, e)})
 	}
 	recheckAt := clock.Never
-	if e.alarms&alarmUnconfirmed != 0 {
+	if e.alarms.Has(alarm.Unconfirmed) {
 		// The record may expire, or the missing member may leave the fleet.
 		recheckAt = now.Mono + minAlarmLifetime
 	}
 	r.timers.Set(&e.timer, now.FindNextTime(e.askAt, e.askUntil, e.inspectUntil,
-		e.getAbstainAt(), e.centreTimeoutAt, e.unsavedAt, e.overdueAt, e.showAlarmAt, e.alarmUntil, recheckAt, r.askUnverifiedTimerMembers(now, e)))
+		e.getAbstainAt(), e.centreTimeoutAt, e.unsavedAt, e.overdueAt, e.showAlarmAt, e.alarmUntil, recheckAt))
 }
 
 // isUnsaved is false after a disk loss, because unsaved would deny an outcome that was once saved.
@@ -213,7 +213,7 @@ func (r *Reconciler) settleRecord(now clock.Now, e *entry) {
 	if record.Outcome == protocol.OutcomeGo && !record.Spec.Test {
 		r.settleExecution(now, e)
 	}
-	r.settleUnverifiedTimerMembers(now, e)
+	r.settleUnverifiedTimerMembers(e)
 	r.raiseAlarms(now, e)
 	isIdle := r.getAwaitedMembers(now, e) == 0 && record.Confirmation != decision.ConfirmationPending && !r.isVerifyingTime(record) &&
 		record.UnverifiedTimerMembers == 0 && (record.Outcome != protocol.OutcomeNone || r.predatesLoss(e.getID()))
