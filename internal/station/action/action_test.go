@@ -216,8 +216,10 @@ func TestOpening(t *testing.T) {
 	_, isFound = state.FindRepeat("withdrawn", 1)
 	require.True(t, isFound, "a closed number leaves no key free")
 	retry.Endings |= action.EndedAsRefused
-	state.Merge(makeState(retry))
-	require.Equal(t, retry.ID, state.FindOpeningObstacle(&decision.Lineage{Number: 2}).Attempt, "the only attempt with the closed number")
+	draft := makeAttempt(4, 2, action.StatusNoGo, action.EndedAsRefused)
+	draft.Rounds = 0
+	state.Merge(makeState(retry, draft))
+	require.Equal(t, retry.ID, state.FindOpeningObstacle(&decision.Lineage{Number: 2}).Attempt, "the only proposed attempt with the closed number")
 	state = addCancellation(state)
 	conflict := state.FindOpeningObstacle(&decision.Lineage{Number: 3}).NewConflict()
 	require.ErrorContains(t, conflict, cancellation.ID.String()+` by crew, with note "still on the line"`)
@@ -279,6 +281,15 @@ func TestRoundWaitsNoLongerThanItMust(t *testing.T) {
 			require.Equal(t, test.code, decision.GetErrorCode(err))
 		})
 	}
+}
+
+func TestCancellationIsNotTooLateBeforeAMemberHasSeenTheAttempt(t *testing.T) {
+	initial, other := addCancellation(makeState(makeAttempt(1, 1, action.StatusNoGo, action.EndedOtherwise))), makeAttempt(2, 1, action.StatusOpen, 0)
+	round := action.NewRound(initial, nil, []fleet.StationID{centre})
+	round.AddReply(1, action.Reply{State: initial})
+	round.AddReply(centre, action.Reply{State: makeState(other)})
+	_, err := round.JudgeCancellation(cancellation.ID, action.OptionalReplyTimeout)
+	require.ErrorIs(t, err, decision.ErrPending)
 }
 
 func TestRoundResendsWhatChanges(t *testing.T) {

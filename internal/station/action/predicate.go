@@ -80,11 +80,11 @@ func (s *State) FindObstacle(candidate Attempt) Obstacle {
 }
 
 // findLatest returns the attempt, other than excluded, that the next retry must name. It is a withdrawn one only if no other has the
-// closed number.
+// closed number, and then one that was proposed.
 func (s *State) findLatest(excluded decision.ID) decision.ID {
 	latest := s.findGreatest(func(other *Attempt) bool { return other.ID != excluded && !other.Endings.IsWithdrawn() })
 	if latest == nil || latest.Number < s.Closed {
-		latest = cmp.Or(s.findGreatest(func(other *Attempt) bool { return other.ID != excluded && other.Number == s.Closed }), latest, &Attempt{})
+		latest = cmp.Or(s.findGreatest(func(other *Attempt) bool { return other.ID != excluded && other.Number == s.Closed && other.Rounds > 0 }), latest, &Attempt{})
 	}
 	return latest.ID
 }

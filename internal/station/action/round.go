@@ -145,12 +145,19 @@ func (r *Round) hasOptionalReplies(elapsed time.Duration) bool {
 	return elapsed >= OptionalReplyTimeout || holdsForAll(stations, r.isIntact) || holdsForAll(stations, r.hasReplied) && holdsForAll(r.centres, r.hasReplied)
 }
 
+// countConfirmations returns the number of members of attempt that have replied with it and with the round's question, and so
+// have voted no in it if they could.
+func (r *Round) countConfirmations(attempt *Attempt) int {
+	return countStations(attempt.Members, func(station fleet.StationID) bool {
+		replied := r.replies[station].State
+		_, hasAttempt := replied.FindAttempt(attempt.ID)
+		return hasAttempt && replied.Covers(r.initial)
+	})
+}
+
 // isConfirmedBy reports whether the round need wait no longer for a member to know better than the status of attempt.
 func (r *Round) isConfirmedBy(attempt *Attempt, elapsed time.Duration) bool {
-	isCurrent := func(station fleet.StationID) bool {
-		return r.hasReplied(station) && r.replies[station].State.Covers(r.initial)
-	}
-	count := countStations(attempt.Members, isCurrent)
+	count := r.countConfirmations(attempt)
 	return attempt.Status == StatusSwitched || elapsed >= RoundTimeout || count == len(attempt.Members) || count > 0 && elapsed >= OptionalReplyTimeout
 }
 

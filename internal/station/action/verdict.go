@@ -94,7 +94,7 @@ func (r *Round) JudgeCancellation(id decision.CancellationID, elapsed time.Durat
 			return decision.CancelResult{}, decision.ErrPending
 		}
 		err := decision.NewError(decision.CodeTooLate, "", "attempt %s of this action has started its levels, and has switched or may", remaining.ID)
-		if remaining.Status == StatusOpen && !slices.ContainsFunc(remaining.Members, r.hasReplied) {
+		if remaining.Status == StatusOpen && r.countConfirmations(remaining) == 0 {
 			err = decision.NewError(decision.CodeTimeout, "", "no member of attempt %s answers, so it may switch", remaining.ID)
 		}
 		err.Attempt = remaining.ID
