@@ -30,8 +30,10 @@ type actionRun struct {
 	opensOnlyAtCentres bool
 	cancelPeriod       int
 	// requests has the first request, and then each explicit retry.
-	requests  []decision.Request
-	operators sync.WaitGroup
+	requests []decision.Request
+	// retryCallers has the caller of the explicit retry with each key.
+	retryCallers map[string]retryCaller
+	operators    sync.WaitGroup
 	// diskLostAt has the last disk loss of each station. The last station, which is in every group, has none.
 	diskLostAt         map[*virtualNode]time.Time
 	partialSwitchCount int
@@ -39,10 +41,8 @@ type actionRun struct {
 	logMutex sync.Mutex
 	shownIDs []decision.ID
 	// openedAt has the end of the first call that returned each of shownIDs.
-	openedAt map[decision.ID]time.Time
-	// namedCancellations has those of the request with each key.
-	namedCancellations map[string][]decision.CancellationID
-	assurances         []assurance
+	openedAt   map[decision.ID]time.Time
+	assurances []assurance
 	// lateCancellations has the time of the first too_late that names each attempt.
 	lateCancellations map[decision.ID]time.Time
 }
@@ -50,7 +50,7 @@ type actionRun struct {
 func newActionRun(f *virtualFleet, seed, stream uint64) *actionRun {
 	return &actionRun{
 		virtualFleet: f, choices: rand.New(rand.NewPCG(seed, stream)), diskLostAt: map[*virtualNode]time.Time{}, lateCancellations: map[decision.ID]time.Time{},
-		openedAt: map[decision.ID]time.Time{}, namedCancellations: map[string][]decision.CancellationID{},
+		openedAt: map[decision.ID]time.Time{}, retryCallers: map[string]retryCaller{},
 	}
 }
 
@@ -215,6 +215,7 @@ func (r *actionRun) addRetry(retry decision.Request) decision.Request {
 		}
 	}
 	r.requests = append(r.requests, retry)
+	r.noteRetry(retry)
 	return retry
 }
 
@@ -223,7 +224,8 @@ func (r *actionRun) cancelDecision(ctx context.Context, node operatorAPI, id dec
 	_, result, err := node.Cancel(ctx, id, cancellationNote, "operator")
 	if err == nil {
 		r.addAssurance(assurance{kind: assuredCancellation, node: node, at: startedAt, cancellation: result})
-	} else if refusal, _ := errors.AsType[*decision.Error](err); refusal != nil && refusal.Code == decision.CodeTooLate {
+	} else if refusal, _ := errors.AsType[*decision.Error](err); refusal != nil && refusal.Code == decision.CodeTooLate && refusal.Attempt.CreatedAt().Before(startedAt) {
+		// A later attempt can list the cancellation by the shorthand.
 		r.logMutex.Lock()
 		defer r.logMutex.Unlock()
 		lateID := cmp.Or(refusal.Attempt, id)
@@ -266,6 +268,7 @@ func (r *actionRun) checkPartialSwitches() {
 func (r *actionRun) addAssurance(given assurance) {
 	r.logMutex.Lock()
 	defer r.logMutex.Unlock()
+	given.endedAt = time.Now()
 	r.assurances = append(r.assurances, given)
 }
 
@@ -294,9 +297,6 @@ func (r *actionRun) startProposalAt(node operatorAPI, request decision.Request, 
 
 // sendRequest records the request and its answer.
 func (r *actionRun) sendRequest(ctx context.Context, node operatorAPI, request decision.Request) (decision.View, error) {
-	r.logMutex.Lock()
-	r.namedCancellations[request.IdempotencyKey] = request.AfterCancellations
-	r.logMutex.Unlock()
 	startedAt := time.Now()
 	view, _, err := node.Open(ctx, request)
 	if code := decision.GetErrorCode(err); code == decision.CodeInvalid || code == decision.CodeInfeasible || code == decision.CodeBusy && request.KeyUse == decision.KeyUseRepeat {

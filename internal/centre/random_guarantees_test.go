@@ -31,7 +31,7 @@ type assurance struct {
 	kind assuranceKind
 	node operatorAPI
 	// at is the start of the call.
-	at           time.Time
+	at, endedAt  time.Time
 	cancellation decision.CancelResult
 	// attempt is the one that a read names, and number is that attempt's.
 	attempt decision.ID
@@ -40,6 +40,11 @@ type assurance struct {
 	key string
 	// isUnknownRetry marks the refusal of a retry_of that the station lacks. Its exit code, 9, denies no switch.
 	isUnknownRetry bool
+}
+
+type retryCaller struct {
+	named           []decision.CancellationID
+	allowsShorthand bool
 }
 
 // hasRecord reports whether isSelected holds for some station's record of id.
@@ -56,22 +61,27 @@ func (r *actionRun) hasFailed(id decision.ID) bool {
 		!r.hasRecord(id, func(record decision.Record) bool { return record.Switched != 0 })
 }
 
-// isNamedBy reports whether the caller of spec, or of an attempt before it, knew of the cancellation id. The shorthand counts
-// if the attempt that it retried was shown as ended by nothing but one cancellation.
+// noteRetry records what the caller of retry knows. The shorthand may stand for one cancellation, unless the retry is automatic or
+// a member shows the previous attempt as ended for another reason.
+func (r *actionRun) noteRetry(retry decision.Request) {
+	allowsShorthand := retry.IdempotencyKey != decision.FormatAutomaticRetryKey(retry.RetryOf.String()) && !r.hasRecord(retry.RetryOf, func(previous decision.Record) bool {
+		return previous.Outcome != protocol.OutcomeNone && previous.Reason != decision.ReasonCancelled && previous.Reason != decision.ReasonRecovered
+	})
+	r.retryCallers[retry.IdempotencyKey] = retryCaller{retry.AfterCancellations, allowsShorthand}
+}
+
+// isNamedBy reports whether the caller of spec, or of an attempt before it, knew of the cancellation id.
 func (r *actionRun) isNamedBy(spec *decision.Spec, id decision.CancellationID) bool {
-	if spec.RetryOf.IsZero() {
-		return false
-	}
-	for key, named := range r.namedCancellations {
-		if spec.ID.HasDigestOf(key) && slices.Contains(named, id) {
-			return true
+	var caller retryCaller
+	for key, noted := range r.retryCallers {
+		if spec.ID.HasDigestOf(key) {
+			caller = noted
 		}
 	}
-	return r.hasRecord(spec.RetryOf, func(previous decision.Record) bool { return r.isNamedBy(&previous.Spec, id) }) ||
-		slices.Contains(spec.Lineage.Listed, id) && !spec.ID.HasDigestOf(decision.FormatAutomaticRetryKey(spec.RetryOf.String())) &&
-			!r.hasRecord(spec.RetryOf, func(previous decision.Record) bool {
-				return previous.Reason != decision.ReasonCancelled && previous.Reason != decision.ReasonRecovered || len(spec.Lineage.Listed) > len(previous.Spec.Lineage.Listed)+1
-			})
+	return slices.Contains(caller.named, id) || r.hasRecord(spec.RetryOf, func(previous decision.Record) bool {
+		return r.isNamedBy(&previous.Spec, id) ||
+			caller.allowsShorthand && slices.Contains(spec.Lineage.Listed, id) && len(spec.Lineage.Listed) == len(previous.Spec.Lineage.Listed)+1
+	})
 }
 
 func (r *actionRun) isRuledOut(executed execution, given assurance) bool {
@@ -83,7 +93,7 @@ func (r *actionRun) isRuledOut(executed execution, given assurance) bool {
 		isCovered := slices.ContainsFunc(given.cancellation.ConfirmedBy, func(station fleet.StationID) bool {
 			return r.diskLostAt[r.stations[station-1]].Before(given.at) && (given.cancellation.IsComplete || slices.Contains(spec.Members, station))
 		})
-		return isCovered && !r.isNamedBy(spec, given.cancellation.ID) && (executed.at.After(given.at) || !r.hasFailed(id))
+		return isCovered && !r.isNamedBy(spec, given.cancellation.ID) && (executed.at.After(given.endedAt) || !r.hasFailed(id))
 	case assuredNothingSwitched:
 		closedNumber := given.number
 		if r.hasRecord(given.attempt, func(record decision.Record) bool { return record.Reason == decision.ReasonRefused }) {
@@ -145,14 +155,23 @@ func (r *actionRun) checkLiveness() (isRetried bool) {
 		require.True(r.t, result.IsComplete, "the cancellation is complete")
 	}
 	// A member with GO, or a second one that does not count, is needed.
-	if len(members) > 2 && len(r.diskLostAt)+len(r.executed) == 0 && r.choices.IntN(2) == 0 {
-		index := r.choices.IntN(len(members))
+	if index := r.choices.IntN(2 * len(members)); index < len(members) && len(members) > 2 && len(r.diskLostAt)+len(r.executed) == 0 && !r.isOnlyHolder(members[index]) {
 		members[index].stopProcess()
 		r.t.Logf("%s is dead", members[index].row.Name)
 		r.runFor(orderDuration)
 		members = slices.Delete(members, index, index+1)
 	}
 	return r.retryUntilSwitched(previous, members, drawNode())
+}
+
+// isOnlyHolder reports whether station has a record that no other has. See TestKnownIssueAttemptThatOnlyADeadInitiatorHoldsCannotBeRetried.
+func (r *actionRun) isOnlyHolder(station *virtualNode) bool {
+	return len(station.disk.selectIDs(func(record decision.Record) bool {
+		return !slices.ContainsFunc(r.stations, func(other *virtualNode) bool {
+			_, isStored := other.disk.records[record.Spec.ID]
+			return isStored && other != station
+		})
+	})) > 0
 }
 
 func (r *actionRun) listFirstMembers() []*virtualNode {
@@ -176,7 +195,11 @@ func (r *actionRun) retryUntilSwitched(previous decision.ID, members []*virtualN
 	var errs []error
 	for len(errs) < maxRequests {
 		var err error
+		if station, isStation := node.(*virtualNode); isStation && !r.hasRecord(retry.RetryOf, func(record decision.Record) bool { return slices.Contains(record.Spec.Members, station.row.ID) }) {
+			node = r.centres[0] // A station retries only its own decisions.
+		}
 		retry.IdempotencyKey = fmt.Sprint("final-", len(errs))
+		r.noteRetry(retry)
 		r.runCall(func(ctx context.Context) { _, err = r.sendRequest(ctx, node, retry) })
 		if err == nil {
 			r.runFor(orderDuration + action.RoundTimeout)
@@ -185,10 +208,7 @@ func (r *actionRun) retryUntilSwitched(previous decision.ID, members []*virtualN
 		}
 		errs = append(errs, err)
 		conflict, _ := errors.AsType[*decision.Error](err)
-		if _, isStation := node.(*virtualNode); isStation && conflict != nil && conflict.Field == "retry_of" && conflict.Code == decision.CodeInvalid {
-			node = r.centres[0] // A station retries only its own decisions.
-			continue
-		} else if conflict != nil && conflict.RetryAfter > 0 {
+		if conflict != nil && conflict.RetryAfter > 0 {
 			r.runFor(conflict.RetryAfter)
 			continue
 		} else if conflict == nil || conflict.Code != decision.CodeConflict {

@@ -72,6 +72,7 @@ func (r *actionRun) runOrderSteps(isRetryLast bool) {
 		drawItem(r, cutAfterOpening, cutAfterOpening, func() {}, func() { delayed.cutLink(2 * time.Second) },
 			func() { r.nodes[len(r.stations)].cutLink(2 * time.Second) })()
 	}
+	r.noteRetry(retry)
 	var openErr error
 	r.operators.Go(func() { _, openErr = r.sendRequest(r.t.Context(), opener, retry) })
 	pause()
