@@ -130,6 +130,7 @@ func (c *Centre) Run(ctx context.Context) {
 	maintenance.Go(func() { c.serveRequests(ctx.Done()) })
 	maintenance.Go(func() { c.watchOverdue(ctx) })
 	maintenance.Go(func() { c.answerRecoveryRequests(ctx) })
+	maintenance.Go(func() { c.watchUnsaved(ctx) })
 	maintenance.Go(func() { c.deliverResolutions(ctx) })
 	maintenance.Go(func() { c.repeatTask(ctx, stationAlarmInterval, "save the stations' alarms", c.saveStationAlarms) })
 	maintenance.Go(func() { c.repeatTask(ctx, diskCheckInterval, "use the disk", c.checkDisk) })
@@ -222,11 +223,6 @@ func (c *Centre) GetStatus(ctx context.Context) (engine.Status, error) {
 		status.NotReadyReason = c.findNotReadyReason()
 		status.Ready = status.NotReadyReason == ""
 	}
-	counts := c.db.GetAlarmCounts()
-	status.OpenAlarms = decision.AlarmCounts{
-		Split: counts[database.AlarmSplit], Failed: counts[database.AlarmFailed], Missed: counts[database.AlarmMissed], TimeUnverified: counts[database.AlarmTimeUnverified],
-		Unconfirmed: counts[database.AlarmUnconfirmed], Unsaved: counts[database.AlarmUnsaved], Uncertain: counts[database.AlarmUncertain],
-		Conflicting: counts[database.AlarmConflictingResult] + counts[database.AlarmConflictingResolution],
-	}
+	status.OpenAlarms = c.db.GetAlarmCounts()
 	return status, err
 }
