@@ -41,6 +41,18 @@ func (c *Centre) LoadActionState(id decision.ActionID) (state action.State, err 
 	return state, err
 }
 
+// FindSpec returns the reported spec of a decision, or nil. A station asks for it if no member that holds it answers.
+func (c *Centre) FindSpec(id decision.ID) (*decision.Spec, error) {
+	summary, err := c.db.FindSummary(id)
+	if summary == nil || summary.Spec == nil {
+		return nil, err
+	}
+	// A report has neither time, and a valid spec needs both.
+	spec := *summary.Spec
+	spec.SettleAt, spec.CloseAt = spec.Deadline, spec.Deadline
+	return &spec, nil
+}
+
 // ReadAction asks the members, because their reports can lag.
 func (c *Centre) ReadAction(ctx context.Context, id decision.ID) (decision.ActionStatus, error) {
 	view, err := c.Get(ctx, id)

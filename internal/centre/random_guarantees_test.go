@@ -155,23 +155,13 @@ func (r *actionRun) checkLiveness() (isRetried bool) {
 		require.True(r.t, result.IsComplete, "the cancellation is complete")
 	}
 	// A member with GO, or a second one that does not count, is needed.
-	if index := r.choices.IntN(2 * len(members)); index < len(members) && len(members) > 2 && len(r.diskLostAt)+len(r.executed) == 0 && !r.isOnlyHolder(members[index]) {
+	if index := r.choices.IntN(2 * len(members)); index < len(members) && len(members) > 2 && len(r.diskLostAt)+len(r.executed) == 0 {
 		members[index].stopProcess()
 		r.t.Logf("%s is dead", members[index].row.Name)
 		r.runFor(orderDuration)
 		members = slices.Delete(members, index, index+1)
 	}
 	return r.retryUntilSwitched(previous, members, drawNode())
-}
-
-// isOnlyHolder reports whether station has a record that no other has. See TestKnownIssueAttemptThatOnlyADeadInitiatorHoldsCannotBeRetried.
-func (r *actionRun) isOnlyHolder(station *virtualNode) bool {
-	return len(station.disk.selectIDs(func(record decision.Record) bool {
-		return !slices.ContainsFunc(r.stations, func(other *virtualNode) bool {
-			_, isStored := other.disk.records[record.Spec.ID]
-			return isStored && other != station
-		})
-	})) > 0
 }
 
 func (r *actionRun) listFirstMembers() []*virtualNode {

@@ -14,15 +14,16 @@ import (
 
 // This file applies each change of an action's state to the station's own decisions, and the reverse.
 
-// ActionHistory is what a centre's reports say of actions.
+// ActionHistory is what a centre's reports say of actions. Its methods are called in Read.Run.
 type ActionHistory interface {
-	// LoadActionState is called in Read.Run.
+	// FindSpec returns nil for a decision that no station has reported.
+	FindSpec(id decision.ID) (*decision.Spec, error)
 	LoadActionState(id decision.ActionID) (action.State, error)
 }
 
-// SetActionHistory adds history to every action state that the node reads.
+// SetActionHistory makes a centre's node answer from history too.
 func (e *Engine) SetActionHistory(history ActionHistory) {
-	e.centre.loadActionState = history.LoadActionState
+	e.centre.loadActionState, e.centre.findSpec = history.LoadActionState, history.FindSpec
 }
 
 // advanceActions runs the reviews, the rounds and the calls until none has more to do.

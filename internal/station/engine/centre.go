@@ -20,7 +20,8 @@ type centreState struct {
 	version string
 	// hostFault is the argument of the last SetHostFault.
 	hostFault error
-	// loadActionState is nil at a station.
+	// findSpec and loadActionState are nil at a station.
+	findSpec        func(decision.ID) (*decision.Spec, error)
 	loadActionState func(decision.ActionID) (action.State, error)
 	// received is the next Output.CentreMessages.
 	received []feed.Envelope

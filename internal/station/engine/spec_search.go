@@ -51,10 +51,10 @@ type specSearch struct {
 	id        decision.ID
 	call      rpc.CallID
 	startedAt time.Duration
-	// spec is nil until source has sent it.
-	spec       *decision.Spec
-	source     fleet.StationID
-	responders []fleet.StationID
+	// spec is nil until source has sent it, and reportedSpec until the centre reportedBy has.
+	spec, reportedSpec *decision.Spec
+	source, reportedBy fleet.StationID
+	responders         []fleet.StationID
 	// requestDigest is the initiator's, or zero.
 	requestDigest                                  uint64
 	hasInitiatorReply, isLostByInitiator, hasEnded bool
@@ -105,14 +105,15 @@ func (e *Engine) handleSpecEvent(now clock.Now, event rpc.Event) {
 			e.runOrDefer(now, func(now clock.Now) error { return e.answerSpecRequest(now, event.Request, request) })
 		}
 	case rpc.EventReply:
-		search.addReply(event.Peer, event.Body)
+		peer := e.fleet.FindByID(event.Peer)
+		search.addReply(event.Peer, peer != nil && peer.IsCentre, event.Body)
 	case rpc.EventDone:
 		search.hasEnded = true
 	}
 	e.calls.isDue = true
 }
 
-func (s *specSearch) addReply(peer fleet.StationID, body []byte) {
+func (s *specSearch) addReply(peer fleet.StationID, isCentre bool, body []byte) {
 	var reply specReply
 	decoder := codec.NewDecoder(body)
 	if reply.code(decoder); decoder.FinishPrefix() != nil {
@@ -122,7 +123,11 @@ func (s *specSearch) addReply(peer fleet.StationID, body []byte) {
 		s.hasInitiatorReply, s.requestDigest, s.isLostByInitiator = true, reply.requestDigest, reply.isLost
 	}
 	reader := codec.NewReader([]byte(reply.spec))
-	if spec := decision.ReadSpec(&reader, reply.id); reader.Err() == nil && s.spec == nil && (s.id.IsZero() || s.id == reply.id) {
+	switch spec := decision.ReadSpec(&reader, reply.id); {
+	case reader.Err() != nil || !s.id.IsZero() && s.id != reply.id:
+	case isCentre:
+		s.reportedSpec, s.reportedBy = &spec, peer
+	case s.spec == nil:
 		s.spec, s.source = &spec, peer
 	}
 }
@@ -140,6 +145,12 @@ func (e *Engine) answerSpecRequest(now clock.Now, request rpc.Request, body spec
 		}
 	}
 	record, err := e.findRecord(now, id)
+	if e.centre.findSpec != nil {
+		var spec *decision.Spec
+		if spec, err = e.reconciler.LoadSpec(id, e.centre.findSpec); spec != nil {
+			record = &decision.Record{Spec: *spec}
+		}
+	}
 	if m := e.live[id]; err != nil || e.calls.drafts[id] || m != nil && !m.isSpecSaved {
 		return err
 	}
@@ -169,7 +180,7 @@ func (e *Engine) findRecord(now clock.Now, id decision.ID) (*decision.Record, er
 	return record, err
 }
 
-// findSpec returns the spec of id from the station's own record, or else from its initiator or peers. It returns nil if none has it.
+// findSpec returns the spec of id from the station's own record, or else from its initiator, peers or a centre. It returns nil if none has it.
 func (e *Engine) findSpec(now clock.Now, call *Call, id decision.ID, peers []fleet.StationID) (*decision.Spec, error) {
 	if record, err := e.findRecord(now, id); record != nil {
 		return &record.Spec, nil
@@ -177,10 +188,19 @@ func (e *Engine) findSpec(now clock.Now, call *Call, id decision.ID, peers []fle
 		return nil, err
 	}
 	if call.search == nil || call.search.id != id {
+		for _, centre := range e.fleet.ListCentres() {
+			if centre.CanOperate {
+				peers = append(slices.Clip(peers), centre.ID)
+			}
+		}
 		e.startSearch(now, call, id, peers)
 	}
-	if search := call.search; search.spec != nil {
-		return search.spec, nil
+	// A centre's spec lacks some of the times, so it serves only if no member has one.
+	if search := call.search; search.spec == nil && search.reportedSpec != nil && (search.hasEnded || now.Mono-search.startedAt >= action.OptionalReplyTimeout) {
+		search.spec, search.source = search.reportedSpec, search.reportedBy
+	}
+	if spec := call.search.spec; spec != nil {
+		return spec, nil
 	}
 	// After a disk loss, recovery also asks the centres and the rest of the fleet.
 	isRecovering := false
@@ -196,7 +216,11 @@ func (e *Engine) findSpec(now clock.Now, call *Call, id decision.ID, peers []fle
 
 // recoverRecord fetches the record of spec, if the call's search has found a decision that includes this station.
 func (e *Engine) recoverRecord(now clock.Now, call *Call, spec *decision.Spec) {
-	if search := call.search; search != nil && search.spec == spec && e.isMemberOf(spec) {
+	switch search := call.search; {
+	case search == nil || search.spec != spec || !e.isMemberOf(spec):
+	case spec == search.reportedSpec:
+		e.reconciler.FetchRecord(e.correctClock(now), spec.ID, search.source)
+	default:
 		e.reconciler.RecoverRecord(e.correctClock(now), spec, search.source)
 	}
 }

@@ -51,6 +51,11 @@ func fetchRecords(archive decision.Archive, ids []decision.ID) (records []*decis
 	return records, err
 }
 
+// LoadSpec runs findSpec like a read of the archive.
+func (r *Reconciler) LoadSpec(id decision.ID, findSpec func(decision.ID) (*decision.Spec, error)) (*decision.Spec, error) {
+	return loadResult(r, query{kind: queryAction, id: id}, func(decision.Archive) (*decision.Spec, error) { return findSpec(id) })
+}
+
 // StoredKey is what the disk holds of one idempotency key.
 type StoredKey struct {
 	// BoundID is the result of Archive.FindIdempotencyKey, or zero. Its record is in Records, unless the station lacks it.

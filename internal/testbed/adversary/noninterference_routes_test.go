@@ -33,6 +33,12 @@ func newWideLayout(t *testing.T, towerRate string, loadRate int, deadline time.D
 	return l
 }
 
+// recordRoutes returns a trace whose datagram counts show the target's route.
+func recordRoutes(t *testing.T, l layout) *trace {
+	l.skipsActionCalls = true
+	return recordTrace(t, l, &disturbances[0], traceRounds, newProductionEngine, 0)
+}
+
 // hasRoot reports whether one relay sent the others over twice as much as any of them did. Without a root all send alike.
 func (tr *trace) hasRoot() bool {
 	sentCounts := make([]int, len(tr.relays))
@@ -49,7 +55,7 @@ func (tr *trace) hasRoot() bool {
 func findRootLayout(t *testing.T, timing decision.Timing) layout {
 	for loadRate := 60; loadRate <= 200; loadRate += 20 {
 		l := newWideLayout(t, "500kbit", loadRate, 25*time.Second, timing)
-		if recordTrace(t, l, &disturbances[0], traceRounds, newProductionEngine, 0).hasRoot() {
+		if recordRoutes(t, l).hasRoot() {
 			return l
 		}
 	}
@@ -91,7 +97,7 @@ func findBackupLayout(t *testing.T, timing decision.Timing) layout {
 			plans, err := e.(fullEngine).Plan(now, request)
 			isArea = err == nil && plans.Chosen.Topology == wire.TopologyArea.String()
 		})
-		if isArea && recordTrace(t, l, &disturbances[0], traceRounds, newProductionEngine, 0).hasHub(l.members) {
+		if isArea && recordRoutes(t, l).hasHub(l.members) {
 			return l
 		}
 	}

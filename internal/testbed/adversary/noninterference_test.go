@@ -11,6 +11,7 @@ import (
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
 	"github.com/pelham-grid/gonogo/internal/domain/protocol"
 	"github.com/pelham-grid/gonogo/internal/link/wire"
+	"github.com/pelham-grid/gonogo/internal/station/action"
 	"github.com/pelham-grid/gonogo/internal/station/engine"
 	"github.com/pelham-grid/gonogo/internal/station/feed"
 	"github.com/pelham-grid/gonogo/internal/testbed/history"
@@ -33,6 +34,8 @@ type layout struct {
 	members  []int
 	deadline time.Duration
 	timing   decision.Timing
+	// skipsActionCalls leaves only the target's traffic between the relays.
+	skipsActionCalls bool
 }
 
 // newLayout returns a small fleet whose background load shares the target's links and batches.
@@ -184,7 +187,11 @@ func differsOnlyInSeals(a, b string) bool {
 
 // trace is everything that an outside observer or a relay of one run could see.
 type trace struct {
-	lines []traceLine
+	// call is the last of startActionCall.
+	call              *engine.Call
+	caller, callCount int
+	calledAt          time.Duration
+	lines             []traceLine
 	// allSavedAt[L] is when the last member saved level L, and highestLevel is the highest saved anywhere.
 	allSavedAt   map[protocol.Level]time.Duration
 	highestLevel protocol.Level
@@ -257,8 +264,26 @@ func (tr *trace) attachHooks(r *run) {
 	}
 }
 
+// startActionCall keeps one retry, cancellation or read in progress at a time, never twice in a row at one member. Each runs a round.
+func (tr *trace) startActionCall(r *run, station int, now clock.Now, e fullEngine, request decision.Request) {
+	// A call is lost if its station restarts.
+	if tr.call != nil && (station == tr.caller || !tr.call.IsDone && r.Now() < tr.calledAt+action.OptionalReplyTimeout) {
+		return
+	}
+	tr.caller, tr.calledAt = station, r.Now()
+	switch tr.callCount++; tr.callCount % 3 {
+	case 0:
+		request.RetryOf, request.IdempotencyKey = r.spec.ID, ""
+		tr.call = e.Open(now, request)
+	case 1:
+		tr.call = e.ReadAction(now, engine.Subject{ID: r.spec.ID})
+	default:
+		tr.call = e.Cancel(now, engine.Subject{ID: r.spec.ID}, "", "")
+	}
+}
+
 // pollStations records the API's answers at every station, members or not.
-func (tr *trace) pollStations(r *run, request decision.Request) {
+func (tr *trace) pollStations(r *run, request decision.Request, skipsActionCalls bool) {
 	for station := range r.GetFleet().Stations() {
 		r.Call(r.Now(), station, func(now clock.Now, e sim.Engine) {
 			if e == nil {
@@ -273,12 +298,8 @@ func (tr *trace) pollStations(r *run, request decision.Request) {
 				tr.addLine(r.Now(), "list at %d: %v %v", station, listed, err)
 			}
 			// Until a member closes these calls are refused, and the refusal must not show the threshold.
-			if record, _ := r.ReadRecord(station, r.spec.ID); record.Level > 0 && r.Now() < tr.closeAt {
-				retry := request
-				retry.RetryOf, retry.IdempotencyKey = r.spec.ID, ""
-				e.Open(now, retry)
-				e.Cancel(now, engine.Subject{ID: r.spec.ID}, "", "")
-				e.(fullEngine).ReadAction(now, engine.Subject{ID: r.spec.ID})
+			if record, _ := r.ReadRecord(station, r.spec.ID); record.Level > 0 && r.Now() < tr.closeAt && !skipsActionCalls {
+				tr.startActionCall(r, station, now, e.(fullEngine), request)
 				tr.addLine(r.Now(), "result at %d: %v", station, e.ReportResult(now, r.spec.ID, decision.ResultSwitched))
 			}
 			if station == r.target.Initiator {
@@ -325,7 +346,7 @@ func recordTrace(t *testing.T, l layout, d *disturbance, threshold protocol.Leve
 	}
 	r.waitUntil("the initiator has saved the target", func() bool { return r.spec.Rounds > 0 })
 	for r.Now() < cmp.Or(end, tr.closeAt+pollInterval) {
-		tr.pollStations(r, request)
+		tr.pollStations(r, request, l.skipsActionCalls)
 		r.advanceTo(r.Now() + pollInterval)
 	}
 	return tr

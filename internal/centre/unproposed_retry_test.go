@@ -5,12 +5,14 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/pelham-grid/gonogo/internal/base/testutil"
+	"github.com/pelham-grid/gonogo/internal/domain/decision"
 	"github.com/pelham-grid/gonogo/internal/domain/protocol"
 )
 
-// A retry's initiator needs the spec of retry_of, and asks only stations for it.
-func TestKnownIssueAttemptThatOnlyADeadInitiatorHoldsCannotBeRetried(t *testing.T) {
+func (n *virtualNode) FindSpec(id decision.ID) (*decision.Spec, error) { return n.centre.FindSpec(id) }
+
+// A retry's initiator needs the spec of retry_of, which only the centres have.
+func TestAttemptThatOnlyADeadInitiatorHoldsCanBeRetried(t *testing.T) {
 	runVirtualFleet(t, 5, func(f *virtualFleet) {
 		initiator := f.stations[4]
 		initiator.cutAfterOpening = orderDuration
@@ -19,6 +21,7 @@ func TestKnownIssueAttemptThatOnlyADeadInitiatorHoldsCannotBeRetried(t *testing.
 		require.Equal(t, protocol.GroupAllNoGo, f.getView(f.centres[0], id).Group)
 		initiator.stopProcess()
 		_, err := f.tryOpen(f.centres[0], buildExplicitRetry(id, f.stations[:4]...))
-		testutil.RequireKnownIssue(t, err)
+		require.NoError(t, err)
+		f.requireExecutionCount(1)
 	})
 }
