@@ -37,8 +37,8 @@ func TestEveryRecordFieldIsStored(t *testing.T) {
 		isPacingHint := path == "Record.Spec.LevelTime" || path == "Record.Spec.FrameInterval"
 		// The store derives this one at each scan.
 		isDerived := path == "Record.MaxWallTime"
-		// A restarted member does not vote.
-		if field.IsZero() && !isPacingHint && !isDerived && path != "Record.Spec.FollowsRefusal" {
+		// A restarted member does not vote, and disk format 4 has no extensions. A member votes no on any.
+		if field.IsZero() && !isPacingHint && !isDerived && path != "Record.Spec.FollowsRefusal" && path != "Record.Spec.Extensions" {
 			t.Errorf("%s is zero: set it in this test, and store it in codeRecord", path)
 		}
 	})
