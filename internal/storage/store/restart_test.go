@@ -35,7 +35,6 @@ func TestChangedAttributesOfIdentityAreNoRestore(t *testing.T) {
 		options := Options{Directory: t.TempDir(), Station: testStation}
 		store, _ := openManualStore(t, options)
 		require.NoError(t, store.Write(&decision.Batch{LostBefore: testEpoch}))
-		store.marker, options.bootID = nil, []byte("next boot") // After a power loss the write marker proves nothing, so the files' times decide.
 		require.NoError(t, store.Close())
 		time.Sleep(20 * time.Millisecond) // File times have the resolution of the kernel's tick.
 		for _, file := range test.files {

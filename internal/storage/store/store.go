@@ -49,8 +49,6 @@ type Options struct {
 	FS     vfs.FS
 	Now    func() time.Time
 	Logger *slog.Logger
-	// bootID defaults to the kernel's.
-	bootID []byte
 }
 
 func (o *Options) getPath(names ...string) string {
@@ -111,9 +109,6 @@ func Open(options Options) (*Store, decision.Recovered, error) {
 	}
 	if options.Logger == nil {
 		options.Logger = slog.New(slog.DiscardHandler)
-	}
-	if options.bootID == nil {
-		options.bootID = readBootID()
 	}
 	s := &Store{options: options, openedAt: time.Now(), maintenanceRequests: make(chan struct{}, 1)}
 	recovered, err := s.recoverState()
@@ -256,7 +251,6 @@ func (s *Store) releaseFiles() error {
 	s.writeMutex.Lock()
 	defer s.writeMutex.Unlock()
 	if s.log != nil {
-		s.closeMarker()
 		err = errors.Join(err, s.log.close())
 		s.log = nil
 	}

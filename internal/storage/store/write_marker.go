@@ -1,7 +1,6 @@
 package store
 
 import (
-	"bytes"
 	"cmp"
 	"crypto/rand"
 	"crypto/sha256"
@@ -19,18 +18,19 @@ import (
 	"github.com/pelham-grid/gonogo/internal/base/durable"
 )
 
-// chown -R leaves the same times as a copy that is made over the existing files. The write marker tells them apart.
+// A tool can put an earlier log over the existing files, and leave their inodes, times and canaries as a write would.
+// The write marker shows that.
 //
 // It is a counter of the log's frames that no copy can set: the assignment of a fixed set of inodes to a fixed set of names.
 // Each write of the log exchanges two of them before it is confirmed. Each start creates new inodes.
 // They are empty directories, because cp fails on a regular file that is exchanged while it copies it.
 // Their birth times identify them, because overlayfs can give a directory another inode number at any time.
 //
-// The exchanges are not synced, so after a power loss the counter may lag. It therefore proves that the log is current only if the
-// scope file names this boot, or says that the store was closed at this frame.
+// The exchanges are not synced, so after a power loss the counter may lag. Only one that is ahead of the log shows a restore.
 const (
 	markerName      = "LAST_WRITE"
 	draftMarkerName = "LAST_WRITE.draft"
+	// scopeName is a file that a copy keeps if it drops empty directories. It is empty, except in format 4.
 	scopeName       = "SCOPE"
 	markerSlotCount = 12
 	// markerModulus is the factorial of markerSlotCount.
@@ -48,6 +48,7 @@ type markerEvidence uint8
 
 const (
 	markerShowsNothing markerEvidence = iota
+	// markerShowsCurrentLog needs the note that format 4, which has no canaries, left at a stop.
 	markerShowsCurrentLog
 	markerShowsRestore
 )
@@ -61,12 +62,6 @@ type writeMarker struct {
 	ranks []int
 	// hasEqualBirthTimes leaves ranks undefined. Only a copy has that.
 	hasEqualBirthTimes bool
-}
-
-// readBootID returns nil if it is unreadable.
-func readBootID() []byte {
-	bootID, _ := os.ReadFile("/proc/sys/kernel/random/boot_id")
-	return bootID
 }
 
 func (m *writeMarker) getSlotPath(slot int) string { return m.path + "/" + strconv.Itoa(slot) }
@@ -160,24 +155,6 @@ func (m *writeMarker) advanceCounter(sequence uint64) bool {
 	return true
 }
 
-func (m *writeMarker) formatBootScope(bootID []byte) []byte {
-	return fmt.Appendf(nil, "marker %016x is in use during boot %s", m.inodeDigest, bootID)
-}
-
-func (m *writeMarker) formatClosedScope(sequence uint64) []byte {
-	return fmt.Appendf(nil, "marker %016x was closed at frame %d\n", m.inodeDigest, sequence)
-}
-
-// writeScope does not sync. Without its content the marker only proves less.
-func writeScope(fs vfs.FS, markerPath string, scope []byte) error {
-	file, err := fs.Create(fs.PathJoin(markerPath, scopeName), vfs.WriteCategoryUnspecified)
-	if err != nil {
-		return err
-	}
-	_, err = file.Write(scope)
-	return errors.Join(err, file.Close())
-}
-
 // removeMarker starts with the scope file, since one without slots shows a restore. It moves a marker of another user aside.
 func removeMarker(fs vfs.FS, path string) error {
 	_ = fs.Remove(fs.PathJoin(path, scopeName)) // RemoveAll has the same error.
@@ -191,11 +168,14 @@ func removeMarker(fs vfs.FS, path string) error {
 // hasInodes is false on an in-memory file system.
 func (s *Store) hasInodes() bool { return s.log.segments[0].file.Fd() != vfs.InvalidFd }
 
-// replaceMarker durably creates a marker at the log's last frame. The log must hold every confirmed write, or say that the disk is lost.
-// After an error the previous marker may stay.
+// replaceMarker durably creates a marker at the log's last frame, and any missing canary. The log must hold every confirmed
+// write, or say that the disk is lost. After an error the previous marker may stay.
 func (s *Store) replaceMarker() error {
 	if s.marker = nil; !s.hasInodes() {
 		return nil
+	}
+	for index := range s.log.segments {
+		s.log.segments[index].reserveCanary()
 	}
 	fs, path := s.options.FS, s.options.getPath(markerName)
 	marker := &writeMarker{path: s.options.getPath(draftMarkerName)}
@@ -208,7 +188,7 @@ func (s *Store) replaceMarker() error {
 			return err
 		},
 		func() error { return marker.setCounter(s.log.last.sequence) },
-		func() error { return writeScope(fs, draftPath, marker.formatBootScope(s.options.bootID)) },
+		func() error { return writeNewFile(fs, fs.PathJoin(draftPath, scopeName), nil) },
 		func() error { return durable.SyncDirectory(fs.OpenDir, draftPath) },
 		func() error { return removeMarker(fs, path) },
 		func() error { return fs.Rename(draftPath, path) },
@@ -235,7 +215,6 @@ func (s *Store) reuseMarker() error {
 		return err
 	}
 	s.marker = marker
-	_ = writeScope(s.options.FS, marker.path, marker.formatBootScope(s.options.bootID))
 	return nil
 }
 
@@ -257,13 +236,6 @@ func (s *Store) updateMarker(isCheckpoint bool) error {
 	return err
 }
 
-// closeMarker makes the marker valid in later boots too. No write may follow. It requires writeMutex.
-func (s *Store) closeMarker() {
-	if s.marker != nil && s.guard.verifyPaths() == nil {
-		_ = writeScope(s.options.FS, s.marker.path, s.marker.formatClosedScope(s.log.last.sequence))
-	}
-}
-
 func (s *Store) readMarker() markerEvidence {
 	if !s.hasInodes() {
 		return markerShowsNothing
@@ -275,14 +247,10 @@ func (s *Store) readMarker() markerEvidence {
 	} else if err != nil {
 		return markerShowsNothing
 	}
-	last := s.log.last
-	isSameBoot := len(s.options.bootID) > 0 && bytes.Equal(scope, marker.formatBootScope(s.options.bootID))
-	switch lag := marker.getLag(last.sequence); {
-	case lag > maxMarkerLag:
+	switch sequence := s.log.last.sequence; {
+	case marker.getLag(sequence) > maxMarkerLag:
 		return markerShowsRestore
-	case bytes.Equal(scope, marker.formatClosedScope(last.sequence)):
-		return markerShowsCurrentLog
-	case isSameBoot && lag <= last.sequence-last.confirmedSequence: // A crash can come between a frame's sync and its exchange.
+	case string(scope) == fmt.Sprintf("marker %016x was closed at frame %d\n", marker.inodeDigest, sequence):
 		return markerShowsCurrentLog
 	default:
 		return markerShowsNothing

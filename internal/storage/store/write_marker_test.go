@@ -23,6 +23,9 @@ import (
 
 const recursiveChown = `chown -R "$(id -u):$(id -g)" "$DATA"`
 
+// removeCanaries leaves the content, and the times of a write.
+const removeCanaries = `for f in "$DATA"/log/*; do cat "$f" > "$BACKUP"/segment; cat "$BACKUP"/segment > "$f"; done; `
+
 // markerTest is a store on a real file system, after its first write.
 type markerTest struct {
 	t       *testing.T
@@ -38,6 +41,10 @@ func newMarkerTest(t *testing.T, fs vfs.FS) *markerTest {
 		t.Skip("the temporary directory's file system has no birth times")
 	}
 	m.store, _ = openManualStore(t, m.options)
+	if _, err := findCanary(m.store.log.segments[0].file.Fd()); err != nil {
+		require.NoError(t, m.store.Close())
+		t.Skip("the temporary directory's file system lists no extents")
+	}
 	require.NoError(t, m.store.Write(&decision.Batch{LostBefore: testEpoch}))
 	return m
 }
@@ -62,33 +69,33 @@ func (m *markerTest) isLostAfterScript(script string) bool {
 	return recovered.DiskLost
 }
 
-// losePower leaves the marker at sequence and not closed. The next start is in another boot.
+// losePower leaves the marker at sequence. Otherwise a stop, a crash and a reboot leave the same files.
 func (m *markerTest) losePower(sequence uint64) {
 	require.NoError(m.t, m.store.marker.setCounter(sequence))
-	m.killProcess()
-	m.rebootMachine()
 }
-
-func (m *markerTest) killProcess() { m.store.marker = nil }
-
-func (m *markerTest) rebootMachine() { m.options.bootID = fmt.Append(m.options.bootID, "next boot") }
-
-// markerShutdowns are the ways to end a process after which the marker has its last state.
-var markerShutdowns = map[string]func(*markerTest){"stop": func(*markerTest) {}, "kill": (*markerTest).killProcess, "stop and reboot": (*markerTest).rebootMachine}
 
 func TestRecursiveChownIsNoRestore(t *testing.T) {
 	t.Parallel()
-	for name, shutDown := range markerShutdowns {
+	for _, lostExchangeCount := range []uint64{0, 1} {
 		m := newMarkerTest(t, vfs.Default)
 		for index, script := range []string{recursiveChown, `chmod -R g+rX "$DATA"`, recursiveChown} {
-			shutDown(m)
-			require.False(t, m.isLostAfterScript(script), "DiskLost after "+name+" and "+script)
-			shutDown(m)
-			require.False(t, m.isLostAfterScript(script), "DiskLost after a start with no write and "+name)
+			m.losePower(m.store.log.last.sequence - lostExchangeCount)
+			require.False(t, m.isLostAfterScript(script), "DiskLost after "+script)
+			require.False(t, m.isLostAfterScript(script), "DiskLost after a start with no write")
 			writeRecords(t, m.store, makeRecords(index, index+1, false)...)
 		}
 		require.NoError(t, m.store.Close())
 	}
+}
+
+// Format 4 has no canaries, and notes its last frame at a stop.
+func TestRecursiveChownAtAnUpgradeIsNoRestore(t *testing.T) {
+	t.Parallel()
+	m := newMarkerTest(t, vfs.Default)
+	note := fmt.Sprintf(`echo "marker %016x was closed at frame %d" > "$DATA"/LAST_WRITE/SCOPE; `, m.store.marker.inodeDigest, m.store.log.last.sequence)
+	require.False(t, m.isLostAfterScript(removeCanaries+note+recursiveChown), "DiskLost")
+	require.False(t, m.isLostAfterScript(recursiveChown), "DiskLost at the next start")
+	require.NoError(t, m.store.Close())
 }
 
 func TestCopyOverTheSameFilesIsARestore(t *testing.T) {
@@ -99,28 +106,26 @@ func TestCopyOverTheSameFilesIsARestore(t *testing.T) {
 		`cp -a "$BACKUP"/IDENTITY "$BACKUP"/log "$DATA"`,
 		`cp -a "$BACKUP"/log "$BACKUP"/archive "$DATA"`,
 		`cp -r "$BACKUP"/log "$DATA"`,
+		`for f in 0 1; do dd conv=notrunc if="$BACKUP"/log/$f.wal of="$DATA"/log/$f.wal; touch -r "$BACKUP"/log/$f.wal "$DATA"/log/$f.wal; done`,
 		`cp -a "$BACKUP"/log "$BACKUP"/LAST_WRITE "$DATA"`,
 		`cp -r "$BACKUP"/log "$BACKUP"/LAST_WRITE "$DATA"`,
 		`cp -r "$BACKUP"/log "$DATA"; rmdir "$DATA"/LAST_WRITE/[0-9]*`,
 		`rm -r "$DATA"/LAST_WRITE; cp -a "$BACKUP"/. "$DATA"`,
 	} {
-		for name, shutDown := range markerShutdowns {
-			t.Run(name+", "+script, func(t *testing.T) {
-				t.Parallel()
-				for writeCount := 1; writeCount <= 4; writeCount++ {
-					suffix := map[bool]string{true: "; " + recursiveChown}[writeCount > 2]
-					m := newMarkerTest(t, vfs.Default)
-					m.runScript(`cp -a "$DATA"/. "$BACKUP"`)
-					for index := range writeCount {
-						writeRecords(t, m.store, makeRecords(index, index+1, false)...)
-					}
-					shutDown(m)
-					require.True(t, m.isLostAfterScript(script+suffix), fmt.Sprint("DiskLost after ", writeCount, " writes", suffix))
-					require.True(t, m.isLostAfterScript(""), "DiskLost after a start with no write")
-					require.NoError(t, m.store.Close())
+		t.Run(script, func(t *testing.T) {
+			t.Parallel()
+			for writeCount := 1; writeCount <= 4; writeCount++ {
+				suffix := map[bool]string{true: "; " + recursiveChown}[writeCount > 2]
+				m := newMarkerTest(t, vfs.Default)
+				m.runScript(`cp -a "$DATA"/. "$BACKUP"`)
+				for index := range writeCount {
+					writeRecords(t, m.store, makeRecords(index, index+1, false)...)
 				}
-			})
-		}
+				require.True(t, m.isLostAfterScript(script+suffix), fmt.Sprint("DiskLost after ", writeCount, " writes", suffix))
+				require.True(t, m.isLostAfterScript(""), "DiskLost after a start with no write")
+				require.NoError(t, m.store.Close())
+			}
+		})
 	}
 }
 
@@ -147,7 +152,6 @@ func TestCopyOverARunningStoreIsARestore(t *testing.T) {
 	m.runScript(`cp -a "$DATA"/. "$BACKUP"`)
 	writeRecords(t, m.store, makeRecords(0, 1, false)...)
 	m.runScript(`cp -a "$BACKUP"/. "$DATA"`)
-	m.rebootMachine()
 	require.True(t, m.isLostAfterScript(""), "DiskLost")
 	require.NoError(t, m.store.Close())
 }
@@ -156,17 +160,12 @@ func TestCopyOverARunningStoreIsARestore(t *testing.T) {
 func TestEarlierMarkerIsNoRestore(t *testing.T) {
 	t.Parallel()
 	m := newMarkerTest(t, vfs.Default)
-	for _, isRebooted := range []bool{false, true} {
-		sequence := m.store.log.last.sequence
-		for index := range 5 {
-			writeRecords(t, m.store, makeRecords(index, index+1, false)...)
-		}
-		bootID := m.options.bootID
-		if m.losePower(sequence); !isRebooted {
-			m.options.bootID = bootID
-		}
-		require.False(t, m.isLostAfterScript(""), fmt.Sprint("DiskLost with isRebooted ", isRebooted))
+	sequence := m.store.log.last.sequence
+	for index := range 5 {
+		writeRecords(t, m.store, makeRecords(index, index+1, false)...)
 	}
+	m.losePower(sequence)
+	require.False(t, m.isLostAfterScript(""), "DiskLost")
 	require.NoError(t, m.store.Close())
 }
 
@@ -179,7 +178,7 @@ func TestWithoutAMarkerTheTimesOfTheLogDecide(t *testing.T) {
 		m := newMarkerTest(t, vfs.Default)
 		m.runScript(`cp -a "$DATA"/. "$BACKUP"`)
 		writeRecords(t, m.store, makeRecords(0, 1, false)...)
-		require.Equal(t, isLost, m.isLostAfterScript(`rm -r "$DATA"/LAST_WRITE; `+script), "DiskLost after "+script)
+		require.Equal(t, isLost, m.isLostAfterScript(removeCanaries+`rm -r "$DATA"/LAST_WRITE; `+script), "DiskLost after "+script)
 		require.NoError(t, m.store.Write(&decision.Batch{LostBefore: testEpoch}))
 		require.False(t, m.isLostAfterScript(recursiveChown), "DiskLost with the new marker")
 		require.NoError(t, m.store.Close())
@@ -200,7 +199,6 @@ func TestMarkerThatCannotBeReplacedHidesNoRestore(t *testing.T) {
 		require.False(t, m.isLostAfterScript(`cp -a "$DATA"/. "$BACKUP"`), "DiskLost on the full disk")
 		writeRecords(t, m.store, makeRecords(0, 1, false)...)
 		writeRecords(t, m.store, makeRecords(1, 2, false)...)
-		m.killProcess()
 		require.Equal(t, isLost, m.isLostAfterScript(script), "DiskLost after "+script)
 		require.NoError(t, m.store.Close())
 	}
@@ -267,7 +265,7 @@ func TestWritesCreateAndRemoveNoName(t *testing.T) {
 		writeRecords(t, m.store, makeRecords(index, index+1, false)...)
 	}
 	require.Zero(t, changeCount.Load(), "count of operations that change names")
-	require.Equal(t, markerShowsCurrentLog, m.store.readMarker(), "evidence")
+	require.Zero(t, m.store.marker.getLag(m.store.log.last.sequence), "lag of the marker")
 	require.NoError(t, m.store.Close())
 }
 

@@ -1,5 +1,7 @@
 # `chmod` of `IDENTITY` made a station skip a saved GO
 
+The note of a stop, and the boot ID, have been replaced by [a canary](chown-after-power-loss.md), which also covers a power loss.
+
 **Found by.** The project's own documents admitted it, and an independent model listed it.
 
 **Cause.** The fingerprint had that file's change time, which is the only sign of a copy made in place with preserved times.
