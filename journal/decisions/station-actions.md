@@ -6,7 +6,7 @@ Repeats, retries and cancellations were ordered by clocks, request ages and sock
 their own, and called each other through three host interfaces. [journal/bugs/actions](../bugs/actions) has about 80 entries, most of them a path that the previous fix had
 opened. In overload most keyed requests waited for an inquiry and got `timeout` in place of `busy`.
 
-The replacement is one state for each action that only grows, one predicate and one kind of round. `station/action` has those rules. This entry is about what drives them:
+The replacement is one state for each action that only grows, one predicate and one kind of round. `station/action` has [those rules](actions.md). This entry is about what drives them:
 `station/actionsync` and the engine's calls.
 
 ## Choices
