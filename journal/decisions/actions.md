@@ -39,6 +39,7 @@ My wrong guesses, and what showed them:
 | The shorthand may add any one missing cancellation. A retry that named the first three was given a fourth, which its caller had not seen | The random test, in 2 of 150 seeds. The search had no retry that named a cancellation and also took the shorthand; it now has, and finds this |
 | A conflict names the latest attempt that was not withdrawn. If only a withdrawn one had the closed number, it named the attempt that the caller had just retried | The random test's liveness check |
 | Any member's reply shows that it could not end an open attempt. It had not heard of that attempt yet, and the cancellation was `too_late` | The random test with partitions |
+| A member may mark a retry that it has seen only in its round as `refused`. If that retry was proposed after all, a read left its number open, and another retry with that number switched | The random test, in 1 of 3,000 seeds with partitions. Such a veto now has its own ending |
 
 The liveness check also found that every retry without a dead member was `busy`: the route's timeout counted from the ID's time, which precedes the round.
 

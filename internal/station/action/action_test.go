@@ -292,6 +292,20 @@ func TestCancellationIsNotTooLateBeforeAMemberHasSeenTheAttempt(t *testing.T) {
 	require.ErrorIs(t, err, decision.ErrPending)
 }
 
+// The caller has seen this retry end as cancelled, although one member had given it up before its proposal.
+func TestReadClosesTheNumberOfAVetoedDraft(t *testing.T) {
+	retry := makeAttempt(2, 2, action.StatusNoGo, action.EndedAsCancelled)
+	state := makeState(retry)
+	state.Veto(retry.ID, decision.ReasonRefused)
+	round := action.NewRound(state, nil, nil)
+	for _, station := range group {
+		round.AddReply(station, action.Reply{State: state})
+	}
+	_, err := round.JudgeRead(retry.ID, 0)
+	require.ErrorIs(t, err, decision.ErrPending)
+	require.Equal(t, retry.Number, round.State.Closed)
+}
+
 func TestRoundResendsWhatChanges(t *testing.T) {
 	first, retry := makeAttempt(1, 1, action.StatusNoGo, action.EndedOtherwise), makeAttempt(2, 2, action.StatusOpen, 0)
 	retry.Members = []fleet.StationID{3, 4}

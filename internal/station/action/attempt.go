@@ -43,6 +43,8 @@ const (
 	EndedAsDuplicate
 	EndedAsRefused
 	EndedOtherwise
+	// EndedAsDraft means that a member has ended a retry that it had seen only in its round. It may have been proposed all the same.
+	EndedAsDraft
 )
 
 // NewEndings returns the set with reason alone, or the empty set for decision.ReasonNone.
@@ -62,7 +64,7 @@ func NewEndings(reason decision.Reason) Endings {
 }
 
 // IsWithdrawn reports whether the attempt leaves its number to a repeat of its request.
-func (e Endings) IsWithdrawn() bool { return e&(EndedAsDuplicate|EndedAsRefused) != 0 }
+func (e Endings) IsWithdrawn() bool { return e&(EndedAsDuplicate|EndedAsRefused|EndedAsDraft) != 0 }
 
 // Attempt is what any node may know of one decision of an action.
 type Attempt struct {

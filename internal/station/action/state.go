@@ -104,6 +104,9 @@ func (s *State) FindAttempt(id decision.ID) (attempt Attempt, isFound bool) {
 func (s *State) Veto(id decision.ID, reason decision.Reason) (isChanged bool) {
 	attempt, isFound := s.FindAttempt(id)
 	attempt.Status, attempt.Endings = StatusNoGo, NewEndings(reason)
+	if reason == decision.ReasonRefused {
+		attempt.Endings = EndedAsDraft // Only a record shows that an opening call has failed.
+	}
 	return isFound && s.Merge(State{Attempts: []Attempt{attempt}})
 }
 

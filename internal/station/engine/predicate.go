@@ -126,7 +126,7 @@ func (l *actionLink) isRefreshDue(now clock.Now, interval time.Duration) (isDue 
 // voteNoForObstacle takes the reasons for which other members have ended the attempt.
 func (m *liveDecision) voteNoForObstacle(now clock.Now, obstacle action.Obstacle, endings action.Endings) {
 	reason, note := obstacle.GetReason()
-	if obstacle.Cause == action.CauseClosed && endings&action.EndedAsRefused != 0 {
+	if obstacle.Cause == action.CauseClosed && endings&(action.EndedAsRefused|action.EndedAsDraft) != 0 {
 		reason, note = decision.ReasonRefused, ""
 	}
 	if reason == decision.ReasonCancelled {
