@@ -37,6 +37,9 @@ func buildCall(stations *fleet.Fleet, operation feed.Operation, request decision
 			call.Members = append(call.Members, station.ID)
 		}
 	}
+	if request.Vote != protocol.VoteNone && !request.Test {
+		return call, decision.NewError(decision.CodeInvalid, "vote", "a centre has no vote and no note; every member's controller votes")
+	}
 	slices.Sort(call.Members)
 	call.MemberNames = feed.DigestNames(stations, call.Members)
 	return call, cmp.Or(checkLength("action", request.Action, decision.MaxActionBytes), checkLength("note", request.Note, decision.MaxNoteBytes),
@@ -90,9 +93,6 @@ func (c *Centre) Plan(ctx context.Context, request decision.Request) (decision.P
 // Open asks a member to open the decision. That member's controller votes like the others.
 // It returns when ctx ends, even if the disk is stalled.
 func (c *Centre) Open(ctx context.Context, request decision.Request) (decision.View, bool, error) {
-	if request.Vote != protocol.VoteNone && !request.Test {
-		return decision.View{}, false, decision.NewError(decision.CodeInvalid, "vote", "a centre has no vote and no note; every member's controller votes")
-	}
 	operator, err := c.describeOperator(request.OpenedBy)
 	if err != nil {
 		return decision.View{}, false, err
@@ -256,8 +256,11 @@ func (o *opening) returnRepeat(ctx context.Context, owner *decision.View, stored
 
 // confirmRefusal returns refusal, unless it would deny an attempt that the members hold or may hold.
 func (o *opening) confirmRefusal(ctx context.Context, refusal error) error {
-	if code := decision.GetErrorCode(refusal); code != decision.CodeInvalid && code != decision.CodeInfeasible && code != decision.CodeBusy {
+	switch code := decision.GetErrorCode(refusal); {
+	case code != decision.CodeInvalid && code != decision.CodeInfeasible && code != decision.CodeBusy, len(o.request.Members) > protocol.MaxMembers:
 		return refusal
+	case code != decision.CodeBusy && !o.request.RetryOf.IsZero() && o.previous == nil:
+		return decision.NewError(decision.CodeNotFound, "retry_of", "this request has opened nothing (%v), and no station has reported decision %s", refusal, o.request.RetryOf)
 	}
 	call, err := o.RunActionCall(ctx, func(now clock.Now, e ActionEngine) *engine.Call {
 		return e.ConfirmRefusal(now, o.request, o.previous, refusal)
