@@ -96,7 +96,10 @@ func TestStationsThatAreNewInAnOldFleetRetryWithoutADeadMember(t *testing.T) {
 		f.runFor(pastCatchUp)
 		added[0].startProcess()
 		f.runFor(5 * time.Second)
-		first := f.runVetoedDecision(added[0], buildOrder(added...))
+		// Any other key may have opened an attempt that was lost with the disks.
+		order := buildOrder(added...)
+		order.KeyUse = decision.KeyUseFirst
+		first := f.runVetoedDecision(added[0], order)
 		added[2].stopProcess()
 		f.openDecision(added[0], buildExplicitRetry(first, added[:2]...))
 		f.requireExecutionCount(1)
