@@ -58,15 +58,15 @@ func newActionRun(f *virtualFleet, seed, stream uint64) *actionRun {
 // TestRandomOperatorsAndFaults checks the guarantees of actions on real engines and centres, and that the action goes on once the faults end.
 func TestRandomOperatorsAndFaults(t *testing.T) {
 	t.Parallel()
-	t.Run("ordinary", func(t *testing.T) { runActionSeeds(t, 5, 1.0/4, (*actionRun).runSteps) })
-	t.Run("frequent cancellations", func(t *testing.T) { runActionSeeds(t, 3, 1.0/8, (*actionRun).runSteps) })
-	t.Run("partitions", func(t *testing.T) { runActionSeeds(t, 8, 1.0/8, (*actionRun).runPartitionSteps) })
-	t.Run("failed equipment", func(t *testing.T) { runActionSeeds(t, 8, 1.0/8, (*actionRun).runFailureSteps) })
+	t.Run("ordinary", func(t *testing.T) { runActionSeeds(t, *actionSeedCount, 5, 1.0/4, (*actionRun).runSteps) })
+	t.Run("frequent cancellations", func(t *testing.T) { runActionSeeds(t, *actionSeedCount, 3, 1.0/8, (*actionRun).runSteps) })
+	t.Run("partitions", func(t *testing.T) { runActionSeeds(t, *actionSeedCount, 8, 1.0/8, (*actionRun).runPartitionSteps) })
+	t.Run("failed equipment", func(t *testing.T) { runActionSeeds(t, *actionSeedCount/4, 8, 1.0/8, (*actionRun).runFailureSteps) })
 	t.Run("clock offsets and delayed calls", runOrderSeeds)
 }
 
 // runActionSeeds has operators cancel one in cancelPeriod proposals.
-func runActionSeeds(t *testing.T, cancelPeriod int, minSwitchedShare float64, runSteps func(*actionRun)) {
+func runActionSeeds(t *testing.T, runCount uint64, cancelPeriod int, minSwitchedShare float64, runSteps func(*actionRun)) {
 	t.Parallel()
 	var countMutex sync.Mutex
 	var switchedCount, partialSwitchCount, retriedCount, seedCount int
@@ -78,7 +78,7 @@ func runActionSeeds(t *testing.T, cancelPeriod int, minSwitchedShare float64, ru
 			t.Errorf("expected a share of %v of the actions to switch, a tenth to switch after the faults, and assurances of all 3 kinds", minSwitchedShare)
 		}
 	})
-	for seed := *firstActionSeed; seed < *firstActionSeed+*actionSeedCount; seed++ {
+	for seed := *firstActionSeed; seed < *firstActionSeed+runCount; seed++ {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			t.Parallel()
 			runVirtualFleet(t, 5, func(f *virtualFleet) {

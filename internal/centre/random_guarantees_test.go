@@ -142,6 +142,7 @@ func (r *actionRun) checkLiveness() (isRetried bool) {
 	if firstIndex < 0 {
 		return false
 	}
+	r.resolveUncertainDecisions()
 	previous, mayHaveSwitched := r.shownIDs[firstIndex], r.mayHaveSwitched()
 	if r.choices.IntN(2) == 0 || mayHaveSwitched {
 		var result decision.CancelResult
@@ -162,6 +163,21 @@ func (r *actionRun) checkLiveness() (isRetried bool) {
 		members = slices.Delete(members, index, index+1)
 	}
 	return r.retryUntilSwitched(previous, members, drawNode())
+}
+
+// resolveUncertainDecisions does what the alarm asks of an operator if every member has restarted, and none has executed.
+func (r *actionRun) resolveUncertainDecisions() {
+	for _, station := range r.stations {
+		for _, id := range station.disk.selectIDs(func(record decision.Record) bool {
+			return record.Group == protocol.GroupUncertain && record.Resolution == nil
+		}) {
+			if _, isExecuted := r.executed[id]; !isExecuted {
+				resolution := decision.Resolution{Note: "checked on site", Failed: protocol.AllMembers(len(station.disk.records[id].Spec.Members))}
+				r.runCall(func(ctx context.Context) { _, _ = r.centres[0].Resolve(ctx, id, resolution, 0, nil, "operator") }) // The retry shows a failure.
+				r.runFor(5 * time.Second)
+			}
+		}
+	}
 }
 
 func (r *actionRun) listFirstMembers() []*virtualNode {
