@@ -1,5 +1,7 @@
 # The controller
 
+The Modbus library is replaced by [the driver's own framing](../bugs/controller/response-of-another-request.md), and the driver is [split](equipment-driver.md).
+
 ## Crossing proposals
 
 The example controller refused whichever proposal it got second. Two proposals that start together reach the members in different orders, so

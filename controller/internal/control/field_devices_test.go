@@ -42,12 +42,13 @@ func (s *substation) requireVeto(action, expectedNote string) {
 }
 
 func TestDeviceWithAFaultyEchoCanBeOperatedAgain(t *testing.T) {
-	for name, editEcho := range map[string]func([]byte) []byte{
-		"other value": func(echo []byte) []byte { return append(echo[:3], 0, 1) },
-		"no value":    func(echo []byte) []byte { return echo[:3] },
-		"no echo of a reset": func(echo []byte) []byte {
-			return map[bool][]byte{false: echo}[echo[3] == 0]
-		},
+	for name, test := range map[string]struct {
+		editEcho           func([]byte) []byte
+		expectedWriteCount int
+	}{
+		"other value":        {func(echo []byte) []byte { return append(echo[:3], 0, 1) }, 2},
+		"no value":           {func(echo []byte) []byte { return echo[:3] }, 2},
+		"no echo of a reset": {func(echo []byte) []byte { return map[bool][]byte{false: echo}[echo[3] == 0] }, 0},
 	} {
 		t.Run(name, func(t *testing.T) {
 			s := startSubstation(t, "50ms")
@@ -55,13 +56,15 @@ func TestDeviceWithAFaultyEchoCanBeOperatedAgain(t *testing.T) {
 			s.server.updateState(func(state *serverState) {
 				state.editResponse = func(request serverRequest, response []byte) []byte {
 					if request.function == modbus.FuncCodeWriteSingleCoil {
-						return editEcho(response)
+						return test.editEcho(response)
 					}
 					return response
 				}
 			})
 			s.completeAction("close 1")
-			s.requireOnePulse(1)
+			if s.requireOnePulse(1); test.expectedWriteCount > 0 {
+				require.Equal(t, test.expectedWriteCount, s.server.getUnit(1).writeCount)
+			}
 			s.acceptAction("open 1")
 		})
 	}

@@ -83,7 +83,7 @@ func (c *controller) repeatOutliers(ctx context.Context, decision client.Decisio
 // busy refusals that the responses permit, or fails with none, or the time ends. A small action or a fast server needs no such read.
 func (c *controller) sampleRefusals(ctx context.Context, decision client.Decision, action config.Action) error {
 	names := listEquipment(action)
-	endAt := time.Now().Add(min(decision.VoteBy.Sub(c.estimateStationTime())-voteMargin-2*c.roundTripTimes.GetMedian(), maxSamplingTime))
+	endAt := time.Now().Add(min(decision.VoteBy.Add(-voteMargin-2*c.roundTripTimes.GetMedian()).Sub(c.estimateStationTime()), maxSamplingTime))
 	// A read that is in progress at endAt may end. Other votes go first.
 	ctx, cancel := context.WithDeadline(ctx, endAt.Add(voteMargin/2))
 	defer cancel()

@@ -13,6 +13,21 @@
 
 An order needs about ten requests in all, so no order of requests carries a long stream below about 0.6 s. On that host a few were cancelled at 0.7 s too.
 
-**Fix to try.** Plan the last check, the read-back and a reserve for votes as work with deadlines, and let a last check use the slack of a window. That changes the rules that keep commands inside their window, for a result that is NO-GO either way.
+**Fix.** The two failed attempts together, each made narrower. A vote serves the last checks of all stored orders in order of `commit_at`, in the time that the windows leave, and is a no if it adds one that is late.
+Only the vote does so, since jitter at the limit would turn a later plan into the same cancellation. A missing check is promoted from 3 s before `commit_at`, in place of 2 s, only if a window can overlap that time.
 
-**Test.** `TestKnownIssueAdmittedStreamLeavesNoTimeForTheLastChecks`, which passes while the plan admits such a stream.
+Real processes on a loaded host, a 60 ms gateway, 2 s of travel, one run for each cell. The figures are completed, vetoed or late vote, and cancelled. "Rolling" orders are opened 10 s ahead, so their votes meet the windows.
+
+| Stream | Before | 3 rounds of reads planned | 1.5 rounds | **1.5 rounds and the promotion** |
+|---|---|---|---|---|
+| 30 orders, 0.3 s apart | 20, 0, 10 | 20, 10, 0 | 22, 7, 1 | 23, 7, 0 |
+| 40, 0.45 s | 40, 0, 0 | 33, 7, 0 | 40, 0, 0 | Not run |
+| 60 rolling, 0.3 s | 37, 12, 11 | 29, 26, 2, and 3 partial | 41, 16, 3 | 39, 21, 0 |
+| 50 rolling, 0.45 s | 46, 4, 0 | 38, 11, 1 | 50, 0, 0 | 50, 0, 0 |
+
+With the fix, four more streams (0.25 to 0.4 s apart) and one at 0.55 s had no cancellation either. At 0.4 s it vetoed 3 of 40. The first guess of 3 rounds also counted the read-back, which yields to the checks and needs no reserve.
+In the runs of that column the gateway became slow only after the controller's start, so its first requests to each unit counted as overdue. That may explain the partial switches, which were not traced and did not recur.
+
+**Cost.** In a saturated rolling stream, votes wait behind the promoted checks and are late, which is NO-GO too.
+
+**Test.** `TestStreamIsAdmittedOnlyAsFarAsItsLastChecksFit`. The promotion has only the measurement above.

@@ -1,5 +1,7 @@
 # A disk that filled just before `commit_at` was missed
 
+A disk that fails after `commit_at` [no longer costs the commands](dependencies-after-commit.md).
+
 **Found by.** An independent model's test of 36c9022.
 
 **Symptom.** The controller's disk filled 0.9 s before `commit_at`. It did not cancel and sent no command, and the other member switched alone. On a busy gateway a full disk went unnoticed for 11 s.

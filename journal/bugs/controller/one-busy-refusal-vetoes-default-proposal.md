@@ -1,5 +1,7 @@
 # One busy refusal vetoes a proposal with the default vote time
 
+Fixed in [a yes rests on what was seen](yes-rests-on-what-was-seen.md#busy-refusals).
+
 **Found by.** An independent model's test of f9d6c1e. A regression of that commit.
 
 **Symptom.** A 60 ms gateway refused one read of a vote with exception 06, and answered every other request. With the default `vote_time`, an action on six breakers was vetoed in 8 of 8 runs. 74edac2 completed 6 of 6, with the last command about 1 s after `execute_at`. With 10% of all requests refused, 3 of 7 actions on five breakers were vetoed, against 0 of 7.

@@ -1,5 +1,7 @@
 # A gateway that is busy at random gets a yes and loses commands
 
+The open part is fixed in [a yes rests on what was seen](yes-rests-on-what-was-seen.md#busy-refusals).
+
 **Found by.** An independent model's test of 6799bc9. 74edac2 has it too.
 
 **Symptom.** A 60 or 80 ms gateway refused 30 or 40% of all requests with exception 06, at random. Of 19 default proposals with GO, on four or six breakers, 7 lacked a command while the other member switched. Each raised `failed`.

@@ -1,5 +1,7 @@
 # A hung controller counted as connected
 
+The count of unread bytes is replaced: [a piped program must answer](filter-hides-hung-program.md).
+
 **Found by.** An independent model's test of f96d07f.
 
 **Symptom.** The other members switched alone when a controller without the heartbeat header hung, or the program that read `gonogo events --controller`.

@@ -78,7 +78,10 @@ func (d *driver) getScopes(command *config.Command) commandScopes {
 func (d *driver) newRequest(priority equipment.Priority, content message, times *latency.Window) request {
 	timeout := d.settings.RequestTimeout
 	if content.isWrite() {
-		timeout = min(timeout+timeout/writeGraceDivisor, max(timeout, config.MaxRequestTimeout))
+		// Only a repeated reset can wait long enough to measure an echo that is later still.
+		_, longestEndTime := d.endTimes.GetStatistics()
+		expected := max(timeout, longestEndTime)
+		timeout = min(expected+expected/writeGraceDivisor, max(timeout, config.MaxRequestTimeout))
 	}
 	return request{
 		message: content, priority: priority, timeout: timeout, gap: d.times.GetRequestGap(), times: times,

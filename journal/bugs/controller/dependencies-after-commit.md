@@ -1,0 +1,42 @@
+# After `commit_at`, a command depended on things that can fail
+
+**Found by.** An independent model's test of 4e98aa9 found the first row. An audit of the path from `execute` to the write found the others.
+
+Real processes, one run for each cell. The fault came 0.15 s before `execute_at`, or 7 s for the name. The time is that of the command after `execute_at`.
+
+| Fault | Before | After | Fix |
+|---|---|---|---|
+| A firewall loses the connections to the station | No command | 0.17 s | The stream reconnects when the station has an `execute` that it has not delivered. Requests in the window race a new connection after 100 ms |
+| It loses the connection to a server, with `request_timeout: 2s` | No command | 0.32 s | A read whose TCP segment is unacknowledged 200 ms after it is overdue is repeated on a new connection |
+| The controller's disk fills | No command | 0.21 s | The commands wait for their record only 200 ms beyond the plan |
+| The server's name stops resolving | No command | 0.01 s | Connections fall back to the last IP address |
+
+## The station's connections
+
+| Option | Verdict |
+|---|---|
+| A timeout of 1.3 s in place of 3 s | Leaves as little as 0.5 s of the window |
+| Keepalives every 100 ms near a decision | Every stall of a busy host would reconnect and void the approvals, and every station would pay for the messages |
+| A second stream | The same firewall loses both |
+| **Ask the station when an `execute` can be due** | Chosen. It reconnects only on evidence. With earliest execution it polls every 150 ms from `commit_at`, so a program opts in with `WatchExecute` |
+
+## The record
+
+The record of an operation keeps the next process from repeating a command. Saving it at the vote cannot tell a crash before `execute` from one after it, and no write or rename is sure to return on a hung disk.
+The station knows whether it has delivered `execute`, so a process that starts over 200 ms into a window asks it before connecting, and treats a delivered one as interrupted. A controller that was killed
+just after an unrecorded command sent no second one after its restart, and ended the pulse.
+
+**Cost.** If a process got `execute` and ended without acting, a successor that starts that late no longer switches in its place.
+
+`TestNoCommandPrecedesItsRecord` demanded the old behaviour. `TestDiskThatFailsAfterTheVoteCostsNoCommand` and `TestNextProcessRepeatsNoCommandThatMayLackItsRecord` replace it.
+
+## What remains
+
+| Dependency | Why it stays |
+|---|---|
+| The station's `execute`, its clock and the token | Only the station knows the outcome, and only its clock shows a pause |
+| The last reads, and `lockout` | They are the safety checks |
+| The controller's directory | Without it a second controller could be active |
+| The API's name and `ca_file` | They are needed only for a new connection, so after a second fault |
+
+**Tests.** Those two, `TestExecuteArrivesInTimeAfterTheConnectionsAreLost` and `TestRequestsOutlastTheServersName`. The unacknowledged segment needs a packet filter, and has only the run above.

@@ -1,0 +1,45 @@
+# A response was taken for that of another request
+
+**Found by.** An independent model's test of 4e98aa9.
+
+**Symptoms.** After one late read behind a serial gateway, a close coil stayed set or a command was sent twice, with `completed`. A wrong, short or slow echo caused endless writes, and a veto for good.
+
+**Causes.** The gateway gives a late response the ID of the latest request. grid-x/modbus 1.5.1 takes any other function code for an exception, with the byte count as its code (`client.send`). It reads one frame for each request,
+so after a late one every response belongs to the request before. Two reads of one unit with the same function and length then swap their values, which no check of a single frame can show.
+A wrong echo was a plain error, which the driver took for no response.
+
+## Late responses
+
+The driver now frames its six functions itself, and remembers each unit's unanswered requests. A frame goes to the oldest one that it fits. If it also fits the present request, the driver waits for twice the
+unit's longest recent response time and 50 ms. A further frame replaces it. With none, it counts only if every request that it fits is identical, and the request is otherwise repeated.
+
+| Option | Verdict |
+|---|---|
+| Check the library's error for the exception bit | Fixes the two symptoms, and not the swapped reads |
+| Resynchronize with a read of another function | It needs an address outside the file, and some registers clear when read |
+| Always repeat while a request may be open | Never ends under steady polling, since each repeat may be the open one |
+| After one quiet wait, forget all but the last open request | Built first. The seeded test refuted it at once, with a unit that takes 550 ms for every request: a frame that is prompt by chance hid the backlog |
+| **Forget them after two prompt frames in a row, each followed by silence** | Chosen. No wrong value in 800 seeded runs of 60 requests |
+
+A server that closes after each response ends the wait by closing. The first version took that for a failure, and so never recovered.
+
+**Cost.** After a timeout or a preemption, up to two requests to that unit each hold the connection 170 ms longer on a 60 ms gateway, also one that honours IDs.
+
+**Not covered.** A response over 5 s after the unit's last request, one to a request of an earlier process, and a unit that answers out of order.
+
+## Echoes
+
+Any frame with a write's unit and function answers it. The read-back of the position judges a command. A reset with an inexact echo, or a refusal, is judged by a read of the output.
+After a reset with no response, the next attempt first reads the status, then writes with a timeout of 2 s, then reads the output. A read alone would not do: some outputs always read 0, and the writes may never have arrived.
+A write gets 1.5 times `request_timeout`, or 1.5 times the longest measured reset.
+
+| Real processes, three operations in a row | Results | Writes of each |
+|---|---|---|
+| The echo has another address | Completed three times | 2, 2, 2 |
+| It takes 0.9 s | Unconfirmed, then completed twice | 7, 2, 2 |
+| It takes 1.5 s | The same | 6, 2, 2 |
+| There is none | Unconfirmed three times | 6, 6, 6 |
+
+The breaker switched and its coil was reset each time. `unconfirmed` is true there: no reading inside the window showed that the command was on time.
+
+**Tests.** `TestResponseCountsOnlyForItsOwnRequest`, `TestDeviceWithAFaultyEchoCanBeOperatedAgain`, `TestWrongEchoDoesNotEndAPulseThatIsStillSet`.
