@@ -26,8 +26,11 @@ Real processes on a loaded host, a 60 ms gateway, 2 s of travel, one run for eac
 | 50 rolling, 0.45 s | 46, 4, 0 | 38, 11, 1 | 50, 0, 0 | 50, 0, 0 |
 
 With the fix, four more streams (0.25 to 0.4 s apart) and one at 0.55 s had no cancellation either. At 0.4 s it vetoed 3 of 40. The first guess of 3 rounds also counted the read-back, which yields to the checks and needs no reserve.
-In the runs of that column the gateway became slow only after the controller's start, so its first requests to each unit counted as overdue. That may explain the partial switches, which were not traced and did not recur.
+In the runs of that column the gateway became slow only after the controller's start. The partial switches had [another cause](response-of-another-request.md#the-wait-cost-commands).
 
 **Cost.** In a saturated rolling stream, votes wait behind the promoted checks and are late, which is NO-GO too.
+
+**Seen and left.** With 4% of the responses 170 ms late, 4 to 6 of 50 orders 0.6 s apart raised `unconfirmed` in each of three runs, and 1 to 3 did with 4e98aa9. All had switched. In the run that was read, a preempted request marked
+the unit as silent, and its read-back or the end of its pulse then waited for a gap in the stream. The difference between the versions was not traced.
 
 **Test.** `TestStreamIsAdmittedOnlyAsFarAsItsLastChecksFit`. The promotion has only the measurement above.

@@ -10,8 +10,8 @@ A wrong echo was a plain error, which the driver took for no response.
 
 ## Late responses
 
-The driver now frames its six functions itself, and remembers each unit's unanswered requests. A frame goes to the oldest one that it fits. If it also fits the present request, the driver waits for twice the
-unit's longest recent response time and 50 ms. A further frame replaces it. With none, it counts only if every request that it fits is identical, and the request is otherwise repeated.
+The driver now frames its six functions itself, and remembers each unit's unanswered requests. A frame goes to the oldest one that it fits. If it also fits the present request and a different one, it does not count:
+the driver waits for a further frame, for twice the unit's longest recent response time and 50 ms, and then repeats the request. If it fits only identical requests it counts, except that a command's check right after an unanswered request waits for a later frame.
 
 | Option | Verdict |
 |---|---|
@@ -23,7 +23,22 @@ unit's longest recent response time and 50 ms. A further frame replaces it. With
 
 A server that closes after each response ends the wait by closing. The first version took that for a failure, and so never recovered.
 
-**Cost.** After a timeout or a preemption, up to two requests to that unit each hold the connection 170 ms longer on a 60 ms gateway, also one that honours IDs.
+### The wait cost commands
+
+At first every ambiguous frame was followed by the wait, which an urgent request could preempt. On a saturated gateway the waits of background reads were always preempted, so their doubt never ended.
+The check in the window then waited, was preempted as silent, and followed all others. The trigger was a gateway that slowed to 60 ms after the controller's start, under 60 orders 0.3 s apart. Real processes on a loaded host:
+
+| Driver | Runs with a partial switch | Completed orders |
+|---|---|---|
+| 4e98aa9 | 0 of 4 | 36 to 37 |
+| Every ambiguous frame waits | 2 of 4 | 28 to 30 |
+| Background reads do not wait, and idle time counts as silence | 5 of 6 | 30 to 34 |
+| A check waits only right after an unanswered request, and is not preempted then | 0 of 3 | 35 to 36 |
+| **Also, no unit is overdue within twice the time of the connection's last reads** | 0 of 6 | 38 to 39 |
+
+The third row was a wrong guess, that the waits only added load. The log showed whole checks starving behind later orders.
+
+**Cost.** A check right after a timeout or a preemption of its unit holds a 60 ms gateway 170 ms longer, also one that honours IDs. A device with two reads of one shape repeats some of them until two silences have passed.
 
 **Not covered.** A response over 5 s after the unit's last request, one to a request of an earlier process, and a unit that answers out of order.
 

@@ -231,7 +231,7 @@ func (c *connection) sendInTurn(ctx context.Context, request request, queued *qu
 	if request.priority.OnSend != nil {
 		request.priority.OnSend()
 	}
-	startedAt, silenceTime := time.Now(), getSilenceTime(unit, request)
+	startedAt, silenceTime := time.Now(), c.getSilenceTime(unit, request)
 	c.startedAt = startedAt
 	c.times.Stalls.StartRequest(silenceTime + stallMargin)
 	defer func() { c.times.Stalls.EndRequest(queued.isUnanswered) }()
@@ -246,8 +246,15 @@ func (c *connection) sendInTurn(ctx context.Context, request request, queued *qu
 		c.closeSocket()
 	}
 	isReused := c.socket != nil
+	// Only a command's check must not rest on an older reading, and a wait in every read would starve a busy connection.
+	wait := responseWait{quietTime: silenceTime, acceptsRepeat: request.priority.Urgency != equipment.UrgencyCheck, onStart: func() { timeout.Stop() }}
 	if !isCommand {
-		defer c.allowPreemption(ctx, cancel, queued, silenceTime, isReused).Stop()
+		preemption := c.allowPreemption(ctx, cancel, queued, silenceTime, isReused)
+		defer preemption.Stop()
+		if !wait.acceptsRepeat {
+			// A unit that has answered is not silent, and a preempted check would follow all others.
+			wait.onStart = func() { timeout.Stop(); preemption.Stop() }
+		}
 	}
 	if socket := c.socket; !isCommand && isReused {
 		// A firewall may have lost the connection, and a new one would then work at once.
@@ -257,7 +264,7 @@ func (c *connection) sendInTurn(ctx context.Context, request request, queued *qu
 			}
 		}).Stop()
 	}
-	response, err := c.exchangeMessages(ctx, request, silenceTime, func() { timeout.Stop() })
+	response, err := c.exchangeMessages(ctx, request, wait)
 	isAnswered := err == nil || getException(err) != 0 || errors.Is(err, errAmbiguousResponse)
 	// A server that closes each connection makes connecting a part of every request.
 	responseTime := response.receivedAt.Sub(startedAt)
@@ -310,8 +317,8 @@ func (c *connection) sendInTurn(ctx context.Context, request request, queued *qu
 	return frame{}, err
 }
 
-// exchangeMessages writes request and reads its response. quietTime and stopTimeout are for readResponse.
-func (c *connection) exchangeMessages(ctx context.Context, request request, quietTime time.Duration, stopTimeout func()) (frame, error) {
+// exchangeMessages writes request and reads its response.
+func (c *connection) exchangeMessages(ctx context.Context, request request, wait responseWait) (frame, error) {
 	if c.socket == nil {
 		if err := c.openSocket(ctx, request.priority.Urgency); err != nil {
 			return frame{}, err
@@ -338,18 +345,18 @@ func (c *connection) exchangeMessages(ctx context.Context, request request, quie
 	if _, err := socket.Write(request.encodeFrame(c.transaction)); err != nil {
 		return frame{}, err
 	}
-	response, err := c.units[request.unit].openRequests.readResponse(socket, request.message, c.transaction, quietTime, stopTimeout)
+	response, err := c.units[request.unit].openRequests.readResponse(socket, request.message, c.transaction, wait)
 	if err == nil {
 		err = response.getError()
 	}
 	return response, err
 }
 
-// getSilenceTime returns after how long a response of unit is overdue.
-func getSilenceTime(unit *unitState, request request) time.Duration {
+// getSilenceTime returns after how long a response of unit is overdue. Its own times may be from before the whole gateway became slow.
+func (c *connection) getSilenceTime(unit *unitState, request request) time.Duration {
 	_, longestResponse := unit.responseTimes.GetStatistics()
 	_, longestOfKind := request.times.GetStatistics()
-	return 2*cmp.Or(max(longestResponse, longestOfKind), request.assumedTime) + silenceMargin
+	return 2*max(cmp.Or(max(longestResponse, longestOfKind), request.assumedTime), c.times.GetReadTime()) + silenceMargin
 }
 
 // mayHaveWaitedForBus reports whether the time of the active request may include the rest of an abandoned one.

@@ -12,6 +12,7 @@ import (
 
 	"github.com/pelham-grid/gonogo/controller/internal/config"
 	"github.com/pelham-grid/gonogo/controller/internal/equipment"
+	"github.com/pelham-grid/gonogo/controller/internal/latency"
 )
 
 // requestBytes is the length of a request for one value, with its header.
@@ -102,4 +103,12 @@ func TestRequestsOutlastTheServersName(t *testing.T) {
 		// The resolver refuses this name with no query.
 		device.Driver.(*driver).connection.times.Address = "no such name:502"
 	}
+}
+
+func TestUnitIsNotOverdueWithinTheTimeOfItsGatewaysOtherReads(t *testing.T) {
+	const gatewayTime = 60 * time.Millisecond
+	c := newConnection("gateway:502")
+	c.units[1].responseTimes.AddSample(time.Millisecond)
+	c.times.NewDevice("other").RecordRead("status", gatewayTime)
+	require.Greater(t, c.getSilenceTime(&c.units[1], request{times: new(latency.Window)}), 2*gatewayTime)
 }

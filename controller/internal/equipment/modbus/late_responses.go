@@ -17,6 +17,8 @@ import (
 const (
 	// maxResponseDelay is how long after the last unanswered request to a unit a response to any of them is expected.
 	maxResponseDelay = 5 * time.Second
+	// minSilenceCount exceeds 1, since a unit that is slow every time can give one prompt frame by chance.
+	minSilenceCount = 2
 	// maxOpenRequestCount bounds the requests that are remembered for a dead unit.
 	maxOpenRequestCount = 32
 )
@@ -35,8 +37,33 @@ type openRequests struct {
 	messages []message
 	// expiresAt is when they count as lost.
 	expiresAt time.Time
-	// seemLost means that the last request got one prompt frame and no other, as it would if they were lost.
-	seemLost bool
+	// wasUnanswered means that the last request got no frame that fitted it.
+	wasUnanswered bool
+	// silenceCount is how often a request has got one prompt frame, and none has been sent or received for the quietTime after it,
+	// as if they were lost. quietUntil, unless zero, is the end of such a time that has yet to be counted.
+	silenceCount int
+	quietUntil   time.Time
+}
+
+// countSilence forgets the open requests, and reports that, once they have expired or shown minSilenceCount silences.
+func (o *openRequests) countSilence() (areLost bool) {
+	if !o.quietUntil.IsZero() && !time.Now().Before(o.quietUntil) {
+		o.silenceCount++
+	}
+	if o.quietUntil, areLost = (time.Time{}), o.silenceCount >= minSilenceCount || time.Now().After(o.expiresAt); areLost {
+		o.messages, o.silenceCount = nil, 0
+	}
+	return areLost
+}
+
+// responseWait says how long to wait for a further frame, after one that fits both the present request and an earlier one.
+type responseWait struct {
+	quietTime time.Duration
+	// acceptsRepeat skips the wait if those requests are identical, so that the frame has the right meaning and is at worst older.
+	// Without it, such a frame is waited out only right after an unanswered request, when it may be much older.
+	acceptsRepeat bool
+	// onStart precedes the wait.
+	onStart func()
 }
 
 // listSources returns the indexes of the requests that can have caused f.
@@ -54,24 +81,21 @@ func (o *openRequests) listSources(f frame) (indexes []int) {
 	return indexes
 }
 
-// readResponse returns the response to sent, which has just been written with the ID transaction. A frame that also fits an earlier
-// request is followed by a wait of quietTime for another, and onAmbiguous precedes that wait.
-func (o *openRequests) readResponse(socket net.Conn, sent message, transaction uint16, quietTime time.Duration, onAmbiguous func()) (frame, error) {
-	sentAt, seemedLost := time.Now(), o.seemLost
-	if sentAt.After(o.expiresAt) {
-		o.messages = nil
-	}
-	o.messages, o.seemLost = append(o.messages[max(len(o.messages)+1-maxOpenRequestCount, 0):], sent), false
+// readResponse returns the response to sent, which has just been written with the ID transaction.
+func (o *openRequests) readResponse(socket net.Conn, sent message, transaction uint16, wait responseWait) (frame, error) {
+	o.countSilence()
+	sentAt, silenceCount, acceptsRepeat := time.Now(), o.silenceCount, wait.acceptsRepeat || !o.wasUnanswered
+	o.wasUnanswered = true
+	o.messages, o.silenceCount = append(o.messages[max(len(o.messages)+1-maxOpenRequestCount, 0):], sent), 0
 	defer func() { o.expiresAt = time.Now().Add(maxResponseDelay) }()
 	// candidate is the last frame that fitted both sent and an earlier request.
 	var candidate, ignored frame
 	var candidateErr error
-	for frameCount := 0; ; frameCount++ {
+	for {
 		received, err := readFrame(socket)
 		if candidate.function != 0 && (errors.Is(err, os.ErrDeadlineExceeded) || isClosedByServer(err)) {
-			// A unit that is slow every time can give one prompt frame by chance, but not two in a row.
-			if o.seemLost = frameCount == 1 && candidate.receivedAt.Sub(sentAt) <= quietTime; o.seemLost && seemedLost {
-				o.messages, o.seemLost, candidateErr = nil, false, nil
+			if o.expiresAt = time.Now().Add(maxResponseDelay); o.countSilence() {
+				candidateErr = nil
 			}
 			return candidate, cmp.Or(socket.SetReadDeadline(time.Time{}), candidateErr)
 		}
@@ -81,23 +105,31 @@ func (o *openRequests) readResponse(socket net.Conn, sent message, transaction u
 			return frame{}, err
 		}
 		sources, ownIndex := o.listSources(received), len(o.messages)-1
-		switch {
-		case received.transaction != transaction || len(sources) == 0:
+		if received.transaction != transaction || len(sources) == 0 {
 			ignored = received
 			continue
-		case sources[0] == ownIndex:
-			o.messages = nil
-			return received, socket.SetReadDeadline(time.Time{})
-		case slices.Contains(sources, ownIndex):
-			// The response to an identical request has the right meaning, and the wait replaces it by a later one.
-			if candidate, candidateErr = received, nil; slices.ContainsFunc(sources, func(index int) bool { return o.messages[index] != sent }) {
-				candidateErr = errAmbiguousResponse
-			}
-			onAmbiguous()
-			if err := socket.SetReadDeadline(time.Now().Add(quietTime)); err != nil {
-				return frame{}, err
-			}
 		}
-		o.messages = o.messages[sources[0]+1:]
+		isRepeat := !slices.ContainsFunc(sources, func(index int) bool { return o.messages[index] != sent })
+		o.messages, o.silenceCount, o.quietUntil = o.messages[sources[0]+1:], 0, time.Time{}
+		if !slices.Contains(sources, ownIndex) {
+			silenceCount = 0
+			continue
+		}
+		if o.wasUnanswered = false; sources[0] == ownIndex {
+			return received, socket.SetReadDeadline(time.Time{})
+		}
+		if candidate.function == 0 && received.receivedAt.Sub(sentAt) <= wait.quietTime {
+			o.silenceCount, o.quietUntil = silenceCount, received.receivedAt.Add(wait.quietTime)
+		}
+		if isRepeat && acceptsRepeat {
+			return received, socket.SetReadDeadline(time.Time{})
+		}
+		if candidate, candidateErr = received, nil; !isRepeat {
+			candidateErr = errAmbiguousResponse
+		}
+		wait.onStart()
+		if err := socket.SetReadDeadline(received.receivedAt.Add(wait.quietTime)); err != nil {
+			return frame{}, err
+		}
 	}
 }

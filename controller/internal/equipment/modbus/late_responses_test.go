@@ -57,7 +57,7 @@ func (g *serialGateway) Read(buffer []byte) (int, error) {
 }
 
 // exchangeMessages loses the request if serviceTime is 0. Responses that have arrived meanwhile are discarded with their connection.
-func (g *serialGateway) exchangeMessages(open *openRequests, sent message, serviceTime time.Duration) (frame, error) {
+func (g *serialGateway) exchangeMessages(open *openRequests, sent message, serviceTime time.Duration, acceptsRepeat bool) (frame, error) {
 	const requestTimeout, quietTime = 500 * time.Millisecond, 90 * time.Millisecond
 	for len(g.pending) > 0 && g.pending[0].readyAt.Before(time.Now()) {
 		g.pending = g.pending[1:]
@@ -70,7 +70,7 @@ func (g *serialGateway) exchangeMessages(open *openRequests, sent message, servi
 		}
 		g.pending = append(g.pending, delayedResponse{pdu, g.freeAt})
 	}
-	return open.readResponse(g, sent, g.transaction, quietTime, func() { g.timeoutAt = time.Time{} })
+	return open.readResponse(g, sent, g.transaction, responseWait{quietTime, acceptsRepeat, func() { g.timeoutAt = time.Time{} }})
 }
 
 func TestResponseCountsOnlyForItsOwnRequest(t *testing.T) {
@@ -101,7 +101,7 @@ func TestResponseCountsOnlyForItsOwnRequest(t *testing.T) {
 						time.Sleep(time.Duration(random.IntN(3)) * usualTime)
 					}
 					var response frame
-					if response, err = gateway.exchangeMessages(&open, sent, getServiceTime(index, random)); err == nil && sent.isWrite() {
+					if response, err = gateway.exchangeMessages(&open, sent, getServiceTime(index, random), seed%2 == 0); err == nil && sent.isWrite() {
 						require.Equal(t, sent.encodeData(), response.data, "%s, seed %d, request %d", name, seed, index)
 					} else if err == nil {
 						require.Equal(t, sent.address, binary.BigEndian.Uint16(response.data[1:]), "%s, seed %d, request %d", name, seed, index)
@@ -110,6 +110,28 @@ func TestResponseCountsOnlyForItsOwnRequest(t *testing.T) {
 				require.Empty(t, open.messages, "%s, seed %d: open requests after the recovery", name, seed)
 			})
 		}
+	}
+}
+
+func TestOnlyACheckWaitsForTheResponseToItsRepeat(t *testing.T) {
+	const usualTime = 20 * time.Millisecond
+	for _, acceptsRepeat := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			var gateway serialGateway
+			var open openRequests
+			startedAt, read := time.Now(), message{1, 4, 0, 1}
+			_, err := gateway.exchangeMessages(&open, read, 550*time.Millisecond, acceptsRepeat)
+			require.Error(t, err)
+			response, err := gateway.exchangeMessages(&open, read, usualTime, acceptsRepeat)
+			require.NoError(t, err)
+			require.Equal(t, acceptsRepeat, response.receivedAt.Sub(startedAt) == 550*time.Millisecond)
+			for range minSilenceCount + 1 {
+				time.Sleep(time.Second)
+				_, err = gateway.exchangeMessages(&open, read, usualTime, acceptsRepeat)
+				require.NoError(t, err)
+			}
+			require.Empty(t, open.messages)
+		})
 	}
 }
 
@@ -122,5 +144,22 @@ func FuzzFrameThatFitsARequestCanBeDecoded(f *testing.F) {
 			require.Equal(t, sent.function, received.function)
 			require.Greater(t, 8*len(received.data), int(sent.value)*map[bool]int{true: 0, false: 1}[sent.isWrite()])
 		}
+	})
+}
+
+func TestCheckDoesNotWaitForARequestThatALaterOneHasOvertaken(t *testing.T) {
+	const usualTime = 20 * time.Millisecond
+	synctest.Test(t, func(t *testing.T) {
+		var gateway serialGateway
+		var open openRequests
+		read := message{1, 4, 0, 1}
+		_, err := gateway.exchangeMessages(&open, read, 0, true)
+		require.Error(t, err)
+		startedAt := time.Now()
+		for _, acceptsRepeat := range []bool{true, false} {
+			_, err = gateway.exchangeMessages(&open, read, usualTime, acceptsRepeat)
+			require.NoError(t, err)
+		}
+		require.Equal(t, 2*usualTime, time.Since(startedAt))
 	})
 }

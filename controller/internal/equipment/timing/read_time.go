@@ -40,6 +40,9 @@ func (c *Connection) estimateLatestTime(times *latency.Window) time.Duration {
 	return times.GetConfirmedLatest(c.getSlowdown())
 }
 
+// GetReadTime returns the median of the connection's last reads, of any device, or zero.
+func (c *Connection) GetReadTime() time.Duration { return c.readTimes.GetMedian() }
+
 // GetReadTime returns the usual time of the device's slowest read, or zero if none is known.
 func (d *Device) GetReadTime() (readTime time.Duration) {
 	for _, times := range d.readTimes.Range {
@@ -54,7 +57,7 @@ func (d *Device) AssumeReadTime(readTime time.Duration) { d.assumedReadTime.Stor
 // GetAssumedReadTime returns zero unless AssumeReadTime has been called.
 func (d *Device) GetAssumedReadTime() time.Duration {
 	if readTime := d.assumedReadTime.Load(); readTime != nil {
-		return cmp.Or(*readTime, d.connection.readTimes.GetMedian())
+		return cmp.Or(*readTime, d.connection.GetReadTime())
 	}
 	return 0
 }
