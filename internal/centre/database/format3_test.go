@@ -66,7 +66,7 @@ func TestFormat3KeepsEveryAttemptAndCancellation(t *testing.T) {
 		completeMigration(t, d)
 		d = reopenDatabase(t, d, fs)
 	}
-	require.Equal(t, []any{formatVersion, [alarm.DecisionTypeCount]int{}}, []any{d.header.version, d.GetAlarmCounts()}, "version and open alarms")
+	require.Equal(t, []any{formatVersion, alarm.Counts{}}, []any{d.header.version, d.GetAlarmCounts()}, "version and open alarms")
 	require.NoError(t, d.Close())
 }
 

@@ -16,7 +16,9 @@ const (
 	relayPaceBytes = 10
 	// hubBytes is Invitation.Hub, and backupBytes is Pace.Backup.
 	hubBytes, backupBytes = 2, 4
-	sealBytes             = len(Seal{})
+	// linkLengthBytes precede the result of Spec.EncodeLinks.
+	linkLengthBytes = 2
+	sealBytes       = len(Seal{})
 )
 
 // GetInvitationBytes returns about how long the invitation to one member of the offer is.
@@ -37,8 +39,8 @@ func (o *Offer) getCommonBytes() int {
 	if o.Pace.HasBackup() {
 		size += backupBytes
 	}
-	if !o.Spec.RetryOf.IsZero() {
-		size += len(o.Spec.EncodeLinks())
+	if !o.Spec.RetryOf.IsZero() || !o.Spec.Lineage.IsZero() {
+		size += linkLengthBytes + len(o.Spec.EncodeLinks())
 	}
 	return size
 }
