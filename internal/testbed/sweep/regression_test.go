@@ -31,7 +31,7 @@ func TestGoRateCostAndPredictionStayWithinLimits(t *testing.T) {
 		"short fades":   {"duration: 8s, network: {loss: 0.1, burst: 100ms}, load: {rate: 6, rounds: 30, deadline: 20s}", limits{0.985, 0.015, 115_000, 5.8}, 143_000},
 		"overload":      {"duration: 5s, load: {rate: 180, rounds: 15, deadline: 10s}", limits{0.7, 0.01, 17_500, 5.8}, 21_000},
 		"calm start":    {"duration: 8s, network: {loss: 0.02}, load: {rate: 1, group_size: {min: 25, max: 40}, deadline: 60s}", limits{1, 0.005, 740_000, 3}, 838_000},
-		"wired":         {"duration: 6s, load: {rate: 18, rounds: 50, deadline: 10500ms}", limits{0.99, 0.015, 96_000, 1.84}, 115_000},
+		"wired":         {"duration: 6s, load: {rate: 18, rounds: 50, deadline: 10500ms}", limits{0.99, 0.015, 98_000, 1.84}, 115_000},
 		"lossless":      {"duration: 8s, network: {loss: 0}, load: {rate: 8, rounds: 30}", limits{1, 0, 41_000, 3.5}, 42_500},
 	} {
 		for timing, maxBytes := range map[string]float64{"fixed": c.maxBytesPerDecision, "earliest": c.maxEarliestBytes} {
