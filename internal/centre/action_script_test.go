@@ -50,8 +50,11 @@ func expandVariants(name, body string) map[string]string {
 	if words[0] != "for" {
 		return map[string]string{name: body}
 	}
-	variants := map[string]string{}
-	for _, value := range words[3:] {
+	variants, values := map[string]string{}, words[3:]
+	if isRaceBuild {
+		values = values[:1]
+	}
+	for _, value := range values {
 		maps.Copy(variants, expandVariants(name+" "+words[1]+"="+value, strings.ReplaceAll(rest, "$"+words[1], value)))
 	}
 	return variants

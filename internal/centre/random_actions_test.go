@@ -21,7 +21,7 @@ import (
 
 var (
 	firstActionSeed = flag.Uint64("first-action-seed", 0, "first seed of TestRandomOperatorsAndFaults")
-	actionSeedCount = flag.Uint64("action-seeds", 150, "number of seeds of TestRandomOperatorsAndFaults")
+	actionSeedCount = flag.Uint64("action-seeds", map[bool]uint64{false: 150, true: 30}[isRaceBuild], "number of seeds of TestRandomOperatorsAndFaults")
 )
 
 // actionRun is one action, with concurrent operators who repeat, retry, cancel and resolve it at any node.

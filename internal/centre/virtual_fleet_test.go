@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"net/netip"
+	"runtime/debug"
 	"slices"
 	"sync"
 	"testing"
@@ -29,6 +30,13 @@ import (
 )
 
 const virtualLinkDelay, virtualDiskDelay = 10 * time.Millisecond, time.Millisecond
+
+// isRaceBuild lets the sweeps run a sample of their cases, which use the same goroutines as the rest. The race detector makes
+// each ten times slower, and CI runs them all without it.
+var isRaceBuild = func() bool {
+	info, _ := debug.ReadBuildInfo()
+	return slices.Contains(info.Settings, debug.BuildSetting{Key: "-race", Value: "true"})
+}()
 
 // virtualFleet runs real engines and two real centres on the virtual clock of testing/synctest. Only the test's
 // goroutine runs the engines; the others pass them work through postInput.

@@ -33,6 +33,10 @@ summaries at the start, and the rest in the background. Until then the centre's 
 The test functions about actions became scripts of one driver. Those that dated a request, or asserted the clock margins, went with that mechanism. A wrong guess:
 cutting the initiator off when it saves a retry no longer hides the retry, since the round now precedes the record. The scripts cut it off before the round, and separately after it.
 
+Under the race detector the package took 1,256 CPU seconds without the browser tests. The scripts alone did not lower that. The profile showed idle polling of the database,
+in which Pebble's race build takes a stack trace for each iterator. Slowing that polling for the sake of tests was rejected. The race build now runs the first variant of
+each script and a fifth of the seeds, which takes 577 s; the build without it runs all. Each figure is one run on 2 cores of a loaded machine.
+
 ## The page
 
 `deleteEndedRequests` deleted a request whose decision ended while the dialog showed it, so the warning and its tick vanished, and one click switched again. Another tab could
