@@ -21,6 +21,19 @@ func (f *virtualFleet) countOpenAlarms(alarmType alarm.Type) int {
 	return counts[alarmType]
 }
 
+func (f *virtualFleet) resolveAllAlarms(id decision.ID) {
+	entries, err := f.centres[0].ListDecisionAlarmHistory(id)
+	require.NoError(f.t, err)
+	var numbers []int
+	for _, entry := range entries {
+		numbers = append(numbers, entry.Number)
+	}
+	f.runCall(func(ctx context.Context) {
+		_, err = f.centres[0].Resolve(ctx, id, decision.Resolution{Note: "all checked"}, 0, numbers, "operator")
+	})
+	require.NoError(f.t, err)
+}
+
 func TestUnsavedAlarmEndsOnceTheMemberRunsOnAWorkingDisk(t *testing.T) {
 	for name, replacesDisk := range map[string]bool{"restart": false, "replaced disk": true} {
 		t.Run(name, func(t *testing.T) {
@@ -65,11 +78,44 @@ func TestStationCountsAConflictingResultAcrossARestartUntilItIsResolved(t *testi
 		member.startProcess()
 		require.Equal(t, 1, countAlarms(), "after the restart")
 		f.runFor(time.Minute)
-		f.runCall(func(ctx context.Context) {
-			_, err := f.centres[0].Resolve(ctx, id, decision.Resolution{Note: "both checked"}, 0, nil, "operator")
-			require.NoError(t, err)
-		})
+		f.resolveAllAlarms(id)
 		f.runFor(time.Minute)
 		require.Zero(t, countAlarms(), "after the resolution")
+
+		f.stations[0].startCall(func(now clock.Now) error { return f.stations[0].engine.ReportResult(now, id, decision.ResultFailed) })
+		f.runFor(time.Second)
+		require.Equal(t, 1, f.stations[0].engine.GetStatus(f.getNow()).OpenAlarms[alarm.ConflictingResult], "a conflict that the resolution did not know")
+	})
+}
+
+func TestResolvedDecisionKeepsItsMarksAfterEveryDiskIsLost(t *testing.T) {
+	runVirtualFleet(t, 3, func(f *virtualFleet) {
+		conflicting, missing := f.stations[1], f.stations[2]
+		id := f.openDecision(f.stations[0], buildOrder(f.stations...))
+		f.runFor(time.Until(new(f.getView(f.stations[0], id)).ExecuteAt()) - 100*time.Millisecond)
+		paused := missing.engine
+		missing.stopProcess()
+		f.runFor(5 * time.Second)
+		missing.engine = paused
+		missing.scheduleInput(0, func(clock.Now) {})
+		f.runFor(orderDuration)
+		conflicting.startCall(func(now clock.Now) error { return conflicting.engine.ReportResult(now, id, decision.ResultFailed) })
+		f.runFor(time.Minute)
+		f.resolveAllAlarms(id)
+		f.runFor(time.Minute)
+		for _, station := range f.stations {
+			station.disk = newVirtualDisk()
+			station.startProcess()
+		}
+		f.runFor(time.Minute)
+		f.startCentre(f.nodes[4])
+		f.runFor(time.Minute)
+		for _, node := range []operatorAPI{conflicting, f.centres[2]} {
+			view := f.getView(node, id)
+			require.Equal(t, [][]fleet.StationID{{2}, {3}}, [][]fleet.StationID{view.ConflictingResultBy, view.MissedBy}, "conflicting and missed")
+		}
+		_, counts, err := f.centres[2].ListDecisionAlarms(1)
+		require.NoError(t, err)
+		require.Zero(t, counts, "open alarms of the refilled centre")
 	})
 }

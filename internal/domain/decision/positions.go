@@ -19,8 +19,12 @@ type Positions struct {
 func (r *Record) GetPositions(self fleet.StationID) Positions {
 	positions := Positions{Switched: r.Switched, NotSwitched: r.GetNotSwitched(), ReportedFailed: r.Failed, Missed: r.GetMissed(self), TimeUnverified: r.TimeUnverifiedBy}
 	positions.NotSwitched |= positions.Missed &^ r.Switched
-	if index, _ := r.Spec.FindMember(self); r.WasLate {
+	index, _ := r.Spec.FindMember(self)
+	if r.WasLate {
 		positions.Late = protocol.OnlyMember(index)
+	}
+	if r.HasConflictingResult || r.Conflicting.Has(index) {
+		positions.Conflicting = protocol.OnlyMember(index)
 	}
 	return positions
 }

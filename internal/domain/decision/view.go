@@ -103,10 +103,15 @@ func NewView(record *Record, self fleet.StationID) View {
 	}
 	selfIndex, _ := record.Spec.FindMember(self)
 	view.hasEveryMemberFailed = record.hasEveryMemberFailed(selfIndex)
-	view.MissedBy = record.Spec.ListMembers(record.GetMissed(self))
+	missed, conflicting := record.GetMissed(self), record.Conflicting
+	// A record that was recovered after every member had lost its disk has these facts only in its resolutions.
+	for resolution := record.Resolution; resolution != nil; resolution = resolution.Next {
+		missed, conflicting = missed|resolution.KnownMissed, conflicting|resolution.KnownConflicting
+	}
+	view.MissedBy = record.Spec.ListMembers(missed)
 	view.WasUncertain, view.WasUnconfirmed, view.WasLate = record.WasUncertain, record.WasUnconfirmed, record.WasLate
 	view.TimeUnverifiedBy = record.Spec.ListMembers(record.TimeUnverifiedBy)
-	if record.HasConflictingResult || record.Conflicting.Has(selfIndex) {
+	if record.HasConflictingResult || conflicting.Has(selfIndex) {
 		view.ConflictingResultBy = []fleet.StationID{self}
 	}
 	return view

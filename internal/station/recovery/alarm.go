@@ -15,20 +15,20 @@ import (
 
 // getAlarms returns those whose cause record shows. alarm.Uncertain keeps a group that no answer can settle among the counted ones.
 func getAlarms(record *decision.Record, self fleet.StationID) alarm.Set {
-	isConflicting := record.HasConflictingResult
+	positions := record.GetPositions(self)
 	if record.Resolution != nil {
-		found := record.Resolution.FindContradictions(record.GetPositions(self))
-		if isConflicting = isConflicting && found.Conflicting != 0; found.Failed == 0 {
-			return alarm.Missed.If(found.Missed != 0) | alarm.TimeUnverified.If(found.TimeUnverified != 0) | alarm.ConflictingResult.If(isConflicting)
+		found := record.Resolution.FindContradictions(positions)
+		if positions.Conflicting = found.Conflicting; found.Failed == 0 {
+			return alarm.Missed.If(found.Missed != 0) | alarm.TimeUnverified.If(found.TimeUnverified != 0) | alarm.ConflictingResult.If(positions.Conflicting != 0)
 		}
 	}
 	return alarm.Unconfirmed.If(record.Confirmation == decision.ConfirmationUnconfirmed) |
 		alarm.Failed.If(record.Confirmation == decision.ConfirmationFailed) |
-		alarm.Missed.If(record.GetMissed(self) != 0 || record.WasLate) |
+		alarm.Missed.If(positions.Missed|positions.Late != 0) |
 		alarm.TimeUnverified.If(record.TimeUnverifiedBy != 0) |
 		alarm.Uncertain.If(needsResolution(record, self)) |
 		alarm.Split.If(record.Group == protocol.GroupSplit) |
-		alarm.ConflictingResult.If(isConflicting)
+		alarm.ConflictingResult.If(positions.Conflicting != 0)
 }
 
 // raiseAlarms brings e.alarms up to date with e.latest.
