@@ -260,7 +260,7 @@ func (c *openCall) awaitAdmission(spec *decision.Spec) step {
 		switch {
 		case m != nil && m.refusal != nil:
 			c.ID, c.IsRepeat = decision.ID{}, false
-			return c.refuse(m.refusal), nil
+			return c.refuse(m.refusal), nil //nolint:nilerr // The next step returns the refusal.
 		case m != nil && !e.IsSaved(c.ID):
 			e.awaitSave(c.ID)
 			return nil, decision.ErrPending
