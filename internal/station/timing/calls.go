@@ -64,6 +64,8 @@ type callTable struct {
 	timer    clock.Timer
 	// isDirty means that the needs may have changed. At the last pass there were some if isBusy, and some waited for any peer if isIsolated.
 	isDirty, isBusy, isIsolated bool
+	// reconnectedAt is the pass after the last isolated one. A whole tower may return at once, so each station starts with few peers.
+	reconnectedAt time.Duration
 }
 
 func (c *callTable) finishCall(now clock.Now, event *rpc.Event) {
@@ -74,6 +76,9 @@ func (c *callTable) finishCall(now clock.Now, event *rpc.Event) {
 // scheduleCalls makes the calls match the needs.
 func (m *Monitor) scheduleCalls(now clock.Now) {
 	c, needs := &m.calls, needTable{}
+	if c.isIsolated {
+		c.reconnectedAt = now.Mono
+	}
 	c.isDirty, c.isIsolated = false, false
 	// Decisions that have no reply at all need the links first.
 	isLinkFree := !slices.ContainsFunc(m.active, func(t *Timers) bool { return t.hasNeeds() && t.getUrgency(now) == urgencyHigh })
@@ -96,7 +101,9 @@ func (m *Monitor) scheduleCalls(now clock.Now) {
 			wakeAt = min(wakeAt, startAt)
 		}
 	}
-	c.isBusy = len(needs) > 0
+	if c.isBusy = len(needs) > 0; c.isBusy && !c.isIsolated {
+		wakeAt = min(wakeAt, now.Mono+getPollInterval(now.Mono-c.reconnectedAt))
+	}
 	m.queue.Set(&c.timer, wakeAt)
 }
 
@@ -164,7 +171,8 @@ func (t *Timers) getUrgency(now clock.Now) urgency {
 
 // addNeeds chooses the peers that t asks. It widens the choice for as long as they do not settle its question.
 func (t *Timers) addNeeds(now clock.Now, needs needTable, isLinkFree bool) {
-	m, elapsed := t.monitor, now.Mono-t.since
+	m := t.monitor
+	elapsed := now.Mono - max(t.since, m.calls.reconnectedAt)
 	width, u := initialPeerCount*(1+bits.Len64(uint64(elapsed/widenInterval))), t.getUrgency(now)
 	ask := func(peers []fleet.StationID, count int, u urgency) {
 		needs.add(peers[:min(count, len(peers))], t, t.since, u)
@@ -189,7 +197,7 @@ func (t *Timers) addNeeds(now clock.Now, needs needTable, isLinkFree bool) {
 	remote, _ := m.towers.interleave(t.listMembers(t.remote), len(t.members))
 	if t.isRelaySilent(now) {
 		m.calls.isIsolated = true
-		if t.state.isOpen() && elapsed <= urgentTime {
+		if t.state.isOpen() && now.Mono <= t.since+urgentTime {
 			ask(remote, 1, urgencyDirect)
 			// The direct session can then verify the execution without any contact with the own tower.
 			if t.progress.Stage == StageAllGo && now.Mono >= t.getDueAt()-exchangeTime {

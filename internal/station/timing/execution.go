@@ -141,7 +141,7 @@ func (t *Timers) RecordResults(now clock.Now, members protocol.MemberSet) {
 func (m *Monitor) ObserveRecord(now clock.Now, record *decision.Record) {
 	t := m.all.find(record.Spec.ID)
 	switch {
-	case t == nil && record.Timers.ClockID == m.clockID:
+	case (t == nil || t.state == stateClosed) && record.Timers.ClockID == m.clockID:
 		t = m.newTimers(now, &record.Spec)
 		t.progress = Progress{StageLevels, record.ExecuteAt().Sub(t.id.CreatedAt())}
 		t.loadRecord(now, record)
@@ -163,6 +163,9 @@ func (m *Monitor) ObserveRecord(now clock.Now, record *decision.Record) {
 				t.since = now.Mono
 			}
 			t.advance(now)
+		}
+		if record.UnverifiedTimerMembers&t.GetCheck().cleared != 0 {
+			m.output.Changed = append(m.output.Changed, t) // The comparison has preceded the result.
 		}
 	}
 }

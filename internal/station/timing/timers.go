@@ -178,13 +178,13 @@ func (t *Timers) activate(now clock.Now) {
 
 // loadRecord takes the saved timers, without the drift since then. It returns false if they are of another boot.
 func (t *Timers) loadRecord(now clock.Now, record *decision.Record) bool {
+	t.audit.loadRecord(record, t.others)
 	saved := record.Timers
 	if saved.ClockID != t.monitor.clockID {
 		return false
 	}
 	t.createdAt, t.executedAt = saved.CreatedAt, saved.ExecutedAt
 	t.shiftAll(measureDrift(clock.Now{Mono: saved.CreatedAt, Wall: t.id.CreatedAt()}, now, claimedDriftDivisor))
-	t.audit.loadRecord(record, t.others)
 	return true
 }
 
