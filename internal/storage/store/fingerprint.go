@@ -39,21 +39,20 @@ func readFingerprint(options *Options, identityFileName string, segmentFileNames
 }
 
 // readContentFingerprint has the identity file's modification time in place of its change time, so chmod and chown leave it alone.
-// isLogUntouched means that each segment has its canary, or that its last change was a write. A copy that preserves times
-// sets them after its writes.
-func readContentFingerprint(options *Options, log *writeAheadLog) (result fingerprint, isLogUntouched bool, err error) {
+// isLogUntouched means that the last change of each segment was a write. A copy that preserves times sets them after its writes.
+func readContentFingerprint(options *Options) (result fingerprint, isLogUntouched bool, err error) {
 	files, err := readFingerprint(options, identityName, segmentNames, omitChangeTime)
 	if err != nil {
 		return result, false, err
 	}
 	isLogUntouched = true
-	for index, name := range segmentNames {
+	for _, name := range segmentNames {
 		info, err := options.FS.Stat(options.getPath(logName, name))
 		if err != nil {
 			return result, false, err
 		}
 		status, hasInode := info.Sys().(*syscall.Stat_t)
-		isLogUntouched = isLogUntouched && (!hasInode || status.Ctim == status.Mtim || log.segments[index].hasCanary())
+		isLogUntouched = isLogUntouched && (!hasInode || status.Ctim == status.Mtim)
 	}
 	info, err := options.FS.Stat(options.getPath(identityName))
 	if err != nil {

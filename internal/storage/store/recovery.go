@@ -141,7 +141,7 @@ func (s *Store) detectDiskLoss() error {
 	if pebble.IsCorruptionError(archiveErr) {
 		archivedSequence, archiveErr = s.working.archivedSequence, nil
 	}
-	unmodified, isLogUntouched, unmodifiedErr := readContentFingerprint(&s.options, s.log)
+	unmodified, isLogUntouched, unmodifiedErr := readContentFingerprint(&s.options)
 	if err := errors.Join(unmodifiedErr, currentErr, migratedErr, archiveErr); err != nil {
 		return err
 	}

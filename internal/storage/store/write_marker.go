@@ -48,7 +48,6 @@ type markerEvidence uint8
 
 const (
 	markerShowsNothing markerEvidence = iota
-	// markerShowsCurrentLog needs the note that format 4, which has no canaries, left at a stop.
 	markerShowsCurrentLog
 	markerShowsRestore
 )
@@ -174,9 +173,6 @@ func (s *Store) replaceMarker() error {
 	if s.marker = nil; !s.hasInodes() {
 		return nil
 	}
-	for index := range s.log.segments {
-		s.log.segments[index].reserveCanary()
-	}
 	fs, path := s.options.FS, s.options.getPath(markerName)
 	marker := &writeMarker{path: s.options.getPath(draftMarkerName)}
 	draftPath := marker.path
@@ -198,6 +194,9 @@ func (s *Store) replaceMarker() error {
 		return err
 	}
 	marker.path, s.marker = path, marker
+	for index := range s.log.segments {
+		s.log.segments[index].reserveCanary()
+	}
 	return nil
 }
 
@@ -250,6 +249,9 @@ func (s *Store) readMarker() markerEvidence {
 	switch sequence := s.log.last.sequence; {
 	case marker.getLag(sequence) > maxMarkerLag:
 		return markerShowsRestore
+	case s.log.segments[0].hasCanary() && s.log.segments[1].hasCanary():
+		return markerShowsCurrentLog
+	// Format 4 has no canaries, and leaves this note at a stop.
 	case string(scope) == fmt.Sprintf("marker %016x was closed at frame %d\n", marker.inodeDigest, sequence):
 		return markerShowsCurrentLog
 	default:

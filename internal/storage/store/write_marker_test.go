@@ -23,6 +23,9 @@ import (
 
 const recursiveChown = `chown -R "$(id -u):$(id -g)" "$DATA"`
 
+// overwriteWithoutTruncation restores the log and its times, and leaves the canaries.
+const overwriteWithoutTruncation = `for f in 0 1; do dd conv=notrunc if="$BACKUP"/log/$f.wal of="$DATA"/log/$f.wal; touch -r "$BACKUP"/log/$f.wal "$DATA"/log/$f.wal; done`
+
 // removeCanaries leaves the content, and the times of a write.
 const removeCanaries = `for f in "$DATA"/log/*; do cat "$f" > "$BACKUP"/segment; cat "$BACKUP"/segment > "$f"; done; `
 
@@ -106,10 +109,11 @@ func TestCopyOverTheSameFilesIsARestore(t *testing.T) {
 		`cp -a "$BACKUP"/IDENTITY "$BACKUP"/log "$DATA"`,
 		`cp -a "$BACKUP"/log "$BACKUP"/archive "$DATA"`,
 		`cp -r "$BACKUP"/log "$DATA"`,
-		`for f in 0 1; do dd conv=notrunc if="$BACKUP"/log/$f.wal of="$DATA"/log/$f.wal; touch -r "$BACKUP"/log/$f.wal "$DATA"/log/$f.wal; done`,
+		overwriteWithoutTruncation,
 		`cp -a "$BACKUP"/log "$BACKUP"/LAST_WRITE "$DATA"`,
 		`cp -r "$BACKUP"/log "$BACKUP"/LAST_WRITE "$DATA"`,
 		`cp -r "$BACKUP"/log "$DATA"; rmdir "$DATA"/LAST_WRITE/[0-9]*`,
+		`rm -r "$DATA"/LAST_WRITE; ` + overwriteWithoutTruncation,
 		`rm -r "$DATA"/LAST_WRITE; cp -a "$BACKUP"/. "$DATA"`,
 	} {
 		t.Run(script, func(t *testing.T) {
@@ -178,7 +182,7 @@ func TestWithoutAMarkerTheTimesOfTheLogDecide(t *testing.T) {
 		m := newMarkerTest(t, vfs.Default)
 		m.runScript(`cp -a "$DATA"/. "$BACKUP"`)
 		writeRecords(t, m.store, makeRecords(0, 1, false)...)
-		require.Equal(t, isLost, m.isLostAfterScript(removeCanaries+`rm -r "$DATA"/LAST_WRITE; `+script), "DiskLost after "+script)
+		require.Equal(t, isLost, m.isLostAfterScript(`rm -r "$DATA"/LAST_WRITE; `+script), "DiskLost after "+script)
 		require.NoError(t, m.store.Write(&decision.Batch{LostBefore: testEpoch}))
 		require.False(t, m.isLostAfterScript(recursiveChown), "DiskLost with the new marker")
 		require.NoError(t, m.store.Close())

@@ -9,7 +9,7 @@ then decided, and those are the same after `chown -R` and after `cp -a` over the
 destroys serves as well, and needs no update.
 
 **Fix.** Each log segment has a block reserved 1 GiB beyond its end (`fallocate` with `FALLOC_FL_KEEP_SIZE`), which `FIEMAP` finds. No copy holds it, and
-truncation frees it, even to the same size. A segment with this canary counts as untouched whatever its times. The marker now only shows a log that is behind it, so
+truncation frees it, even to the same size. With both canaries, and a marker that is not ahead of it, the log is current whatever its times. So
 the boot ID and the note at a stop are gone. A start still reads the note of disk format 4, which has no canaries.
 
 Each of these restored a backup over the files, with the marker current and with the marker set back to the backup's frame. All 30 runs were detected:
