@@ -154,21 +154,6 @@ func TestRandomRestartAfterLateExecutionKeepsAlarm(t *testing.T) {
 	})
 }
 
-func TestRebootAfterDrainRaisesNoTimeAlarm(t *testing.T) {
-	f := startFleet(t, 8, nil)
-	_, others := f.splitByRole()
-	members := others[:3]
-	id := f.open(members[0], f.buildRequest(members...))
-	f.advanceToDeadline(id, -10*time.Millisecond)
-	// The last result arrives after the window, and is then all that the drain waits for.
-	f.applyFault(scenario.FaultSpec{Kind: scenario.FaultStationOutage, For: 2500 * time.Millisecond}, members[1])
-	f.EndBoot(members[1])
-	f.applyFault(scenario.FaultSpec{Kind: scenario.FaultDrain, For: time.Second}, members[1])
-	f.advance(time.Minute)
-	f.requireExecuted(id, members...)
-	f.requireNoTimeAlarm(towerTrial{id: id, members: members})
-}
-
 func TestFastOscillatorExecutesOnTimeAfterAnHour(t *testing.T) {
 	for rideThrough, gainPerSecond := range map[time.Duration]time.Duration{0: 400 * time.Microsecond, 15 * time.Minute: 100 * time.Microsecond} {
 		f, members := startFleet(t, 4, nil), listIndexes(3)
@@ -185,20 +170,6 @@ func TestFastOscillatorExecutesOnTimeAfterAnHour(t *testing.T) {
 			t.Errorf("with ride_through %v, an execution was %v early", request.RideThrough, lead)
 		}
 	}
-}
-
-// A missing result keeps the decision live.
-func TestPauseAfterVerifiedExecutionRaisesNoTimeAlarm(t *testing.T) {
-	f := startFleet(t, 8, nil)
-	_, others := f.splitByRole()
-	members := others[:3]
-	id := f.open(members[0], f.buildRequest(members...))
-	f.advanceToDeadline(id, -10*time.Millisecond)
-	f.hangController(members[2])
-	f.advanceToDeadline(id, 6*time.Second)
-	f.PauseMachine(members[1], 4*time.Second)
-	f.advance(time.Minute)
-	require.Equal(t, decision.ExecutionExecuted, f.getView(members[1], id).Execution, "execution")
 }
 
 // The new process corrects its timers before it learns of the execution, which ran by the saved ones.

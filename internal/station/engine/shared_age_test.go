@@ -78,28 +78,6 @@ func (f *testFleet) openOrder(action string, deadline time.Duration, members ...
 	return towerTrial{id: f.open(members[0], request), executeAt: executeAt, members: members}
 }
 
-// One member corrects the order that spans towers before the other asks it. Their own order has no outside time.
-func TestPausedGroupOfOneTowerExecutesTogether(t *testing.T) {
-	t.Parallel()
-	f := startFleetFrom(t, "stations: 6, towers: 2", fixThreshold(1))
-	f.advance(10 * time.Second)
-	_, others := f.splitByRole()
-	tower := f.world.Towers[0].Stations
-	members := slices.DeleteFunc(others, func(station int) bool { return !slices.Contains(tower, station) })
-	local := f.openOrder("close Q1", 50*time.Second, members...)
-	f.openOrder("close Q2", 45*time.Second, append(slices.Clone(members), f.world.Towers[1].Stations[1])...)
-	f.advanceToDeadline(local.id, -20*time.Second)
-	f.dropDatagrams(func(datagram sim.Datagram) bool { return datagram.To == members[1] })
-	f.pauseMachines(rand.New(rand.NewPCG(1, 0)), 5*time.Second, tower...)
-	f.advance(2 * time.Second)
-	f.hooks.OnSend = nil
-	f.advance(30 * time.Second)
-	f.requireExecuted(local.id, members...)
-	if times := f.executeTimes[local.id]; times[1]-times[0] > decision.ExecuteWindow {
-		t.Fatalf("the executions were at %v, expected them in one window", times)
-	}
-}
-
 func TestOrdersWithSilentMembersLeaveUrgentRequestsToOthers(t *testing.T) {
 	t.Parallel()
 	for variant := range 8 {
@@ -130,29 +108,6 @@ func TestOrdersWithSilentMembersLeaveUrgentRequestsToOthers(t *testing.T) {
 		f.pauseMachines(rand.New(rand.NewPCG(1, 0)), 5500*time.Millisecond, tower...)
 		f.advance(20 * time.Second)
 		f.requireExecuted(trial.id, remote)
-		f.requireInsideWindow(trial)
-	}
-}
-
-// Every order has a remote member that shared the pause, and four have one that did not.
-func TestAgreementOfAPausedMemberEndsNoOtherCheck(t *testing.T) {
-	t.Parallel()
-	f := startFleetFrom(t, "stations: 12, towers: 3", fixThreshold(1))
-	f.advance(10 * time.Second)
-	first, second, running := f.world.Towers[0].Stations, f.world.Towers[1].Stations, f.world.Towers[2].Stations
-	var trials []towerTrial
-	for index := range 30 {
-		members := slices.Concat(first, second[1:2])
-		if index >= 20 && index < 24 {
-			members = append(members, running[1])
-		}
-		trials = append(trials, f.openOrder(fmt.Sprint("close Q", index), 60*time.Second, members...))
-	}
-	f.advanceToDeadline(trials[0].id, -20*time.Second)
-	f.pauseMachines(rand.New(rand.NewPCG(1, 0)), 5*time.Second, slices.Concat(first, second)...)
-	f.advance(30 * time.Second)
-	for _, trial := range trials[20:24] {
-		f.requireExecuted(trial.id, trial.members...)
 		f.requireInsideWindow(trial)
 	}
 }

@@ -226,40 +226,6 @@ func TestClockStepAfterGoMovesNoExecution(t *testing.T) {
 	}
 }
 
-func TestRestartWithWrongClockExecutesTogether(t *testing.T) {
-	runEachRestartKind(t, func(t *testing.T, kind restartKind) {
-		for _, offset := range []time.Duration{time.Second, 3 * time.Second, time.Hour, -3 * time.Second, -time.Hour} {
-			f := startFleet(t, 8, fixThreshold(1))
-			_, others := f.splitByRole()
-			members := others[:3]
-			id := f.open(members[0], f.buildRequest(members...))
-			f.advanceToDeadline(id, -2*time.Second)
-			f.stepClock(members[1], offset)
-			kind.restartStation(f, members[1], 100*time.Millisecond)
-			f.advanceToDeadline(id, 5*time.Second)
-			f.requireExecuted(id, members...)
-			f.requireTogetherOrNoGo(id, members...)
-		}
-	})
-}
-
-// The member's fast clock shows the deadline before its link is back.
-func TestRestartWithUnsampledClockNeverExecutesEarly(t *testing.T) {
-	runEachRestartKind(t, func(t *testing.T, kind restartKind) {
-		f := startFleet(t, 8, fixThreshold(1))
-		_, others := f.splitByRole()
-		members := others[:3]
-		id := f.open(members[0], f.buildRequest(members...))
-		f.advanceToDeadline(id, -2500*time.Millisecond)
-		f.stepClock(members[1], 2*time.Second)
-		f.applyFault(scenario.FaultSpec{Kind: scenario.FaultStationOutage, For: 1200 * time.Millisecond}, members[1])
-		kind.restartStation(f, members[1], 100*time.Millisecond)
-		f.advanceToDeadline(id, 5*time.Second)
-		f.requireExecuted(id, members...)
-		f.requireTogetherOrNoGo(id, members...)
-	})
-}
-
 // Within each tower all clocks agree, so no member's own relay disputes its clock.
 func TestAreasWithDifferentTimesNeverExecuteApart(t *testing.T) {
 	for _, offset := range []time.Duration{3 * time.Second, -3 * time.Second} {

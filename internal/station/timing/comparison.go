@@ -85,6 +85,15 @@ func (t *Timers) mayLackPause() bool {
 	return !t.isActive && t.monitor.sumPossiblePauses()-t.possiblePauses > t.monitor.maxError
 }
 
+// removeLaterPauses corrects timers that no sample moves any more, by the pauses that provably followed the execution.
+func (t *Timers) removeLaterPauses(now clock.Now) {
+	if t.mayLackPause() && t.state == stateVerified {
+		lag := max(t.monitor.clocks.SumPausesAfter(t.executedAt+datingSlack)-t.laterPauses, 0)
+		t.removeLag(now, lag)
+		t.laterPauses, t.possiblePauses = t.laterPauses+lag, t.possiblePauses+lag
+	}
+}
+
 // isTimely reports whether member's result arrived inside the window, by timers that have proven right for that time.
 func (t *Timers) isTimely(member protocol.MemberSet) bool {
 	return t.audit.timely&member != 0 && t.lag-t.laterPauses <= t.monitor.getTolerance()
@@ -140,6 +149,7 @@ func (m *Monitor) buildReply(now clock.Now, peer fleet.StationID, request *messa
 		var runs runList
 		for _, t := range m.all.getRange(r.first, r.last) {
 			if member := t.getMember(peer); member != 0 {
+				t.removeLaterPauses(now)
 				next := t.describe(now, reply)
 				next.mayLackPause = next.hasClock && t.mayLackPause()
 				next.holdsResult = t.audit.reported&member != 0 && now.Mono <= t.getDueAt()+decision.ExecuteWindow+m.getTolerance()
