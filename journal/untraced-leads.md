@@ -26,6 +26,7 @@ gives the same observation; it does not prove that the run took that path.
 | From reading: a centre finds a key by its 47-bit digest | Dismissed. The initiator then compares 64 more bits, unless it is silent or the centre's fleet file lacks the group. A false repeat also needs the same text and group, so its chance is about n/2^47 after n such requests. It switches nothing. A stated limit, since reports would have to carry the longer digest |
 | From reading: a member that misses a centre's cancellation learns it with an earlier time | [A bug](bugs/actions/notice-alone-misses-automatic-retry.md) |
 | From reading: exit code 3 while every member of an attempt that failed everywhere is silent | [A bug](bugs/actions/denial-misses-silent-failed-retry.md) |
+| A member that had restarted twice showed `pending` 14 s after the deadline | Reproduced only as a stated limit. In 2,800 simulated runs with two restarts of any kind, 124 were `pending` at least 4 s after the deadline, each after a reboot and while cut off. Such a member counts the decision's duration from its latest start, since its clock may be fast |
 
 `abstained` with the group `split` has a test again: `TestAbstentionBesideGoIsASplit`.
 

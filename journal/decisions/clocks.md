@@ -1,5 +1,7 @@
 # Wrong clocks
 
+The requests for each decision's age have been replaced by [one comparison for each peer](pause-verification.md). The rest still holds.
+
 ## The problem
 
 On real processes, a station whose clock stepped 5 s during 38 s of idleness switched 5 s apart from its group, with no alarm. Its samples

@@ -36,6 +36,7 @@ and [alarms that a restart forgot](../bugs/station/execute-after-unsaved.md).
 | Restored doubt | It is copied just after an execution, verifies that, reboots and is restored from the copy | It executes late, is copied, and loses its disk before any exchange. It reboots and is restored | `time_unverified`. No other node learns of a verification |
 | Lost doubt | It executes on time, and loses its disk before any exchange | The same after a pause | No alarm, since every recovered execution would have one |
 | Group paused as a whole | No pause | All members, their relays and all stations that they ask are paused | No alarm |
+| Pauses in turn | No pause | The running members are paused for as long as the late ones were, before any station has compared clocks with both | No alarm |
 | Restart during a second cut | A cut-off member delivers its result in a short contact. The others execute on time, finish the decision, are paused, and restart before it returns | They were paused before they executed | No alarm. Their clocks are set, and no sample dates the pause |
 | Unheard member | One member is cut off. The others reboot, or it does, and clocks are set | The others and their relays were also paused before they executed | `unconfirmed` until it returns |
 

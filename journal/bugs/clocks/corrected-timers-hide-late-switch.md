@@ -1,5 +1,7 @@
 # Timers that were corrected after a verification hid a late switch
 
+The mechanism has been replaced by [one comparison for each peer](../../decisions/pause-verification.md). Tests that are gone are scripts of `TestClockScripts`.
+
 **Found by.** An independent model's random test of 80854c1 in the simulator. On real processes 6 of 6 runs were silent if the paused members included the deputy. 74edac2 has it too.
 
 **Symptom.** A group is within one tower. Two members are cut off from the relay and paused together for 4 s, and switch that much late. In 33 of 128 simulated runs with cuts of 5 to 13 s nobody raised an alarm, against 70 at 74edac2.

@@ -1,5 +1,7 @@
 # A busy tower switched late after a pause, with no cut
 
+The mechanism has been replaced by [one comparison for each peer](../../decisions/pause-verification.md). Tests that are gone are scripts of `TestClockScripts`.
+
 **Found by.** An independent model's load test on real processes, as a lead, and its test of 25a93a2.
 
 **Symptom.** A tower's machines were paused for 5 s, and its members then executed 5 to 6 s late although other towers were in reach. With 200 orders due in 30 minutes and 5 due at once, all 20 executions were late on real processes.

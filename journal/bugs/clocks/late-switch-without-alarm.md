@@ -1,5 +1,7 @@
 # A restart lost the alarm of a late switch
 
+The mechanism has been replaced by [one comparison for each peer](../../decisions/pause-verification.md). Tests that are gone are scripts of `TestClockScripts`.
+
 **Found by.** An independent model's test of f96d07f.
 
 **Symptom.** A paused machine switched 6 s late and restarted. The group showed `completed` with no alarm.

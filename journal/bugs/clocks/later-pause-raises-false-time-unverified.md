@@ -1,5 +1,7 @@
 # A later pause raised `time_unverified` for a completed decision
 
+The mechanism has been replaced by [one comparison for each peer](../../decisions/pause-verification.md). That closed what this entry leaves open. Tests that are gone are scripts of `TestClockScripts`.
+
 **Found by.** An independent model's test of b63c589 on real processes. 74edac2 raises nothing in these runs.
 
 **Symptom.** All members switched on time, and all raised `time_unverified` after one of these:

@@ -1,5 +1,7 @@
 # A group switched apart because a member agreed before it learned of its pause
 
+The mechanism has been replaced by [one comparison for each peer](../../decisions/pause-verification.md). Tests that are gone are scripts of `TestClockScripts`.
+
 **Found by.** An independent model's test of 74edac2 on real processes. dbb088a has it too.
 
 **Symptom.** Two towers were paused for 5 s, and resumed 14.5 s before an order. One member, a relay, learned of its pause 1.5 s after the others. It switched on time and they 5 s late, with `missed`, although all links were up.

@@ -1,5 +1,7 @@
 # A pause after a step of all clocks switched late, or not at all
 
+The mechanism has been replaced by [one comparison for each peer](../../decisions/pause-verification.md). Tests that are gone are scripts of `TestClockScripts`.
+
 **Found by.** A model's random test of the fix for [a busy tower](late-switch-after-pause-of-busy-tower.md), in the simulator. dbb088a has it too.
 
 **Symptom.** All wall clocks stepped while a decision was open, and one member's machine was paused later. After a step back it executed late with no alarm. After a step forward it missed its window, although it had resumed 9 s before.

@@ -1,5 +1,7 @@
 # Two rare wrong verdicts on a pause under loss
 
+The mechanism has been replaced by [one comparison for each peer](../../decisions/pause-verification.md). Tests that are gone are scripts of `TestClockScripts`.
+
 **Found by.** A model's run of the random clock tests with new seeds, in the simulator only. Each failed once in 560 to 1,400 runs of its test, and dbb088a has both.
 
 ## A late switch with no alarm

@@ -1,5 +1,7 @@
 # A paused group switches apart although one member has the right time
 
+The mechanism has been replaced by [one comparison for each peer](../../decisions/pause-verification.md). Tests that are gone are scripts of `TestClockScripts`.
+
 **Found by.** An independent model's test of 557d403 on real processes. dbb088a has it too.
 
 **Symptom.** A tower was paused for 5 s and resumed 9 s before an order of its relay and 7 other stations. They switched 5 s apart, with no cut, no loss and no alarm.

@@ -1,5 +1,7 @@
 # A paused member of a large tower misses orders although it resumed in time
 
+The mechanism has been replaced by [one comparison for each peer](../../decisions/pause-verification.md). That closed what this entry leaves open. Tests that are gone are scripts of `TestClockScripts`.
+
 **Found by.** An independent model's test of 3cbff53 on real processes. dbb088a executes them all.
 
 **Symptom.** A tower of 21 stations resumed 0.5 s before 16 orders of one member. It missed 10 to 13, with an alarm, while their other members switched.

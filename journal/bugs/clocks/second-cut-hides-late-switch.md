@@ -1,5 +1,7 @@
 # A second cut of the only running member hid a late switch
 
+The mechanism has been replaced by [one comparison for each peer](../../decisions/pause-verification.md). Tests that are gone are scripts of `TestClockScripts`.
+
 **Found by.** A model's run of the random clock tests, in the simulator.
 
 **Symptom.** All machines but one member's were paused for 4 s, and switched that much late. That member was cut off, had contact for under a second, and was cut off again. Nobody raised an alarm in 35 of 600 runs.

@@ -1,4 +1,6 @@
-# A ready station with a replaced disk shortens `vote_time` (partly open)
+# A ready station with a replaced disk shortens `vote_time`
+
+The open part is closed: the station now [asks its tower's initiators in advance](../../decisions/pause-verification.md) (`TestReplacedDiskInACutTowerGetsTheWholeVoteTime`).
 
 **Found by.** An independent model's test on real processes. ea77f21 does not have it.
 
