@@ -45,6 +45,16 @@ Random sequences of two to five cuts, pauses, restarts and reboots around three 
 The remaining alarms mostly follow a reboot, or a pause within seconds of the execution, and [cannot be avoided](undetectable-faults.md#clocks). Of the 16, 4 had a member that restarted and was then paused.
 None of those was `completed`, and in the one that was traced `execute` was due for an instant and the window closed before any handover. In the other 12 every member was paused at some time, and the pauses cancelled each other.
 
+A tower that resumes 0.5 s before its orders, simulated with two seeds a row and 30 ms more on each hop. No execution was over 2.4 s late afterwards, and 8 were before:
+
+| Tower of | Orders | Missed before | After | With 10% loss, before | After |
+|---|---|---|---|---|---|
+| 21 | 32 pairs at one station | 0 of 64 | 0 | 3 | 0 |
+| 21 | 16 pairs at each of 4 stations | 0 of 128 | 0 | 35 | 1 |
+| 30 | 12 pairs at each of 29 stations | 394 of 696 | 0 | 546 | 8 |
+| 30 | 24 orders of 29 stations | 1,077 of 1,392 | 0 | 1,099 | 9 |
+| 5 | 200 orders of 4 stations | 41 of 1,600 | 0 | 60 | 60 |
+
 Bytes per decision, simulated, seeds 11 to 13:
 
 | Scenario | Before | After | GO rate before | After |
