@@ -27,7 +27,9 @@ func (c *Conditions) GetUsualCrossing(station *fleet.Station) Crossing {
 	if index := c.Placement.GetClass(station); index < len(c.Classes) {
 		class = c.Classes[index]
 	}
-	return NewCrossing(station.Link, class)
+	crossing := NewCrossing(station.Link, class)
+	crossing.IsWired = station.RelayOnly
+	return crossing
 }
 
 // GetCrossing returns the link and disk of a station as they are now.

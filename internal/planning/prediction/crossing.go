@@ -35,6 +35,8 @@ type Crossing struct {
 	// Error is the relative standard error of what was measured.
 	Error float64
 	Sync  float64
+	// IsWired means that the link has no part in the measured loss, which is that of two radio links.
+	IsWired bool
 }
 
 // NewCrossing combines a link of the fleet file with the measurements of its class.

@@ -94,6 +94,8 @@ type sampledLink struct {
 type sampler struct {
 	random     rand.PCG
 	redundancy scheduler.Redundancy
+	// linkLoss is the loss of one radio link.
+	linkLoss float64
 	// fade is the mean length of a fade, and gap of the time between two.
 	fade, gap float64
 	// A value causes ownCopyCount frames, and so does each of sharing other decisions in a round trip.
@@ -114,6 +116,9 @@ func (s *sampler) drawDelay(link *sampledLink) float64 {
 
 // getFadeLeft returns how long the link stays faded after the given time.
 func (s *sampler) getFadeLeft(link *sampledLink, at float64) float64 {
+	if link.IsWired {
+		return 0
+	}
 	for link.drawnUntil <= at {
 		start := link.drawnUntil + s.drawExponential(s.gap)
 		link.drawnUntil = start + s.drawExponential(s.fade)
@@ -128,6 +133,18 @@ func (s *sampler) getFadeLeft(link *sampledLink, at float64) float64 {
 		}
 	}
 	return 0
+}
+
+// getHopLoss returns the probability that a frame between two links is lost.
+func (s *sampler) getHopLoss(from, to *sampledLink) float64 {
+	switch {
+	case from.IsWired && to.IsWired:
+		return 0
+	case from.IsWired || to.IsWired:
+		return s.linkLoss
+	default:
+		return s.redundancy.Probability
+	}
 }
 
 // drawHop returns when a value that is ready at from reaches to. It follows the scheduler's rules.
@@ -159,7 +176,7 @@ func (s *sampler) drawHop(ready instant, from, to *sampledLink, interval, slack 
 	// With jitter a later copy may arrive first.
 	first, leastDelay := instant{at: math.Inf(1)}, from.Delay+to.Delay-from.Deviation-to.Deviation
 	for copyCount := 1; sent.at+leastDelay < first.at; copyCount++ {
-		if s.drawUniform() >= s.redundancy.Probability || copyCount == maxSampleCopies {
+		if s.drawUniform() >= s.getHopLoss(from, to) || copyCount == maxSampleCopies {
 			if at := sent.at + s.drawDelay(from) + s.drawDelay(to); at < first.at {
 				first = instant{at, sent.waiting}
 			}
@@ -280,9 +297,10 @@ func (g *Group) sample(loss scheduler.Loss, minWait float64) LevelTime {
 	if minWait > 0 {
 		budget *= boundBudgetFactor
 	}
-	if linkLoss := 1 - math.Sqrt(1-min(loss.Probability, 0.9)); loss.Fade > 0 && linkLoss > 0 {
+	s.linkLoss = 1 - math.Sqrt(1-min(loss.Probability, 0.9))
+	if loss.Fade > 0 && s.linkLoss > 0 {
 		s.fade, budget = loss.Fade.Seconds(), budget*fadeBudgetFactor
-		s.gap = s.fade * (1 - linkLoss) / linkLoss
+		s.gap = s.fade * (1 - s.linkLoss) / s.linkLoss
 	}
 	hubCount := len(g.Hubs)
 	links := make([]sampledLink, hubCount+len(g.Members))

@@ -47,6 +47,24 @@ func TestOneMemberWaitsHalfAnIntervalAndOneMoreForEachLostFrame(t *testing.T) {
 	}
 }
 
+func TestWiredHubsAddNoLoss(t *testing.T) {
+	const interval, loss = 0.05, 0.36
+	buildGroup := func(isMemberWired bool) *Group {
+		g := makeGroup(2, 1, Crossing{Delay: testDelay, IsWired: true}, interval)
+		g.Members[0].IsWired = isMemberWired
+		return g
+	}
+	lossFreeMean := buildGroup(true).Sample(scheduler.Loss{}).Mean
+	for _, fade := range []time.Duration{0, 300 * time.Millisecond} {
+		require.InDelta(t, lossFreeMean, buildGroup(true).Sample(scheduler.Loss{Probability: loss, Fade: fade}).Mean, 0.005, "the mean without a radio link")
+	}
+	// One radio link loses 0.2 of the frames in each direction.
+	g := buildGroup(false)
+	g.Hubs = g.Hubs[:1]
+	sample := g.Sample(scheduler.Loss{Probability: loss})
+	require.InDelta(t, interval*(0.5+2*0.2/0.8), sample.Waiting, 4*sample.Error, "the waiting with one radio link")
+}
+
 func TestLossFreeLevelTakesAtLeastTheLongestFrameSpacing(t *testing.T) {
 	const interval, slack = 0.08, 0.11
 	g := makeGroup(1, 2, Crossing{Delay: 0.001}, interval)
