@@ -65,6 +65,7 @@ type endpoint struct {
 	version uint32
 	// excessDelays holds the seconds by which each undisturbed round trip exceeded its nominal time.
 	excessDelays []float64
+	lastSample   RoundTrip
 	hasQueued    bool
 }
 
@@ -73,6 +74,7 @@ func (e *endpoint) GetAdvert(*Link) ([]byte, uint32) { return e.advert, e.versio
 func (e *endpoint) GetBusyShare() float64 { return 0 }
 
 func (e *endpoint) RecordRoundTrip(_ clock.Now, _ *Link, sample RoundTrip) (hasQueued bool) {
+	e.lastSample = sample
 	if sample.IsUndisturbed {
 		e.excessDelays = append(e.excessDelays, (sample.Elapsed - sample.Nominal).Seconds())
 	}

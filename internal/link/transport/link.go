@@ -73,8 +73,9 @@ type exchange struct {
 
 	// Bit i of arrived is set if the peer's frame largest-i arrived; zero means that none has.
 	largest, arrived uint64
-	largestAt        time.Duration
-	reorder          reorderMeter
+	// That frame was processed at largestAt, after it had waited in this host for largestHostDelay.
+	largestAt, largestHostDelay time.Duration
+	reorder                     reorderMeter
 	// ackAt is when an acknowledgement is due even with nothing else to send.
 	ackAt time.Duration
 	// These count the frames received since the last acknowledgement, and sent since the last full one.

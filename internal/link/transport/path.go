@@ -8,6 +8,8 @@ import (
 type RoundTrip struct {
 	// Nominal is what the fleet file's delays and rates explain of Elapsed.
 	Elapsed, Nominal time.Duration
+	// HostDelay is the part of Elapsed for which the frame and its acknowledgement waited for a processor at either end.
+	HostDelay time.Duration
 	// IsUndisturbed means that the frame was sent alone, by a station that was far from full. Of frames sent
 	// close together the fastest is acknowledged, which would hide the jitter.
 	IsUndisturbed bool
@@ -17,10 +19,12 @@ type RoundTrip struct {
 
 // sentFrame is what a link remembers of a frame until its fate is known.
 type sentFrame struct {
-	sentAt    time.Duration
-	wireBytes uint16
-	isQuiet   bool
-	hasClock  bool
+	sentAt time.Duration
+	// hostDelaySeconds is that of RecordSendDelay.
+	hostDelaySeconds float32
+	wireBytes        uint16
+	isQuiet          bool
+	hasClock         bool
 }
 
 // path estimates a link's round trip.

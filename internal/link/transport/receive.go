@@ -24,6 +24,7 @@ func (l *Link) receiveFrame(now clock.Now, from netip.AddrPort, counter uint64, 
 		}
 		l.reorder.recordNewest(now.Mono, counter, distance)
 		l.arrived, l.largest, l.largestAt, l.address = l.arrived<<(counter-l.largest)|1, counter, now.Mono, from
+		l.largestHostDelay = t.receiveDelay
 	} else {
 		l.reorder.recordOvertaken(now.Mono, counter, l.largest-counter)
 		l.arrived |= 1 << (l.largest - counter)
@@ -192,6 +193,7 @@ func (l *Link) sampleRoundTrip(now clock.Now, frame *wire.Frame, largest, next u
 	isAlone := (largest == 0 || sent.sentAt-l.getSentFrame(largest-1).sentAt >= gap) && (largest == next-1 || l.getSentFrame(largest+1).sentAt-sent.sentAt >= gap)
 	l.path.addSample(roundTrip, nominal)
 	sample := RoundTrip{Elapsed: roundTrip, Nominal: nominal, IsUndisturbed: isAlone && sent.isQuiet && largest >= l.ackedEnd, IsQuiet: sent.isQuiet}
+	sample.HostDelay = min(clock.FromSeconds(float64(sent.hostDelaySeconds))+frame.Ack.HostDelay+t.receiveDelay, roundTrip)
 	if sample.IsUndisturbed {
 		l.path.undisturbedCount++
 	}

@@ -131,6 +131,7 @@ func (l *Link) sendFrame(now clock.Now, spacing time.Duration) {
 	t.plaintext = frame.Append(t.plaintext[:0])
 	wireBytes := l.sendDatagram(now.Mono, t.sessions.Encrypt(l.peer.ID, t.arena, t.plaintext))
 	*l.getSentFrame(counter) = sentFrame{sentAt: now.Mono, wireBytes: uint16(wireBytes), hasClock: frame.HasClock, isQuiet: t.scheduler.GetUtilization() < quietUtilization}
+	t.lastFrames = append(t.lastFrames, l.getSentFrame(counter))
 }
 
 func (l *Link) fillHeader(now clock.Now, frame *wire.Frame, counter uint64) {
@@ -151,7 +152,7 @@ func (l *Link) fillHeader(now clock.Now, frame *wire.Frame, counter uint64) {
 		return
 	}
 	delay := min(now.Mono-l.largestAt, wire.MaxAckDelay)
-	frame.Ack = wire.Ack{Largest: l.largest, Earlier: uint32(l.arrived >> 1), Delay: delay}
+	frame.Ack = wire.Ack{Largest: l.largest, Earlier: uint32(l.arrived >> 1), Delay: delay, HostDelay: l.largestHostDelay}
 	// Claims and executions depend on a current sample, so one is repeated until it is acknowledged.
 	isClockObsolete := l.ackedClockSentAt < max(l.clockNeededSince, t.clocks.GetChangeTime(now))
 	frame.HasClock = (isClockObsolete || now.Mono >= l.clockAt) && delay < wire.MaxAckDelay

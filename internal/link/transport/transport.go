@@ -111,6 +111,10 @@ type Transport struct {
 	// link. outageEndAt is when such a silence of more than outageTime last ended.
 	silentSince, outageEndAt time.Duration
 
+	// receiveDelay is that of SetReceiveDelay, and lastFrames holds the frames of the last Transmit.
+	receiveDelay time.Duration
+	lastFrames   []*sentFrame
+
 	loss         lossEstimator
 	hasLongFades bool
 	redundancy   scheduler.Redundancy
@@ -224,6 +228,7 @@ func (t *Transport) Receive(now clock.Now, from netip.AddrPort, datagram []byte)
 // Transmit returns the datagrams that are due, valid until the next call of Receive or Transmit, and
 // the time at which to call it again.
 func (t *Transport) Transmit(now clock.Now) (datagrams []Datagram, wakeAt time.Duration) {
+	t.lastFrames = t.lastFrames[:0]
 	wakeAt = t.scheduler.Run(now)
 	probes, probeAt := t.sessions.TakeProbes(now.Mono)
 	for _, probe := range probes {

@@ -42,7 +42,8 @@ type Anomaly struct {
 	IsPath bool
 	// IsQuiet means that Station is a relay with no queue, although the advert IsQueueing. No other field may be set.
 	IsQuiet bool
-	// Delay is added to each crossing of the link, and Sync to each sync.
+	// Delay is added to each crossing of the link, and Sync to each sync. If the anomaly IsCellWide, Sync is
+	// the time for which a round trip waits in busy hosts.
 	Delay, Sync time.Duration
 	// RemoteDelay, if the anomaly IsPath, is that of a path that avoids the receiver's tower. In an advert for relays that is the path
 	// from the sender's tower. In one for members it is any path between two towers that both have one, and the lower counts.

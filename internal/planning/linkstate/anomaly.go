@@ -21,7 +21,8 @@ func (s *Monitor) listOwnAnomalies() (anomalies []wire.Anomaly) {
 	// A round trip has four crossings, two at each end.
 	cell := wire.Anomaly{Station: s.self.ID, IsCellWide: true, Delay: clock.FromSeconds(cellExcess / 4), LostCapacity: s.lostCapacity}
 	cell.Delay = max(cell.Delay, s.poolingError)
-	if cell.Delay > 0 || s.isCongested() {
+	cell.Sync = s.hostDelay.getExcess()
+	if cell.Delay+cell.Sync > 0 || s.isCongested() {
 		anomalies = append(anomalies, cell)
 	}
 	for _, member := range s.cell.Members {

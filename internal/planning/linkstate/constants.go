@@ -70,6 +70,13 @@ const (
 	minSlowTime = time.Second
 	// delayMemory is the number of round trips that a link's statistics cover.
 	delayMemory = 64
+	// The mean delay of the hosts covers hostDelayWindow. On idle links it rises as if that held minHostDelayRiseCount
+	// round trips, so that one stall is not announced.
+	hostDelayWindow, minHostDelayRiseCount = time.Second, 8
+	// What a round trip has beyond maxHostDelayRatio times that mean and minQueueDelay is a stall.
+	maxHostDelayRatio = 2
+	// A mean above maxUsualHostDelay shows a busy host.
+	maxUsualHostDelay = 5 * time.Millisecond
 	// A link's history holds historyLength samples, and counts from minHistorySamples on.
 	historyLength, minHistorySamples = 32, 5
 	// Jitter alone puts about a fifth of the samples into the lowest third of their range, so staleSampleCount in a row

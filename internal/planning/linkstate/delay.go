@@ -121,7 +121,8 @@ func (s *Monitor) getTolerance(peer *fleet.Station) time.Duration {
 // RecordRoundTrip implements transport.Host.
 func (s *Monitor) RecordRoundTrip(now clock.Now, l *transport.Link, sample transport.RoundTrip) (hasQueued bool) {
 	delay, class, tolerance := &s.ensurePeer(l.Peer().ID).delay, s.getClassMoments(l.Peer()), s.getTolerance(l.Peer())
-	seconds, deviation := (sample.Elapsed - sample.Nominal).Seconds(), math.Sqrt(class.variance)
+	s.hostDelay.addSample(now.Mono, sample.HostDelay)
+	seconds, deviation := (sample.Elapsed - sample.Nominal - sample.HostDelay + s.hostDelay.getUsualPart()).Seconds(), math.Sqrt(class.variance)
 	if class.weight < minFirstSamples {
 		deviation = max(deviation, sample.Nominal.Seconds()) // A few samples can lie close together by chance.
 	}
@@ -140,7 +141,7 @@ func (s *Monitor) RecordRoundTrip(now clock.Now, l *transport.Link, sample trans
 		delay.updateOwnExcess(excess, s.queueFreeAt)
 		baseExcess = max(baseExcess, delay.ownExcess, delay.history.getJitterExcess(class), s.sharedReorderExcess)
 		// Only an area relay has enough samples of one bottleneck to notice its recovery at once. The others follow it.
-		s.config.Scheduler.RecordDelay(sample.Elapsed, clock.FromSeconds(excess-baseExcess-deviation/2), tolerance)
+		s.config.Scheduler.RecordDelay(sample.Elapsed, clock.FromSeconds(excess-baseExcess-deviation/2)-s.hostDelay.getUsualPart(), tolerance)
 	}
 	copy(delay.recentExcesses[1:], delay.recentExcesses[:])
 	delay.recentExcesses[0] = excess

@@ -43,6 +43,7 @@ type Monitor struct {
 	forMembers, forPeers publication
 	sync                 syncEstimator
 	slowdown             slowdown
+	hostDelay            hostDelayEstimator
 	lostCapacity         float64
 	poolingError         time.Duration
 	ownLoss              lossExcess

@@ -1,6 +1,10 @@
 package planner
 
-import "github.com/pelham-grid/gonogo/internal/planning/admission"
+import (
+	"time"
+
+	"github.com/pelham-grid/gonogo/internal/planning/admission"
+)
 
 const (
 	// targetGo is the predicted GO probability of a plan whose rounds or deadline the planner chooses.
@@ -14,6 +18,9 @@ const (
 
 	// The delays of a cell with less than minSteadyCapacityShare of its nominal capacity may be queues.
 	minSteadyCapacityShare = 0.9
+
+	// While a host is busy, its disk is assumed to need no more than idleHostSync without that load.
+	idleHostSync = 2 * time.Millisecond
 
 	// minCloseMargin is the least time for saving a NO-GO before the deadline.
 	minCloseMargin = 0.1
@@ -96,6 +103,8 @@ const (
 	// minQueueTime. Free rounds give up queueShare of those above the least that the station allows.
 	minQueueTime = 10.0
 	queueShare   = 0.5
+	// wakeupTime is what idle modems may add to a proposal: 1.5 s each at the initiator, another relay and its member.
+	wakeupTime = 4.5
 	// offerTimeShare of a decision's time goes to that wait even if it has none to spare.
 	offerTimeShare = 0.015
 	// offerStageCount is the number of stations at which an offer waits: the initiator and two relays.

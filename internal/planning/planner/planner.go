@@ -4,6 +4,7 @@ package planner
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
@@ -101,18 +102,7 @@ func (p *Planner) findPlan(request Request, conditions *prediction.Conditions) (
 		}
 	}
 	if conditions.MessageShare > stormMessageShare || conditions.DirectShare > 0 || conditions.Sharing > 0 || len(conditions.Anomalies) > 0 || conditions.Slowdown > 1 {
-		idle := *conditions
-		idle.MessageShare, idle.DirectShare, idle.RelayedShare, idle.PeerCount, idle.Sharing, idle.Slowdown, idle.Anomalies = 0, 0, 0, 0, 0, 1, nil
-		for _, anomaly := range conditions.Anomalies {
-			if anomaly.Loss > 0 || anomaly.IsPath {
-				idle.Anomalies = append(idle.Anomalies, anomaly)
-			} else if !conditions.MayBeQueueing(anomaly.Station) && conditions.GetCapacityShare(anomaly.Station) >= minSteadyCapacityShare {
-				// No queue explains it, so an idle fleet would have it too.
-				anomaly.LostCapacity = 0
-				idle.Anomalies = append(idle.Anomalies, anomaly)
-			}
-		}
-		if p.chooseSchedule(request, &idle).isFeasible {
+		if p.chooseSchedule(request, getIdleConditions(conditions)).isFeasible {
 			return Plan{}, decision.NewRetryError(decision.CodeBusy, "the area has no capacity for %d rounds in %v now", best.rounds, toDuration(best.deadline))
 		}
 	}
@@ -134,6 +124,29 @@ func (p *Planner) findPlan(request Request, conditions *prediction.Conditions) (
 		err.Nearest = new(nearest.Summarize())
 	}
 	return Plan{}, err
+}
+
+// getIdleConditions returns conditions without what load may explain.
+func getIdleConditions(conditions *prediction.Conditions) *prediction.Conditions {
+	idle := *conditions
+	idle.MessageShare, idle.DirectShare, idle.RelayedShare, idle.PeerCount, idle.Sharing, idle.Slowdown, idle.Anomalies = 0, 0, 0, 0, 0, 1, nil
+	for _, anomaly := range conditions.Anomalies {
+		switch {
+		case anomaly.Loss > 0 || anomaly.IsPath:
+			idle.Anomalies = append(idle.Anomalies, anomaly)
+		case conditions.IsHostBusy(anomaly.Station):
+			// A sync includes the wait for a processor, and that of a busy cell enters its class.
+			idle.Classes = slices.Clone(idle.Classes)
+			for index := range idle.Classes {
+				idle.Classes[index].Sync = min(idle.Classes[index].Sync, idleHostSync)
+			}
+		case !conditions.MayBeQueueing(anomaly.Station) && conditions.GetCapacityShare(anomaly.Station) >= minSteadyCapacityShare:
+			// No queue explains it, so an idle fleet would have it too.
+			anomaly.LostCapacity = 0
+			idle.Anomalies = append(idle.Anomalies, anomaly)
+		}
+	}
+	return &idle
 }
 
 // chooseLongestSchedule returns the schedule with the most rounds that a request for decision.MaxDeadline may name.

@@ -261,6 +261,22 @@ func TestSlowMemberIsBusyOnlyIfAQueueMayExplainIt(t *testing.T) {
 	}
 }
 
+func TestBusyHostLengthensPlansAndThenRefusesAsBusy(t *testing.T) {
+	p := newTestPlanner(t, 0, getRadioLink)
+	request := makeRequest(p, 5, 100, 0)
+	idleDeadline := requirePlan(t, p, request, makeConditions(p, 0, 0)).Spec.Deadline
+	conditions := makeConditions(p, 0, 0)
+	conditions.Anomalies = []wire.Anomaly{{Station: p.placement.FindAreaCell(p.self.ID).Relay.ID, IsCellWide: true, Sync: 50 * time.Millisecond}}
+	conditions.Classes[0].Sync += 30 * time.Millisecond
+	require.Greater(t, requirePlan(t, p, request, conditions).Spec.Deadline, idleDeadline+100*80*time.Millisecond, "the free deadline")
+	request.Deadline = idleDeadline
+	_, err := p.Plan(request, conditions)
+	_ = requireRefusal(t, err, decision.CodeBusy)
+	request.Deadline = 2 * time.Second
+	_, err = p.Plan(request, conditions)
+	_ = requireRefusal(t, err, decision.CodeInfeasible)
+}
+
 func TestMeteredMembersCarryNoLevelsOfOthers(t *testing.T) {
 	for _, isMetered := range []bool{false, true} {
 		p := newTestPlanner(t, 0, func(index int) fleet.Link {

@@ -88,6 +88,12 @@ func (c *Conditions) MayBeQueueing(station fleet.StationID) bool {
 	return c.IsQueueing && (cell == nil || !slices.Contains(c.Anomalies, wire.Anomaly{Station: cell.Relay.ID, IsQuiet: true}))
 }
 
+// IsHostBusy reports whether the stations of the cell of station wait for processors.
+func (c *Conditions) IsHostBusy(station fleet.StationID) bool {
+	cell := c.Placement.FindAreaCell(station)
+	return cell != nil && slices.ContainsFunc(c.Anomalies, func(a wire.Anomaly) bool { return a.IsCellWide && a.Station == cell.Relay.ID && a.Sync > 0 })
+}
+
 // HaveSameTower reports whether two stations share a tower or, if the fleet file names none, a cell.
 func (c *Conditions) HaveSameTower(a, b *fleet.Station) bool {
 	return a.Tower.Name == b.Tower.Name && (a.Tower.Name != "" || c.Placement.FindAreaCell(a.ID) == c.Placement.FindAreaCell(b.ID))

@@ -81,7 +81,7 @@ func (d *driver) callEngineAheadOfQueue(input func(now clock.Now) error) error {
 	if d.isStopped {
 		return api.ErrStopping
 	}
-	now := d.readClock()
+	now, startedAt := d.readClock(), time.Now()
 	// Counting after the clock is read means that a controller that left before now never counts.
 	isControllerConnected, hasInterlock := d.hub.GetControllerState()
 	d.engine.SetControllerConnected(now, isControllerConnected)
@@ -92,7 +92,10 @@ func (d *driver) callEngineAheadOfQueue(input func(now clock.Now) error) error {
 
 	output := d.engine.Advance(now)
 	d.timer.setExpiry(now.Mono, output.WakeAt)
-	d.socket.sendDatagrams(output.Datagrams)
+	if len(output.Datagrams) > 0 {
+		d.socket.sendDatagrams(output.Datagrams)
+		d.engine.RecordSendDelay(time.Since(startedAt))
+	}
 	if output.UnsavedAlarms != nil {
 		d.unsavedAlarms.storeAlarms(*output.UnsavedAlarms)
 	}
@@ -144,9 +147,12 @@ func (d *driver) unlockOrCrash() {
 func (d *driver) runReceiver() error {
 	return d.socket.receiveBatches(func(count int) bool {
 		return nil == d.callEngineAheadOfQueue(func(now clock.Now) error {
+			// The kernel's timestamps are on the system clock, which now may not follow. A step of it falsifies one batch.
+			systemTime := time.Now()
 			for index := range count {
-				from, payload := d.socket.getDatagram(index)
-				d.engine.Receive(now, from, payload)
+				datagram := d.socket.getDatagram(index)
+				d.engine.SetReceiveDelay(max(systemTime.Sub(datagram.QueuedAt), 0))
+				d.engine.Receive(now, datagram.Source, datagram.Payload)
 			}
 			return nil
 		})

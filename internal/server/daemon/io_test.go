@@ -36,6 +36,7 @@ func TestSocketDeliversBatchesAndSkipsRefusedDatagrams(t *testing.T) {
 				datagrams[index] = engine.Datagram{Address: receiver.getLocalAddress(), Payload: bytes.Repeat([]byte{byte(index)}, index*18)}
 			}
 			datagrams[refusedIndex].Payload = make([]byte, 1<<17)
+			sentAt := time.Now()
 			sender.sendDatagrams(datagrams)
 			require.EqualValues(t, 1, sender.sendErrors.Load(), "send errors")
 
@@ -45,9 +46,11 @@ func TestSocketDeliversBatchesAndSkipsRefusedDatagrams(t *testing.T) {
 					if next == refusedIndex {
 						next++
 					}
-					from, payload := receiver.getDatagram(index)
+					datagram := receiver.getDatagram(index)
+					from, payload := datagram.Source, datagram.Payload
 					require.Equal(t, sender.getLocalAddress(), from, "source")
 					require.Equal(t, string(datagrams[next].Payload), string(payload), "payload")
+					require.WithinRange(t, datagram.QueuedAt, sentAt.Add(-time.Second), time.Now(), "the kernel's timestamp")
 					next++
 				}
 				return next < len(datagrams)

@@ -67,10 +67,11 @@ func (s *udpSocket) configureOptions() (err error) {
 		s.connection.SetWriteBuffer(socketBufferBytes),
 		s.raw.Control(func(descriptor uintptr) { s.descriptor = int(descriptor) }),
 	)
+	timestampErr := unix.SetsockoptInt(s.descriptor, unix.SOL_SOCKET, unix.SO_TIMESTAMPNS, 1)
 	domain, domainErr := unix.GetsockoptInt(s.descriptor, unix.SOL_SOCKET, unix.SO_DOMAIN)
 	doubledBytes, bufferErr := unix.GetsockoptInt(s.descriptor, unix.SOL_SOCKET, unix.SO_RCVBUF)
 	s.outgoing.IsIPv6, s.receiveBufferBytes = domain == unix.AF_INET6, doubledBytes/2
-	return errors.Join(err, domainErr, bufferErr)
+	return errors.Join(err, timestampErr, domainErr, bufferErr)
 }
 
 func (s *udpSocket) getBinding() udpBinding {
@@ -134,10 +135,7 @@ func (s *udpSocket) receiveOnBinding(binding udpBinding, handleBatch func(count 
 	return errors.Join(failure, err)
 }
 
-func (s *udpSocket) getDatagram(index int) (from netip.AddrPort, payload []byte) {
-	datagram := s.incoming.GetDatagram(index)
-	return datagram.Source, datagram.Payload
-}
+func (s *udpSocket) getDatagram(index int) udpbatch.Datagram { return s.incoming.GetDatagram(index) }
 
 // sendDatagrams drops and counts what the kernel refuses, as the network might. It is not safe for
 // concurrent use, nor after close.
