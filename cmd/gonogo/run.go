@@ -72,7 +72,7 @@ If the machine is to be replaced, or stays down, first repeat it with --read-dis
 	worlds.addFlags(command)
 	hosts.addFlags(command)
 	command.Flags().StringVar(&directory, "dir", "", "keep the stations' data and logs in `DIR` (default: a temporary directory, in memory above 300 stations)")
-	command.Flags().IntVar(&workerCount, "proxy-workers", 0, "forward datagrams on `N` threads (default: one for each 250 stations)")
+	command.Flags().IntVar(&workerCount, "proxy-workers", 0, "forward datagrams on `N` threads (default: one for each 100 stations)")
 	command.Flags().BoolVar(&onlyReadDisks, "read-disks", false, "after a crash of this host, add what its stations' disks hold to the history, and exit")
 	command.Flags().BoolVarP(&quiet, "quiet", "q", false, "print no progress")
 	return command

@@ -24,8 +24,8 @@ const (
 	tickInterval     = 500 * time.Microsecond
 	maxSleepInterval = 2 * time.Millisecond
 	maxReorderDelay  = 10 * time.Millisecond
-	// stationsPerWorker keeps a worker near 30,000 datagrams a second in a storm.
-	stationsPerWorker = 250
+	// stationsPerWorker keeps a worker near 15,000 datagrams a second in a storm, which is about a fifth of a core.
+	stationsPerWorker = 100
 	// clockOrigin keeps modelled times positive for datagrams that are older than the proxy.
 	clockOrigin = time.Hour
 )

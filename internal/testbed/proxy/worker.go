@@ -1,9 +1,11 @@
 package proxy
 
 import (
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 
@@ -48,14 +50,30 @@ func newWorker(p *Proxy, index, descriptor int) *worker {
 	return &worker{proxy: p, index: index, descriptor: descriptor, incoming: udpbatch.NewReceiver(linkmodel.MaxPayloadBytes)}
 }
 
+// run keeps a thread and a Go processor to itself. After an ordinary sleep it would wait for a processor behind the
+// controllers' goroutines, and the stations would take that lateness for a queue on their links.
 func (w *worker) run() {
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
+	addProcessors(1)
+	defer addProcessors(-1)
 	for !w.proxy.isClosing.Load() {
-		// time.Sleep has a resolution of 1 ms.
 		if interval := w.runIteration() - w.proxy.readClock(); interval > 0 {
+			// The signal that preempts a goroutine also ends this call.
 			timespec := unix.NsecToTimespec(interval.Nanoseconds())
-			_ = unix.Nanosleep(&timespec, nil)
+			_, _, _ = unix.RawSyscall(unix.SYS_NANOSLEEP, uintptr(unsafe.Pointer(&timespec)), 0, 0)
 		}
 	}
+}
+
+// processorMutex serializes the changes of GOMAXPROCS by the proxies of one process.
+var processorMutex sync.Mutex
+
+// addProcessors adds count to GOMAXPROCS, so that the workers take no processor from the other goroutines.
+func addProcessors(count int) {
+	processorMutex.Lock()
+	defer processorMutex.Unlock()
+	runtime.GOMAXPROCS(runtime.GOMAXPROCS(0) + count)
 }
 
 // runIteration returns when the next iteration is due.
