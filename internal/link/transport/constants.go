@@ -61,6 +61,20 @@ const (
 	// initiationInterval is the time between handshakes with a silent peer that may have restarted.
 	initiationInterval = time.Second
 
+	// A link of a burst sends minLinkBurstFrames probes on average, so that two are answered under loss, and at most
+	// maxLinkBurstFrames, which one acknowledgement covers. The answers are due burstTimeout after two round trips.
+	minLinkBurstFrames, maxLinkBurstFrames = 6, 32
+	burstTimeout                           = time.Second
+	// A link shows the rise of the delay if it has samples that are minBurstSpan of the burst apart, up to burstTail after its end.
+	minBurstSpan, burstTail = 0.5, 60 * time.Millisecond
+
+	// A modem stays awake for at least minModemIdleTime. A wake-up below minWakeupTime counts as jitter, and one
+	// above maxWakeupTime as an outage.
+	minModemIdleTime             = 2 * time.Second
+	minWakeupTime, maxWakeupTime = 200 * time.Millisecond, 6 * time.Second
+	// A wake-up shortens the keepalive for minLimitLifetime, and limitLifetimeFactor times longer whenever it then returns.
+	minLimitLifetime, maxLimitLifetime, limitLifetimeFactor = 10 * time.Minute, 7 * 24 * time.Hour, 10
+
 	// outageTime separates fades, which shape the estimates, from outages, which must not. Where long fades recur,
 	// silences up to maxFadeTime count too. They are rare, so their estimate has longFadeHalfLife.
 	outageTime       = 2500 * time.Millisecond

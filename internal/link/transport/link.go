@@ -25,6 +25,8 @@ type Role struct {
 	MeasuresLoss bool
 	// Keepalive, unless zero, is the longest time for which the link stays idle.
 	Keepalive time.Duration
+	// MinKeepalive, unless zero, is how far the link may shorten Keepalive to keep a modem awake.
+	MinKeepalive time.Duration
 	// ProbeSpacing is the least time between the frames of probes and handshakes.
 	ProbeSpacing time.Duration
 }
@@ -55,6 +57,8 @@ type Link struct {
 	fates   lossCounter
 	load    wire.Load
 	loadAt  time.Duration
+
+	wakeup wakeup
 
 	liveness
 }
@@ -117,6 +121,7 @@ func (l *Link) setPeer(peer *fleet.Station) {
 func (l *Link) startExchange() {
 	next := l.transport.sessions.GetNextCounter(l.peer.ID)
 	l.exchange = exchange{channels: map[channelKey]*Channel{}, ackAt: clock.Never, ackedEnd: next, fateCounter: next}
+	l.wakeup.trial = wakeupTrial{}
 	l.transport.clocks.ResetPeer(l.peer.ID)
 }
 

@@ -158,7 +158,8 @@ func (l *Link) getProbeAt(now time.Duration) time.Duration {
 	case now < l.probeUntil:
 		probeAt = l.getSlot(l.getProbeSpacing())
 	case l.role.Keepalive > 0:
-		probeAt = max(min(l.heardAt, l.lastSentAt)+l.role.Keepalive, l.getSlot(l.role.Keepalive/2), l.startAt)
+		keepalive := l.getKeepalive(now)
+		probeAt = max(min(l.heardAt, l.lastSentAt)+keepalive, l.getSlot(keepalive/2), l.startAt)
 	}
 	if l.IsMeasuring() {
 		probeAt = min(probeAt, l.getSlot(l.getMeasurementSpacing()))

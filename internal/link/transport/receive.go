@@ -14,6 +14,7 @@ func (l *Link) receiveFrame(now clock.Now, from netip.AddrPort, counter uint64, 
 		t.outageEndAt = now.Mono
 	}
 	t.silentSince = clock.Never
+	l.recordIdleEnd(now.Mono)
 	isFirst := l.arrived == 0
 	isNewest := isFirst || counter > l.largest
 	l.unackedCount++
@@ -44,6 +45,7 @@ func (l *Link) receiveFrame(now clock.Now, from netip.AddrPort, counter uint64, 
 	if isNewest && frame.HasAck {
 		l.receiveAck(now, frame, wireBytes)
 	}
+	l.reviewWakeupTrial(now)
 	if isNewest && len(frame.Advert) > 0 {
 		t.emit(Event{Kind: EventAdvert, Link: l, Message: frame.Advert})
 	}
@@ -169,6 +171,7 @@ func (l *Link) receiveAck(now clock.Now, frame *wire.Frame, wireBytes int) {
 			l.recordFates(largest, arrived, next, lostBefore-l.path.getReorderTime(), hasQueued)
 		}
 	}
+	l.recordWakeupAck(now.Mono, frame.Ack.HostDelay+l.transport.receiveDelay, largest, arrived)
 	l.isAdvertPending = l.isAdvertPending && !l.advertCarriers.hasArrived(largest, arrived)
 	wasWindowOpen := len(l.outbox.queue) == 0 || l.isWindowOpen()
 	l.ackItems(now.Mono, largest, arrived, ackWidth, lostBefore)

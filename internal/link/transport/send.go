@@ -125,6 +125,9 @@ func (l *Link) sendFrame(now clock.Now, spacing time.Duration) {
 		if frame.AckSoon {
 			ackDelay = 0
 		}
+		if ackDelay == 0 {
+			l.startWakeupTrial(now.Mono, counter)
+		}
 		l.expectAck(now.Mono, counter, ackDelay)
 	}
 	l.isAckOverdue = false

@@ -13,7 +13,8 @@ import (
 )
 
 // Plan returns the best plan for request, without reserving anything.
-func (n *Network) Plan(request planner.Request) (planner.Plan, error) {
+func (n *Network) Plan(now clock.Now, request planner.Request) (planner.Plan, error) {
+	request.MayNeedWakeup = n.linkState.MayNeedWakeup(now.Mono)
 	return n.planner.Plan(request, n.linkState.GetConditions())
 }
 

@@ -9,6 +9,8 @@ const (
 	maxKeepaliveInterval = 25 * time.Second
 	keepaliveShare       = 0.03
 	keepaliveBytes       = 100
+	// A link may shorten it to minKeepaliveInterval, within that share, to keep a modem awake.
+	minKeepaliveInterval = time.Second
 	// For probingTime after a new slow link, a relay uses all of keepaliveShare, with at least
 	// minProbeInterval between two probes of a link.
 	probingTime      = 30 * time.Second

@@ -1,6 +1,7 @@
 package linkstate
 
 import (
+	"slices"
 	"time"
 
 	"github.com/pelham-grid/gonogo/internal/base/clock"
@@ -16,6 +17,17 @@ func getPollTime(cell *placement.Cell, share float64) time.Duration {
 
 func getProbeInterval(cell *placement.Cell) time.Duration {
 	return min(max(getPollTime(cell, keepaliveShare), minProbeInterval), maxKeepaliveInterval)
+}
+
+// getMinKeepalive returns transport.Role.MinKeepalive for the links of cell.
+func getMinKeepalive(cell *placement.Cell) time.Duration {
+	return max(getProbeInterval(cell), minKeepaliveInterval)
+}
+
+// MayNeedWakeup reports whether the modems of a new decision's stations may have to leave an idle state first. The links of
+// this station stand for those that it cannot see.
+func (s *Monitor) MayNeedWakeup(now time.Duration) bool {
+	return slices.ContainsFunc(s.config.Transport.ListLinks(), func(l *transport.Link) bool { return l.MayNeedWakeup(now) })
 }
 
 // getCellRole returns the role of a link of cell, such that its idle traffic fits the cell's relay.
@@ -35,6 +47,7 @@ func getPassiveKeepalive(role transport.Role) time.Duration { return role.Keepal
 // getMemberRole returns the role of a relay's links to its members.
 func (s *Monitor) getMemberRole(now time.Duration) transport.Role {
 	role := getCellRole(s.cell)
+	role.MinKeepalive = getMinKeepalive(s.cell)
 	role.IsInCell, role.MeasuresLoss, role.Keepalive = true, true, getPassiveKeepalive(role)
 	if now < s.probeUntil {
 		role.Keepalive = min(role.Keepalive, getProbeInterval(s.cell)+getProbeInterval(s.cell)/8)
@@ -89,6 +102,7 @@ func (s *Monitor) SetFleet(now clock.Now, self *fleet.Station, p *placement.Plac
 	if s.isAreaRelay() {
 		s.openRelayLinks(now, role)
 	} else {
+		role.MinKeepalive = getMinKeepalive(s.home)
 		s.keepOpen(now, s.home.Relay, role, 0)
 		t.SetHomeRelay(t.FindLink(s.home.Relay.ID))
 	}
@@ -113,6 +127,9 @@ func (s *Monitor) openPeerLinks(now clock.Now, role transport.Role) (maxDelay ti
 	for rank, peer := range peers {
 		delay, peerRole := clock.Scale(startWindow, float64(rank)/float64(len(s.home.Members))), role
 		peerRole.MeasuresLoss = s.isAreaRelay() && s.isCellSmall()
+		if len(s.home.Members) == 1 && rank == 0 {
+			peerRole.MinKeepalive = getMinKeepalive(s.home) // No member keeps this relay's modem awake.
+		}
 		// Of two relays the one with the lower ID goes first, so that they rarely shake hands twice.
 		if peer.ID < s.self.ID {
 			delay, peerRole.Keepalive = delay+startWindow+2*s.self.Link.GetHopTime(peer.Link, handshakeBytes), getPassiveKeepalive(role)

@@ -28,6 +28,8 @@ type Request struct {
 	// MinGo is the predicted GO probability below which the request is refused.
 	MinGo                float64
 	IsEarliest, IsUrgent bool
+	// MayNeedWakeup means that modems may be idle, so that a plan which chooses its length leaves them time.
+	MayNeedWakeup bool
 	// replacesDeadline means that the caller gave a deadline, and this search is for the nearest one.
 	replacesDeadline bool
 }

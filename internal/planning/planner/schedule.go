@@ -95,7 +95,7 @@ func (s *schedule) measureOffers() {
 }
 
 // solveFree finds the shortest deadline for the rounds, or the most rounds for the deadline. While a relay
-// is queueing it leaves time for that, since a refusal costs more.
+// is queueing or a modem may be idle, it leaves time for that, since a refusal costs more.
 func (s *schedule) solveFree() {
 	levelTime := s.getLevelTime()
 	offerCount := burstOfferCount
@@ -109,12 +109,18 @@ func (s *schedule) solveFree() {
 	}
 	queued := *s
 	s.solveLength()
-	if !s.isFeasible || !s.conditions.IsQueueing {
+	var queueTime float64
+	switch {
+	case !s.isFeasible:
 		return
-	}
-	queueTime := max(s.deadline, minQueueTime)
-	if s.request.Deadline > 0 {
+	case s.conditions.IsQueueing && s.request.Deadline > 0:
 		queueTime = float64(s.rounds-s.request.MinRounds) * max(levelTime, s.period) * queueShare
+	case s.conditions.IsQueueing:
+		queueTime = max(s.deadline, minQueueTime)
+	case s.request.MayNeedWakeup && !s.request.replacesDeadline:
+		queueTime = wakeupTime
+	default:
+		return
 	}
 	queued.offerTime = s.offerTime + min(queueTime, wire.MaxOfferTime.Seconds())
 	queued.solveLength()

@@ -103,7 +103,7 @@ func (e *Engine) openNewDecision(now clock.Now, request *decision.Request, reque
 	if err := e.network.CheckLoad(now, request.Priority == decision.PriorityUrgent); err != nil {
 		return decision.ID{}, err
 	}
-	plan, err := e.network.Plan(d.planParameters.buildPlanRequest(request))
+	plan, err := e.network.Plan(now, d.planParameters.buildPlanRequest(request))
 	if err != nil {
 		return decision.ID{}, err
 	}
@@ -178,21 +178,21 @@ func (e *Engine) Plan(now clock.Now, request decision.Request) (decision.PlanTab
 		return decision.PlanTable{}, err
 	}
 	planRequest := requested.buildPlanRequest(&request)
-	chosen, err := e.network.Plan(planRequest)
+	chosen, err := e.network.Plan(now, planRequest)
 	if refusal, ok := errors.AsType[*decision.Error](err); ok && refusal.Code == decision.CodeInfeasible {
-		refusal.Alternatives = e.listAlternatives(planRequest)
+		refusal.Alternatives = e.listAlternatives(now, planRequest)
 	}
 	if err != nil {
 		return decision.PlanTable{}, err
 	}
-	return decision.PlanTable{Chosen: chosen.Summarize(), Alternatives: e.listAlternatives(planRequest)}, nil
+	return decision.PlanTable{Chosen: chosen.Summarize(), Alternatives: e.listAlternatives(now, planRequest)}, nil
 }
 
 // listAlternatives returns the shortest plan for each of a series of risks, in order of deadline.
-func (e *Engine) listAlternatives(request planner.Request) (plans []decision.Plan) {
+func (e *Engine) listAlternatives(now clock.Now, request planner.Request) (plans []decision.Plan) {
 	request.Deadline = 0
 	for _, request.Rounds = range [...]int{10, 20, 50, 100, 200, 500, 1000, 2000, 5000, protocol.MaxRounds} {
-		if plan, err := e.network.Plan(request); err == nil && request.Rounds >= request.MinRounds {
+		if plan, err := e.network.Plan(now, request); err == nil && request.Rounds >= request.MinRounds {
 			plans = append(plans, plan.Summarize())
 		}
 	}
