@@ -12,7 +12,8 @@ import (
 // shares, as with AIMD and CUBIC.
 //
 // A longer path looks like a queue at first. But a queue responds to a lower rate: it drains, or drops fewer
-// frames. Decreases without such a response are undone, and the delay becomes the baseline.
+// frames. Decreases without such a response are undone, and the delay becomes the baseline. A delay that changes by itself
+// seems to respond, so a station with little traffic also tests its decreases with a burst.
 type capacityEstimator struct {
 	share float64
 	// decreasedShare is the share as of decreasedAt, the last time that a queue was seen.
@@ -38,6 +39,7 @@ type capacityEstimator struct {
 	// hasGuarantee means that the station holds a guaranteed decision, whose plan relies on the nominal capacity.
 	hasGuarantee bool
 	shape        queueShape
+	burst        burstTest
 }
 
 // queueState is what a station observed while it was allowed share of its nominal capacity.
@@ -73,8 +75,8 @@ func (s *Scheduler) SetIdle(hasNoDecision bool) {
 // GetCapacityShare returns the share of the nominal capacity that the station takes to exist.
 func (s *Scheduler) GetCapacityShare() float64 { return s.estimator.share }
 
-func (e *capacityEstimator) getQueue() time.Duration {
-	return min(max(e.previousDelay-e.baseline, 0), drainTime)
+func (e *capacityEstimator) getQueue(now time.Duration) time.Duration {
+	return min(max(e.previousDelay-max(e.baseline, e.burst.getClearedDelay(now)), 0), drainTime)
 }
 
 // update takes in that the station uses usedShare of its nominal capacity, which is bytesPerSecond.
@@ -112,8 +114,12 @@ func (e *capacityEstimator) takeDelay(now, delay, spread time.Duration, usedShar
 		// Jitter that keeps the order of frames is no queue, and a lower rate would break a promise that still holds.
 	case now < e.holdUntil || delay < previousDelay-e.tolerance:
 		e.decreasedShare, e.decreasedAt = e.share, now
-	case queue.Seconds()*bytesPerSecond > minQueuedFrames*FrameBytes:
+	case queue.Seconds()*bytesPerSecond <= minQueuedFrames*FrameBytes:
 		// By Little's law that product is the station's own bytes in the queue.
+	case e.burst.defersDecrease(now, delay, usedShare) && !e.hasOverflowed():
+		e.burst.request(now, delay, usedShare, bytesPerSecond)
+	default:
+		e.burst.request(now, delay, usedShare, bytesPerSecond)
 		e.reactToQueue(now, queueState{delay, e.arrivedCount / max(e.frameCount, 1), min(e.share, usedShare)}, spread, usedShare)
 	}
 }

@@ -58,6 +58,19 @@ const (
 	congestionMemory                = 30 * time.Second
 	// A rise starts with a measurement whose round trips differ by at most maxRiseStartChange of their excess.
 	maxRiseStartChange = 0.5
+	// A burst would add burstQueue to the queue of a bottleneck that the traffic fills, and has at least minBurstFrames.
+	burstQueue     = 80 * time.Millisecond
+	minBurstFrames = 16
+	// It shows a bottleneck if round trips change by minBurstRiseRatio of that.
+	minBurstRiseRatio = 1.0 / 3
+	// Above maxBurstShare of a tower's nominal capacity, one relay cannot send enough beyond what the bottleneck carries.
+	maxBurstShare = 0.25
+	// The next burst waits for burstRetryTime after one without a result, and for congestionMemory after a bottleneck.
+	burstRetryTime = 2 * time.Second
+	// A burst without a bottleneck clears delays of up to clearedDelayRatio times the tested one for clearedLifetime. For
+	// clearedMemory a decrease then waits for the result of another.
+	clearedDelayRatio              = 1.5
+	clearedLifetime, clearedMemory = 10 * time.Second, time.Minute
 	// A station with fewer than minQueuedFrames in a queue gains nothing by sending less.
 	minQueuedFrames = 8
 	// Below maxLowLoss a run takes barely longer than a loss-free one, so its plan may have no time for a repeat.

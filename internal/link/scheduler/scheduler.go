@@ -105,8 +105,9 @@ func New(capacity Capacity) *Scheduler {
 func (s *Scheduler) SetCapacity(capacity Capacity) {
 	s.capacity, s.linkRate = capacity, GetUsableRate(capacity.Link)
 	slowestRate := s.linkRate
+	s.estimator.burst.towerFraction = 1
 	if capacity.TowerShare > 0 {
-		slowestRate = min(slowestRate, capacity.TowerShare)
+		slowestRate, s.estimator.burst.towerFraction = min(slowestRate, capacity.TowerShare), capacity.TowerShare/capacity.TowerRate
 	}
 	s.period = max(minControlPeriod, getSendTime(controlPeriodFrames*FrameBytes, slowestRate))
 }
@@ -208,6 +209,9 @@ func (s *Scheduler) RecordSent(now time.Duration, wireBytes int, isInCell bool) 
 	s.traffic.sent += bytes
 	// A station that sent far less than it receives would seem to have failed, and the failovers would add traffic.
 	share := min(s.estimator.share*max(s.utilization*minDecreaseFactor, 1), 1)
+	if burst := &s.estimator.burst; burst.state == burstSending {
+		share, burst.sentBytes = 1, burst.sentBytes+bytes
+	}
 	// Frames wait here, where a newer value replaces an older one, and not in the modem's queue.
 	s.linkBusyUntil = max(s.linkBusyUntil, now) + getSendTime(bytes, s.capacity.Link.BytesPerSecond()*maxPacingShare*share)
 	if isInCell {
@@ -266,7 +270,7 @@ func (s *Scheduler) control(now time.Duration) {
 	change := previousShare / s.estimator.share
 	s.utilization *= change
 	// A full link's meter cannot read more than its rate, so only the queue shows by how much the demand exceeds that.
-	utilization *= 1 + queueGain*s.estimator.getQueue().Seconds()/drainTime.Seconds()
+	utilization *= 1 + queueGain*s.estimator.getQueue(now).Seconds()/drainTime.Seconds()
 	// A burst of one period is no reason to speed up by much.
 	// With less capacity frames are rarer, and the peers react that much later.
 	factor := math.Pow(max(utilization, minUsableShare), intervalScaleGain*s.estimator.share*periodCount)

@@ -58,7 +58,8 @@ type Link struct {
 	load    wire.Load
 	loadAt  time.Duration
 
-	wakeup wakeup
+	burstSamples burstSamples
+	wakeup       wakeup
 
 	liveness
 }

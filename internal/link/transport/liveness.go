@@ -146,6 +146,9 @@ func (l *Link) isNeeded(now time.Duration) bool {
 
 // getProbeAt returns when the link must next ask for an acknowledgement, with or without values.
 func (l *Link) getProbeAt(now time.Duration) time.Duration {
+	if l.hasBurstProbe() {
+		return l.getSlot(0)
+	}
 	isNeeded := l.isNeeded(now)
 	probeAt := clock.Never
 	switch {

@@ -37,11 +37,17 @@ func (l *Link) transmit(now clock.Now) {
 	if suspicionAt := l.getSuspicionAt(); !l.isSuspected && suspicionAt > now.Mono {
 		sendAt = min(sendAt, suspicionAt)
 	}
+	if l.hasBurstProbe() {
+		spacing = maxProbeInterval // The links of a burst take turns, in what the other links leave.
+	}
 	t.scheduler.Schedule(&l.flow, max(sendAt, now.Mono+earlySend+1), min(spacing, maxProbeInterval))
 }
 
 // getShortestGap returns the least time between two frames, however short they are.
 func (l *Link) getShortestGap() time.Duration {
+	if l.hasBurstProbe() {
+		return 0
+	}
 	return max(minSpacing, l.path.roundTrip/maxFramesPerRoundTrip)
 }
 
@@ -114,6 +120,9 @@ func (l *Link) sendFrame(now clock.Now, spacing time.Duration) {
 	frame.AckNow = isProbe || l.isAckOverdue || now.Mono >= l.overdueAt || counter-l.ackedEnd >= 128
 	if isProbe && l.measurementCount > 0 {
 		l.measurementCount--
+	}
+	if l.hasBurstProbe() {
+		l.recordBurstProbe(now.Mono)
 	}
 	l.fillHeader(now, frame, counter)
 	ackDelay := l.fillItems(now.Mono, frame, counter, spacing)

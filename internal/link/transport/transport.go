@@ -115,6 +115,8 @@ type Transport struct {
 	receiveDelay time.Duration
 	lastFrames   []*sentFrame
 
+	burst burst
+
 	loss         lossEstimator
 	hasLongFades bool
 	redundancy   scheduler.Redundancy
@@ -229,6 +231,7 @@ func (t *Transport) Receive(now clock.Now, from netip.AddrPort, datagram []byte)
 // the time at which to call it again.
 func (t *Transport) Transmit(now clock.Now) (datagrams []Datagram, wakeAt time.Duration) {
 	t.lastFrames = t.lastFrames[:0]
+	t.updateBurst(now.Mono)
 	wakeAt = t.scheduler.Run(now)
 	probes, probeAt := t.sessions.TakeProbes(now.Mono)
 	for _, probe := range probes {
