@@ -64,9 +64,9 @@ func (s *Monitor) getCellExcess() float64 {
 	}
 	median := findMedian(excesses)
 	if median > minQueueDelay.Seconds() && !s.isCongested() && slices.ContainsFunc(s.config.Transport.ListLinks(), func(l *transport.Link) bool {
-		delay := &s.ensurePeer(l.Peer().ID).delay
+		delay, class := &s.ensurePeer(l.Peer().ID).delay, s.getClassMoments(l.Peer())
 		return delay.outlierCount == 0 && delay.usualAt > slowSince && len(delay.history.samples) >= minHistorySamples &&
-			delay.history.upper-s.getClassMoments(l.Peer()).mean < median/4
+			max(delay.history.upper-class.mean, delay.swing.getExcess(s.updatedAt, class.mean)) < median/4
 	}) {
 		return 0
 	}

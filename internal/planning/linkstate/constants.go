@@ -90,6 +90,18 @@ const (
 	// explains an excess of up to reorderRatio times that. Plans allow at most peakRatio times the highest excess of the last
 	// recentSampleCount round trips, which a busy link understates since it acknowledges its fastest frames.
 	reorderRatio, peakRatio, recentSampleCount = 5, 1.5, 8
+	// A sample above highPeakRatio of a swing's peak renews it, and one below lowPeakRatio is a trough. The fall goes on while
+	// each sample is lower by minFallRatio of the peak.
+	highPeakRatio, lowPeakRatio, minFallRatio = 0.75, 0.55, 0.1
+	// The peak counts for fallLifetimeRatio times its fall, or returnLifetimeRatio times its last absence. A sine is below highPeakRatio
+	// for about three times as long as it takes to fall from there.
+	fallLifetimeRatio, returnLifetimeRatio = 6, 3
+	maxSwingLifetime                       = 2 * time.Minute
+	// Round trips that differ by maxSwingChange of the peak, in the mean of changeMemory, are jitter. One counts with at
+	// most maxCountedChange.
+	maxSwingChange, maxCountedChange, changeMemory = 0.1, 0.4, 16
+	// A peak that no longer counts and returns after maxReturnTime is another fault.
+	maxReturnTime = 40 * time.Second
 	// A constant delay that stands for jitter covers coveredDeviations standard deviations of a crossing.
 	coveredDeviations = 1.5
 	// An advert lists the paths to maxListedPaths towers, and has one entry for all others.

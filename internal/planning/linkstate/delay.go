@@ -56,6 +56,7 @@ type linkDelay struct {
 	// ownExcess is the part of the outliers that lasted while another link of the cell had no queue.
 	ownExcess float64
 	history   delayHistory
+	swing     delaySwing
 	// recentExcesses holds the excess of the newest round trips, disturbed or not.
 	recentExcesses [recentSampleCount]float64
 	// quietSlowCount is the number of further round trips for which recentExcesses holds one of a slow link at a quiet relay.
@@ -139,12 +140,19 @@ func (s *Monitor) RecordRoundTrip(now clock.Now, l *transport.Link, sample trans
 			s.queueFreeAt = now.Mono - sample.Elapsed
 		}
 		delay.updateOwnExcess(excess, s.queueFreeAt)
-		baseExcess = max(baseExcess, delay.ownExcess, delay.history.getJitterExcess(class), s.sharedReorderExcess)
+		baseExcess = max(baseExcess, delay.ownExcess, delay.history.getJitterExcess(class), s.sharedReorderExcess, delay.swing.getExcess(now.Mono, class.mean))
 		// Only an area relay has enough samples of one bottleneck to notice its recovery at once. The others follow it.
 		s.config.Scheduler.RecordDelay(sample.Elapsed, clock.FromSeconds(excess-baseExcess-deviation/2)-s.hostDelay.getUsualPart(), tolerance)
 	}
 	copy(delay.recentExcesses[1:], delay.recentExcesses[:])
 	delay.recentExcesses[0] = excess
+	if !s.isCongested() && sample.IsQuiet {
+		if isNew := delay.updateSwing(now.Mono, class, deviation, tolerance.Seconds()); isNew && l.GetRole().IsInCell {
+			s.probeUntil = now.Mono + probingTime // Keepalives are too rare to show its fall.
+		}
+	} else if s.isCongested() && delay.swing.lifetime == 0 {
+		delay.swing = delaySwing{} // That peak was the start of the queue.
+	}
 	if delay.quietSlowCount > 0 {
 		// The probes show when the delay ends.
 		delay.quietSlowCount, delay.probeCount = delay.quietSlowCount-1, max(delay.probeCount, 1)
@@ -185,7 +193,7 @@ func (s *Monitor) reactToOutlier(now clock.Now, l *transport.Link, outlierCount 
 func (s *Monitor) getExcess(peer *fleet.Station) float64 {
 	delay, class := &s.ensurePeer(peer.ID).delay, s.getClassMoments(peer)
 	excess := delay.usual.mean - class.mean
-	switch jitterExcess := max(delay.history.getJitterExcess(class), delay.getRecentExcess()); {
+	switch jitterExcess := max(delay.history.getJitterExcess(class), delay.getRecentExcess(), delay.swing.getExcess(s.updatedAt, class.mean)); {
 	case delay.isSlow():
 		return max(delay.excess, jitterExcess)
 	case jitterExcess > 0:

@@ -54,7 +54,8 @@ type Monitor struct {
 	// sharedReorderExcess is the excess that reordering explains on two links of the cell, which may be the tower's or the relay's.
 	sharedReorderExcess float64
 
-	startedAt time.Duration
+	// updatedAt is the time of the current conditions.
+	startedAt, updatedAt time.Duration
 	// queueFreeAt is when the last round trip to a member that met no queue began.
 	queueFreeAt time.Duration
 	// probeUntil is until when a relay probes its members at its fastest.
@@ -145,6 +146,7 @@ func (s *Monitor) ReceiveAdvert(now clock.Now, l *transport.Link, encoded []byte
 
 // update renews the conditions: a relay's at regular intervals, and a member's on news of its relay.
 func (s *Monitor) update(now clock.Now) {
+	s.updatedAt = now.Mono
 	switch {
 	case s.cell != nil:
 		s.updateRelay(now)

@@ -1,19 +1,21 @@
 package engine_test
 
 import (
+	"fmt"
 	"math"
 	"slices"
 	"testing"
 	"time"
+
+	"github.com/stretchr/testify/require"
 
 	"github.com/pelham-grid/gonogo/internal/base/clock"
 	"github.com/pelham-grid/gonogo/internal/testbed/sim"
 )
 
 // countGoUnderSwingingDelay is countGoAfterLoad at a tower whose links add a sinusoidal delay from 0 to maxDelay.
-func countGoUnderSwingingDelay(t *testing.T, seed int, maxDelay time.Duration, radiansPerSecond float64) (goCount int) {
+func countGoUnderSwingingDelay(t *testing.T, seed int, maxDelay, loadInterval time.Duration, radiansPerSecond float64) (goCount int) {
 	t.Helper()
-	const loadInterval = 200 * time.Millisecond
 	f, cells := startUniformFleet(t, seed, 8, 2)
 	f.scheduleTraffic(10*time.Second, loadInterval, cells[0][1:]...)
 	f.advance(10 * time.Second)
@@ -27,4 +29,25 @@ func countGoUnderSwingingDelay(t *testing.T, seed int, maxDelay time.Duration, r
 		return verdict
 	}
 	return f.countGoAfterLoad(cells[0], loadInterval)
+}
+
+// The delay does not depend on the load, but consecutive round trips are as similar as those through a queue.
+func TestSwingingDelayGivesNoNoGo(t *testing.T) {
+	for _, test := range []struct {
+		maxDelay, loadInterval time.Duration
+		radiansPerSecond       float64
+	}{
+		{100 * time.Millisecond, 200 * time.Millisecond, 1.5},
+		{50 * time.Millisecond, 200 * time.Millisecond, 0.4},
+		{25 * time.Millisecond, 200 * time.Millisecond, 0.2},
+		{100 * time.Millisecond, 0, 0.3},
+	} {
+		t.Run(fmt.Sprintf("%+v", test), func(t *testing.T) {
+			t.Parallel()
+			for seed := 1; seed <= 5; seed++ {
+				goCount := countGoUnderSwingingDelay(t, seed, test.maxDelay, test.loadInterval, test.radiansPerSecond)
+				require.Equal(t, 10, goCount, "the number of GO decisions of seed %d", seed)
+			}
+		})
+	}
 }

@@ -1,0 +1,86 @@
+package linkstate
+
+import (
+	"math"
+	"time"
+)
+
+// delaySwing remembers the peak of a delay that rises and falls, since a plan from a trough must cover the next peak. A
+// fault ends at once and for good, and must then be forgotten. So a peak counts only for a multiple of the time that its
+// fall took, or of the time after which it has returned before.
+type delaySwing struct {
+	// The peaks and lowest are in seconds above floor, the link's usual delay when the swing began. pastPeak is the
+	// highest that was followed by a fall, and so is no queue that still grows.
+	floor, peak, pastPeak, lowest float64
+	// highAt is the time of the last sample near the peak. The later ones have fallen to lowest, from fallStartAt on.
+	highAt, fallStartAt time.Duration
+	// meanChange is the mean difference of consecutive round trips, as a share of the peak.
+	meanChange float64
+	// lifetime is for how long after highAt the peak counts.
+	lifetime time.Duration
+}
+
+// addSample takes the seconds of a round trip beyond its nominal time. Up to usualLimit above usual, they start no swing.
+func (w *delaySwing) addSample(now time.Duration, seconds, usual, usualLimit float64) {
+	age := now - w.highAt
+	if w.peak == 0 || age > max(w.lifetime, maxReturnTime) {
+		*w = delaySwing{}
+		if excess := seconds - usual; excess > usualLimit {
+			*w = delaySwing{floor: usual, peak: excess, lowest: excess, highAt: now}
+		}
+		return
+	}
+	excess := seconds - w.floor
+	switch {
+	case excess >= highPeakRatio*w.peak:
+		if w.lowest < lowPeakRatio*w.peak {
+			w.extendLifetime(returnLifetimeRatio * age)
+		}
+		w.peak, w.lowest, w.highAt, w.fallStartAt = max(w.peak, excess), excess, now, 0
+	case w.fallStartAt == 0:
+		w.lowest, w.fallStartAt = excess, now
+	case excess < w.lowest-minFallRatio*w.peak:
+		// Only a sample on the way down shows that the fall is gradual.
+		if excess > minFallRatio*w.peak && excess < lowPeakRatio*w.peak {
+			w.extendLifetime(fallLifetimeRatio * (now - w.fallStartAt))
+		}
+		w.lowest = excess
+	}
+}
+
+func (w *delaySwing) extendLifetime(lifetime time.Duration) {
+	// The link's history covers jitter, and shows sooner that it has ended.
+	if w.meanChange < maxSwingChange {
+		w.pastPeak, w.lifetime = w.peak, min(max(w.lifetime, lifetime), maxSwingLifetime)
+	}
+}
+
+// addChange takes the difference of the last two round trips, in seconds. A single step weighs little.
+func (w *delaySwing) addChange(change float64) {
+	if w.peak > 0 {
+		w.meanChange += (min(math.Abs(change)/w.peak, maxCountedChange) - w.meanChange) / changeMemory
+	}
+}
+
+// getExcess returns by how much the peak exceeds classMean while it counts, and else zero.
+func (w *delaySwing) getExcess(now time.Duration, classMean float64) float64 {
+	if w.lifetime == 0 || now-w.highAt > w.lifetime {
+		return 0
+	}
+	return max(w.floor+w.pastPeak-classMean, 0)
+}
+
+// updateSwing takes the link's newest round trip, which was sent by a station without a queue of its own. It reports
+// whether that starts a possible swing.
+func (d *linkDelay) updateSwing(now time.Duration, class moments, deviation, tolerance float64) (hasStarted bool) {
+	// A slow swing soon raises the mean and the deviation of the class, but not the difference of consecutive samples.
+	usual := class.mean
+	if len(d.history.samples) >= historyLength/4 {
+		usual, deviation = min(usual, d.history.median), min(deviation, d.history.jitter/usualJitterDeviations)
+	}
+	d.swing.addChange(d.recentExcesses[0] - d.recentExcesses[1])
+	hadPeak := d.swing.peak > 0
+	// One slow round trip is jitter.
+	d.swing.addSample(now, class.mean+min(d.recentExcesses[0], d.recentExcesses[1]), usual, tolerance+outlierDeviations*deviation)
+	return !hadPeak && d.swing.peak > 0
+}
