@@ -25,6 +25,8 @@ type Role struct {
 	MeasuresLoss bool
 	// Keepalive, unless zero, is the longest time for which the link stays idle.
 	Keepalive time.Duration
+	// MinKeepalive, unless zero, is how far the link may shorten Keepalive to keep a modem awake.
+	MinKeepalive time.Duration
 	// ProbeSpacing is the least time between the frames of probes and handshakes.
 	ProbeSpacing time.Duration
 }
@@ -56,6 +58,9 @@ type Link struct {
 	load    wire.Load
 	loadAt  time.Duration
 
+	burstSamples burstSamples
+	wakeup       wakeup
+
 	liveness
 }
 
@@ -73,8 +78,9 @@ type exchange struct {
 
 	// Bit i of arrived is set if the peer's frame largest-i arrived; zero means that none has.
 	largest, arrived uint64
-	largestAt        time.Duration
-	reorder          reorderMeter
+	// That frame was processed at largestAt, after it had waited in this host for largestHostDelay.
+	largestAt, largestHostDelay time.Duration
+	reorder                     reorderMeter
 	// ackAt is when an acknowledgement is due even with nothing else to send.
 	ackAt time.Duration
 	// These count the frames received since the last acknowledgement, and sent since the last full one.
@@ -116,6 +122,7 @@ func (l *Link) setPeer(peer *fleet.Station) {
 func (l *Link) startExchange() {
 	next := l.transport.sessions.GetNextCounter(l.peer.ID)
 	l.exchange = exchange{channels: map[channelKey]*Channel{}, ackAt: clock.Never, ackedEnd: next, fateCounter: next}
+	l.wakeup.trial = wakeupTrial{}
 	l.transport.clocks.ResetPeer(l.peer.ID)
 }
 

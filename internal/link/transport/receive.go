@@ -14,6 +14,7 @@ func (l *Link) receiveFrame(now clock.Now, from netip.AddrPort, counter uint64, 
 		t.outageEndAt = now.Mono
 	}
 	t.silentSince = clock.Never
+	l.recordIdleEnd(now.Mono)
 	isFirst := l.arrived == 0
 	isNewest := isFirst || counter > l.largest
 	l.unackedCount++
@@ -24,6 +25,7 @@ func (l *Link) receiveFrame(now clock.Now, from netip.AddrPort, counter uint64, 
 		}
 		l.reorder.recordNewest(now.Mono, counter, distance)
 		l.arrived, l.largest, l.largestAt, l.address = l.arrived<<(counter-l.largest)|1, counter, now.Mono, from
+		l.largestHostDelay = t.receiveDelay
 	} else {
 		l.reorder.recordOvertaken(now.Mono, counter, l.largest-counter)
 		l.arrived |= 1 << (l.largest - counter)
@@ -43,6 +45,7 @@ func (l *Link) receiveFrame(now clock.Now, from netip.AddrPort, counter uint64, 
 	if isNewest && frame.HasAck {
 		l.receiveAck(now, frame, wireBytes)
 	}
+	l.reviewWakeupTrial(now)
 	if isNewest && len(frame.Advert) > 0 {
 		t.emit(Event{Kind: EventAdvert, Link: l, Message: frame.Advert})
 	}
@@ -168,6 +171,7 @@ func (l *Link) receiveAck(now clock.Now, frame *wire.Frame, wireBytes int) {
 			l.recordFates(largest, arrived, next, lostBefore-l.path.getReorderTime(), hasQueued)
 		}
 	}
+	l.recordWakeupAck(now.Mono, frame.Ack.HostDelay+l.transport.receiveDelay, largest, arrived)
 	l.isAdvertPending = l.isAdvertPending && !l.advertCarriers.hasArrived(largest, arrived)
 	wasWindowOpen := len(l.outbox.queue) == 0 || l.isWindowOpen()
 	l.ackItems(now.Mono, largest, arrived, ackWidth, lostBefore)
@@ -192,6 +196,8 @@ func (l *Link) sampleRoundTrip(now clock.Now, frame *wire.Frame, largest, next u
 	isAlone := (largest == 0 || sent.sentAt-l.getSentFrame(largest-1).sentAt >= gap) && (largest == next-1 || l.getSentFrame(largest+1).sentAt-sent.sentAt >= gap)
 	l.path.addSample(roundTrip, nominal)
 	sample := RoundTrip{Elapsed: roundTrip, Nominal: nominal, IsUndisturbed: isAlone && sent.isQuiet && largest >= l.ackedEnd, IsQuiet: sent.isQuiet}
+	sample.HostDelay = min(clock.FromSeconds(float64(sent.hostDelaySeconds))+frame.Ack.HostDelay+t.receiveDelay, roundTrip)
+	l.recordBurstSample(&frame.Ack, sent.sentAt, sample)
 	if sample.IsUndisturbed {
 		l.path.undisturbedCount++
 	}

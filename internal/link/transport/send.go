@@ -37,11 +37,17 @@ func (l *Link) transmit(now clock.Now) {
 	if suspicionAt := l.getSuspicionAt(); !l.isSuspected && suspicionAt > now.Mono {
 		sendAt = min(sendAt, suspicionAt)
 	}
+	if l.hasBurstProbe() {
+		spacing = maxProbeInterval // The links of a burst take turns, in what the other links leave.
+	}
 	t.scheduler.Schedule(&l.flow, max(sendAt, now.Mono+earlySend+1), min(spacing, maxProbeInterval))
 }
 
 // getShortestGap returns the least time between two frames, however short they are.
 func (l *Link) getShortestGap() time.Duration {
+	if l.hasBurstProbe() {
+		return 0
+	}
 	return max(minSpacing, l.path.roundTrip/maxFramesPerRoundTrip)
 }
 
@@ -115,6 +121,9 @@ func (l *Link) sendFrame(now clock.Now, spacing time.Duration) {
 	if isProbe && l.measurementCount > 0 {
 		l.measurementCount--
 	}
+	if l.hasBurstProbe() {
+		l.recordBurstProbe(now.Mono)
+	}
 	l.fillHeader(now, frame, counter)
 	ackDelay := l.fillItems(now.Mono, frame, counter, spacing)
 	if frame.AckNow {
@@ -125,12 +134,16 @@ func (l *Link) sendFrame(now clock.Now, spacing time.Duration) {
 		if frame.AckSoon {
 			ackDelay = 0
 		}
+		if ackDelay == 0 {
+			l.startWakeupTrial(now.Mono, counter)
+		}
 		l.expectAck(now.Mono, counter, ackDelay)
 	}
 	l.isAckOverdue = false
 	t.plaintext = frame.Append(t.plaintext[:0])
 	wireBytes := l.sendDatagram(now.Mono, t.sessions.Encrypt(l.peer.ID, t.arena, t.plaintext))
 	*l.getSentFrame(counter) = sentFrame{sentAt: now.Mono, wireBytes: uint16(wireBytes), hasClock: frame.HasClock, isQuiet: t.scheduler.GetUtilization() < quietUtilization}
+	t.lastFrames = append(t.lastFrames, l.getSentFrame(counter))
 }
 
 func (l *Link) fillHeader(now clock.Now, frame *wire.Frame, counter uint64) {
@@ -151,7 +164,7 @@ func (l *Link) fillHeader(now clock.Now, frame *wire.Frame, counter uint64) {
 		return
 	}
 	delay := min(now.Mono-l.largestAt, wire.MaxAckDelay)
-	frame.Ack = wire.Ack{Largest: l.largest, Earlier: uint32(l.arrived >> 1), Delay: delay}
+	frame.Ack = wire.Ack{Largest: l.largest, Earlier: uint32(l.arrived >> 1), Delay: delay, HostDelay: l.largestHostDelay}
 	// Claims and executions depend on a current sample, so one is repeated until it is acknowledged.
 	isClockObsolete := l.ackedClockSentAt < max(l.clockNeededSince, t.clocks.GetChangeTime(now))
 	frame.HasClock = (isClockObsolete || now.Mono >= l.clockAt) && delay < wire.MaxAckDelay

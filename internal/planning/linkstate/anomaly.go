@@ -21,7 +21,8 @@ func (s *Monitor) listOwnAnomalies() (anomalies []wire.Anomaly) {
 	// A round trip has four crossings, two at each end.
 	cell := wire.Anomaly{Station: s.self.ID, IsCellWide: true, Delay: clock.FromSeconds(cellExcess / 4), LostCapacity: s.lostCapacity}
 	cell.Delay = max(cell.Delay, s.poolingError)
-	if cell.Delay > 0 || s.isCongested() {
+	cell.Sync = s.hostDelay.getExcess()
+	if cell.Delay+cell.Sync > 0 || s.isCongested() {
 		anomalies = append(anomalies, cell)
 	}
 	for _, member := range s.cell.Members {
@@ -63,9 +64,9 @@ func (s *Monitor) getCellExcess() float64 {
 	}
 	median := findMedian(excesses)
 	if median > minQueueDelay.Seconds() && !s.isCongested() && slices.ContainsFunc(s.config.Transport.ListLinks(), func(l *transport.Link) bool {
-		delay := &s.ensurePeer(l.Peer().ID).delay
+		delay, class := &s.ensurePeer(l.Peer().ID).delay, s.getClassMoments(l.Peer())
 		return delay.outlierCount == 0 && delay.usualAt > slowSince && len(delay.history.samples) >= minHistorySamples &&
-			delay.history.upper-s.getClassMoments(l.Peer()).mean < median/4
+			max(delay.history.upper-class.mean, delay.swing.getExcess(s.updatedAt, class.mean)) < median/4
 	}) {
 		return 0
 	}

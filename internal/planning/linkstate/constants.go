@@ -9,6 +9,8 @@ const (
 	maxKeepaliveInterval = 25 * time.Second
 	keepaliveShare       = 0.03
 	keepaliveBytes       = 100
+	// A link may shorten it to minKeepaliveInterval, within that share, to keep a modem awake.
+	minKeepaliveInterval = time.Second
 	// For probingTime after a new slow link, a relay uses all of keepaliveShare, with at least
 	// minProbeInterval between two probes of a link.
 	probingTime      = 30 * time.Second
@@ -70,6 +72,13 @@ const (
 	minSlowTime = time.Second
 	// delayMemory is the number of round trips that a link's statistics cover.
 	delayMemory = 64
+	// The mean delay of the hosts covers hostDelayWindow. On idle links it rises as if that held minHostDelayRiseCount
+	// round trips, so that one stall is not announced.
+	hostDelayWindow, minHostDelayRiseCount = time.Second, 8
+	// What a round trip has beyond maxHostDelayRatio times that mean and minQueueDelay is a stall.
+	maxHostDelayRatio = 2
+	// A mean above maxUsualHostDelay shows a busy host.
+	maxUsualHostDelay = 5 * time.Millisecond
 	// A link's history holds historyLength samples, and counts from minHistorySamples on.
 	historyLength, minHistorySamples = 32, 5
 	// Jitter alone puts about a fifth of the samples into the lowest third of their range, so staleSampleCount in a row
@@ -81,6 +90,18 @@ const (
 	// explains an excess of up to reorderRatio times that. Plans allow at most peakRatio times the highest excess of the last
 	// recentSampleCount round trips, which a busy link understates since it acknowledges its fastest frames.
 	reorderRatio, peakRatio, recentSampleCount = 5, 1.5, 8
+	// A sample above highPeakRatio of a swing's peak renews it, and one below lowPeakRatio is a trough. The fall goes on while
+	// each sample is lower by minFallRatio of the peak.
+	highPeakRatio, lowPeakRatio, minFallRatio = 0.75, 0.55, 0.1
+	// The peak counts for fallLifetimeRatio times its fall, or returnLifetimeRatio times its last absence. A sine is below highPeakRatio
+	// for about three times as long as it takes to fall from there.
+	fallLifetimeRatio, returnLifetimeRatio = 6, 3
+	maxSwingLifetime                       = 2 * time.Minute
+	// Round trips that differ by maxSwingChange of the peak, in the mean of changeMemory, are jitter. One counts with at
+	// most maxCountedChange.
+	maxSwingChange, maxCountedChange, changeMemory = 0.1, 0.4, 16
+	// A peak that no longer counts and returns after maxReturnTime is another fault.
+	maxReturnTime = 40 * time.Second
 	// A constant delay that stands for jitter covers coveredDeviations standard deviations of a crossing.
 	coveredDeviations = 1.5
 	// An advert lists the paths to maxListedPaths towers, and has one entry for all others.

@@ -27,7 +27,9 @@ func (c *Conditions) GetUsualCrossing(station *fleet.Station) Crossing {
 	if index := c.Placement.GetClass(station); index < len(c.Classes) {
 		class = c.Classes[index]
 	}
-	return NewCrossing(station.Link, class)
+	crossing := NewCrossing(station.Link, class)
+	crossing.IsWired = station.RelayOnly
+	return crossing
 }
 
 // GetCrossing returns the link and disk of a station as they are now.
@@ -84,6 +86,12 @@ func (c *Conditions) GetAnomaly(station fleet.StationID) (sum wire.Anomaly) {
 func (c *Conditions) MayBeQueueing(station fleet.StationID) bool {
 	cell := c.Placement.FindAreaCell(station)
 	return c.IsQueueing && (cell == nil || !slices.Contains(c.Anomalies, wire.Anomaly{Station: cell.Relay.ID, IsQuiet: true}))
+}
+
+// IsHostBusy reports whether the stations of the cell of station wait for processors.
+func (c *Conditions) IsHostBusy(station fleet.StationID) bool {
+	cell := c.Placement.FindAreaCell(station)
+	return cell != nil && slices.ContainsFunc(c.Anomalies, func(a wire.Anomaly) bool { return a.IsCellWide && a.Station == cell.Relay.ID && a.Sync > 0 })
 }
 
 // HaveSameTower reports whether two stations share a tower or, if the fleet file names none, a cell.

@@ -39,11 +39,11 @@ func (e *Engine) admit(now clock.Now, request *decision.Request, createdAt clock
 	}
 	roundTime := decision.TruncateTime(now.Wall).Sub(decision.TruncateTime(createdAt.Wall))
 	parameters.VoteTime += roundTime
-	plan, err = e.network.Plan(parameters.buildPlanRequest(request))
+	plan, err = e.network.Plan(now, parameters.buildPlanRequest(request))
 	if err != nil && roundTime > 0 && request.Deadline != 0 {
 		// A deadline that fits a first attempt must fit its retry, so it counts from the end of the round.
 		parameters.Deadline = min(parameters.Deadline+roundTime, decision.MaxDeadline)
-		plan, err = e.network.Plan(parameters.buildPlanRequest(request))
+		plan, err = e.network.Plan(now, parameters.buildPlanRequest(request))
 	}
 	plan.Start.PlannedAt, plan.Pace.OfferTime = roundTime, min(plan.Pace.OfferTime+roundTime, wire.MaxOfferTime)
 	return plan, err
@@ -146,21 +146,21 @@ func (e *Engine) Plan(now clock.Now, request decision.Request) (decision.PlanTab
 		return decision.PlanTable{}, err
 	}
 	planRequest := requested.buildPlanRequest(&request)
-	chosen, err := e.network.Plan(planRequest)
+	chosen, err := e.network.Plan(now, planRequest)
 	if refusal, ok := errors.AsType[*decision.Error](err); ok && refusal.Code == decision.CodeInfeasible {
-		refusal.Alternatives = e.listAlternatives(planRequest)
+		refusal.Alternatives = e.listAlternatives(now, planRequest)
 	}
 	if err != nil {
 		return decision.PlanTable{}, err
 	}
-	return decision.PlanTable{Chosen: chosen.Summarize(), Alternatives: e.listAlternatives(planRequest)}, nil
+	return decision.PlanTable{Chosen: chosen.Summarize(), Alternatives: e.listAlternatives(now, planRequest)}, nil
 }
 
 // listAlternatives returns the shortest plan for each of a series of risks, in order of deadline.
-func (e *Engine) listAlternatives(request planner.Request) (plans []decision.Plan) {
+func (e *Engine) listAlternatives(now clock.Now, request planner.Request) (plans []decision.Plan) {
 	request.Deadline = 0
 	for _, request.Rounds = range [...]int{10, 20, 50, 100, 200, 500, 1000, 2000, 5000, protocol.MaxRounds} {
-		if plan, err := e.network.Plan(request); err == nil && request.Rounds >= request.MinRounds {
+		if plan, err := e.network.Plan(now, request); err == nil && request.Rounds >= request.MinRounds {
 			plans = append(plans, plan.Summarize())
 		}
 	}
