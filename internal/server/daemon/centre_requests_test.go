@@ -30,6 +30,7 @@ func TestCentresAndStationsAcceptTheSameRequests(t *testing.T) {
 	pending := makeCentreRequest(time.Hour)
 	pending.VoteTime = client.Duration(10 * time.Minute)
 	pendingID := centres[0].openAtCentre(t, pending).ID
+	unknownID := decision.NewID(time.Now().Add(time.Hour), 1, [decision.IDRandomBytes]byte{}).String()
 	formatTime := func(offset time.Duration) string { return time.Now().Add(offset).Format(time.RFC3339Nano) }
 	for _, test := range []struct {
 		field    string
@@ -62,7 +63,7 @@ func TestCentresAndStationsAcceptTheSameRequests(t *testing.T) {
 		{"idempotency_key", []any{strings.Repeat("é", 65)}, "invalid idempotency_key"},
 		{"idempotency_key", []any{strings.Repeat("é", 64)}, "accepted"},
 		{"members", []any{[]string{"s0"}, []string{"s0", "s0"}, []string{"s0", "s3"}, []string{"s0", "unknown"}}, "invalid members"},
-		{"retry_of", []any{"x", decision.NewID(time.Now().Add(time.Hour), 1, [decision.IDRandomBytes]byte{}).String()}, "invalid retry_of"},
+		{"retry_of", []any{"x", unknownID}, "invalid retry_of"},
 		{"retry_of", []any{pendingID}, "conflict retry_of"},
 	} {
 		for _, value := range test.values {
@@ -84,6 +85,9 @@ func TestCentresAndStationsAcceptTheSameRequests(t *testing.T) {
 			atStation := describeAnswers(members[0])
 			if !strings.HasPrefix(atStation[0], test.expected) {
 				t.Errorf("%s: the station answers %q, expected %q", body, atStation[0], test.expected)
+			}
+			if fields["retry_of"] == unknownID {
+				atStation[0] = "not_found retry_of" // A centre cannot confirm a refusal without the action.
 			}
 			require.Equal(t, atStation, describeAnswers(centres[0]), fmt.Sprintf("answers of the centre to %s", body))
 		}
