@@ -30,6 +30,8 @@ The replacement is one state for each action that only grows, one predicate and 
   refused as `busy` on an idle fleet. Both now start at `Start.PlannedAt`.
 - **Spreading every conflicting result in an urgent round.** With 300 failed orders on narrow links, 36 to 47 of 60 new decisions were admitted where the test needs 50, and up to 8 of them were NO-GO.
   Evidence now gets a round only if another attempt is active. Otherwise recovery spreads it at its own pace.
+- **Counting a removed station as a member with an empty disk.** It let the rest of a group go on, but the removed station may have been the quorum of a retry that switched.
+  It now counts as silent.
 - **One retry interval for all rounds.** A read and a cancellation in a group of 40 on 64 kbit/s links timed out. The read passed once a caller's round had the urgent priority and a further reason for an
   attempt's end asked nobody again. The cancellation passed once a reply omitted an equal state and the interval grew with the round's bytes. The changes of each pair were not measured apart.
 

@@ -178,7 +178,7 @@ func (t *Table) advanceRound(now clock.Now, round *Round, loss decision.DiskLoss
 	if isPoll {
 		round.pollAt = now.Mono + pollInterval
 	}
-	t.sendRequests(now, round, t.selectPeers(now, round, isPoll))
+	t.sendRequests(now, round, t.selectPeers(round, isPoll))
 	switch {
 	case round.endAt == clock.Never:
 		t.timers.Set(&round.timer, round.pollAt)
@@ -189,7 +189,7 @@ func (t *Table) advanceRound(now clock.Now, round *Round, loss decision.DiskLoss
 	}
 }
 
-func (t *Table) selectPeers(now clock.Now, round *Round, isPoll bool) (peers []fleet.StationID) {
+func (t *Table) selectPeers(round *Round, isPoll bool) (peers []fleet.StationID) {
 	// A further reason for an attempt's end is no cause to ask every node again.
 	material := round.State
 	material.Attempts = slices.Clone(material.Attempts)
@@ -199,10 +199,8 @@ func (t *Table) selectPeers(now clock.Now, round *Round, isPoll bool) (peers []f
 	for _, id := range round.ListTargets(isPoll) {
 		peer := round.peers[id]
 		switch {
-		case t.fleet.IsRetired(id):
-			// It takes part in no further attempt, so it counts like a member with an empty disk.
-			round.addReply(id, action.Reply{State: round.State, LostBefore: now.Wall.Add(decision.MaxDeadline)})
 		case id == t.self || t.fleet.FindByID(id) == nil:
+			// A removed station stays silent, since it may have been the only holder of a retry.
 		case peer == nil || peer.call == 0 && (isPoll || peer.sent == nil || !peer.sent.Covers(material)):
 			peers = append(peers, id)
 		}

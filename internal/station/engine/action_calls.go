@@ -143,7 +143,6 @@ func (c *cancelCall) addCancellation(now clock.Now) (step, error) {
 
 func (c *cancelCall) judge(now clock.Now) (next step, err error) {
 	c.Cancellation, err = c.round.JudgeCancellation(c.cancellation.ID, c.round.GetElapsed(now))
-	c.Cancellation.ConfirmedBy = slices.DeleteFunc(c.Cancellation.ConfirmedBy, c.engine.fleet.IsRetired)
 	return c.markSubject, err
 }
 
