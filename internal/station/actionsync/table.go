@@ -215,7 +215,7 @@ func (t *Table) DeferReview(a *Action) {
 	}
 }
 
-// ResumeReviews follows the end or the timeout of a read.
+// ResumeReviews follows a sync, and the end or the timeout of a read.
 func (t *Table) ResumeReviews() {
 	for _, a := range t.deferred {
 		a.isDeferred = false
@@ -258,6 +258,7 @@ func (t *Table) CompleteSync(batch *decision.Batch, err error) {
 		}
 	}
 	t.writing = nil
+	t.ResumeReviews()
 }
 
 // Advance answers the requests and continues the rounds of the actions that have changed. hasProgress means that

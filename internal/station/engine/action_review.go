@@ -67,7 +67,10 @@ func (e *Engine) reviewAction(now clock.Now, a *actionsync.Action) (pending erro
 	}
 	for _, attempt := range a.State().Attempts {
 		if m := e.live[attempt.ID]; m != nil {
-			m.advance(now)
+			// A reply that omits this member's unsaved NO would say that it can no longer vote.
+			if m.advance(now); attempt.Status == action.StatusOpen && m.isAllNoGo() && (m.isQueued || m.isWriting) {
+				pending = decision.ErrPending
+			}
 		} else if a.CheckLoaded() == nil && attempt.HasMember(e.self.ID) && errors.Is(e.reviewStoredAttempt(now, a, &attempt), decision.ErrPending) {
 			pending = decision.ErrPending
 		}
