@@ -208,7 +208,10 @@ func (c *controller) sendCommand(window context.Context, device *deviceOperation
 		}
 	} else {
 		device.logger.Warn("no command executed", "error", err)
-		c.recordCommandResult(device, false)
+		// Some devices refuse a command only while they are in its position, which the read-back shows.
+		if !c.switchgear.failures.hasWorked(device.ListCommandScopes(device.target)) {
+			c.recordCommandResult(device, false)
+		}
 	}
 }
 
@@ -255,7 +258,7 @@ func (c *controller) endPulse(ctx context.Context, device *deviceOperation, rele
 
 func (c *controller) endCommand(ctx context.Context, device *deviceOperation, priority equipment.Priority, position string) error {
 	mayBeOvertaking := device.isPulsing() && time.Now().Before(device.mayArriveUntil)
-	priority.DueAt, priority.FailsIfPreempted = time.Now(), true
+	priority.DueAt, priority.FailsIfPreempted, priority.IsAfterCommit = time.Now(), true, true
 	// An operation that a restart has interrupted repeats this write, and must not shorten the pulse of a later one.
 	shouldDefer := priority.ShouldDefer
 	priority.ShouldDefer = func(address string, requestTimeout time.Duration) bool {

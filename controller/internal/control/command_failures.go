@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"slices"
 	"sync"
 
 	"github.com/pelham-grid/gonogo/controller/internal/equipment"
@@ -15,12 +16,12 @@ const maxCommandFailures = 2
 
 // commandFailure is what the last attempts have shown of the commands in one of equipment.Command.Scopes.
 type commandFailure struct {
-	// Count is maxCommandFailures at once after a refusal.
+	// Count is maxCommandFailures at once after a refusal, and 0 if the last attempt of a single command has worked.
 	Count int    `json:"count"`
-	Cause string `json:"cause"`
+	Cause string `json:"cause,omitempty"`
 }
 
-// commandFailures holds them by scope. The zero value is empty. It is safe for concurrent use.
+// commandFailures holds them by scope. It is safe for concurrent use.
 type commandFailures struct {
 	mutex   sync.Mutex
 	byScope map[string]commandFailure
@@ -35,7 +36,25 @@ func (f *commandFailures) exportAll() map[string]commandFailure {
 func (f *commandFailures) replaceAll(byScope map[string]commandFailure) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	f.byScope = maps.Clone(byScope)
+	f.byScope = map[string]commandFailure{}
+	maps.Copy(f.byScope, byScope)
+}
+
+// clearFailures keeps the record of the commands that have worked.
+func (f *commandFailures) clearFailures() {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	maps.DeleteFunc(f.byScope, func(_ string, failure commandFailure) bool { return failure.Count > 0 })
+}
+
+// hasWorked reports whether the device has accepted or obeyed the last attempt of the command with scopes that showed either.
+func (f *commandFailures) hasWorked(scopes []string) bool {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	return slices.ContainsFunc(scopes, func(scope string) bool {
+		failure, isFound := f.byScope[scope]
+		return isFound && failure.Count == 0
+	})
 }
 
 // recordFailure takes the scopes of a command that was sent and has not moved its device, and the error of the driver, which may be nil.
@@ -45,9 +64,6 @@ func (f *commandFailures) recordFailure(scopes []string, commandErr error) {
 	}
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	if f.byScope == nil {
-		f.byScope = map[string]commandFailure{}
-	}
 	if refusal, isRefused := errors.AsType[*equipment.RefusalError](commandErr); isRefused {
 		f.byScope[refusal.Scope] = commandFailure{maxCommandFailures, "was refused: " + commandErr.Error()}
 	} else {
@@ -61,6 +77,9 @@ func (f *commandFailures) recordSuccess(scopes []string) {
 	defer f.mutex.Unlock()
 	for _, scope := range scopes {
 		delete(f.byScope, scope)
+	}
+	if len(scopes) > 0 {
+		f.byScope[scopes[0]] = commandFailure{}
 	}
 }
 

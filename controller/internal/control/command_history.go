@@ -44,7 +44,7 @@ func (s *switchgear) importWriteTimes(times timing.WriteTimes) {
 func (c *controller) resetHistoryOnRequest() {
 	for name, reset := range map[string]func(){
 		resetWriteTimesName: func() { c.switchgear.importWriteTimes(nil) },
-		resetCommandsName:   func() { c.switchgear.failures.replaceAll(nil) },
+		resetCommandsName:   c.switchgear.failures.clearFailures,
 	} {
 		path := filepath.Join(filepath.Dir(c.file.path), name)
 		if _, err := os.Lstat(path); err != nil {

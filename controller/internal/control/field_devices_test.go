@@ -166,3 +166,19 @@ func TestCommandKeepsTheGapThatItsDeviceNeeds(t *testing.T) {
 	s.reloadSwitchgear(shortenTimeout)
 	require.Greater(t, s.switchgear.devices["Q1"].EstimateLoad("open").ResponseTime, minGap, "the gap after a restart")
 }
+
+func TestRefusalInPositionKeepsACommandThatHasWorkedUsable(t *testing.T) {
+	s := startSubstation(t, "50ms")
+	s.server.setInterceptor(func(state *serverState, request serverRequest) byte {
+		unit := state.units[request.unit]
+		return map[bool]byte{true: modbus.ExceptionCodeIllegalFunction}[request.isCommand() && (unit.position == request.address || unit.isStuck)]
+	})
+	s.completeAction("close 1")
+	s.reloadSwitchgear(func(*config.Modbus) {})
+	s.completeAction("close 1")
+	s.completeAction("open 1")
+
+	s.server.updateState(func(state *serverState) { state.units[1].isStuck = true })
+	s.failAction("close 1")
+	s.requireVeto("close 1", resetCommandsName)
+}

@@ -15,6 +15,9 @@ import (
 // minRecordWait is the least time after an execute for which its commands wait for an unsaved record. The window has that much to spare.
 const minRecordWait = commandMargin
 
+// adoptionPollInterval is short, since the first votes wait for the first review, and that for adoptUnrecordedOperations.
+const adoptionPollInterval = 2 * time.Millisecond
+
 // saveOperationRecord returns nil once the record is on disk, or an error after the time that the plan has for it, plus minRecordWait.
 func (c *controller) saveOperationRecord(window context.Context) error {
 	ctx, cancel := context.WithTimeout(window, minRecordWait+2*c.file.writeTimes.GetConfirmedLatest(0))

@@ -63,3 +63,20 @@ func TestNextProcessRepeatsNoCommandThatMayLackItsRecord(t *testing.T) {
 		})
 	}
 }
+
+func TestNextProcessEndsAnUnrecordedPulseBeforeItReleasesTheInterlock(t *testing.T) {
+	s := startSubstation(t, "50ms")
+	s.server.updateState(func(state *serverState) { state.units[1].coils[addressClosed] = true })
+	s.updateDecision("close 1", func(d *client.Decision) {
+		d.Outcome, d.Execution, d.Confirmation = client.OutcomeGo, client.ExecutionExecuted, client.ConfirmationUnconfirmed
+		d.ExecuteAt = scriptedTime.Add(-time.Hour)
+	})
+	require.NoError(t, os.WriteFile(s.file.path, []byte(`{"interlocks": {"Q1": "close 1", "Q11": "close 1"}}`), 0o600))
+	require.NoError(t, os.WriteFile(s.releasePath, nil, 0o600))
+	// The adoption reads the station's clock a second time, and the first review only once.
+	s.laterClockDelay.Store(int64(200 * time.Millisecond))
+	settings := writeSubstationConfig(t, s.directory, s.server.address, "50ms")
+	s.tasks.Go(func() error { return Run(s.ctx, s.station, settings, s.logger) })
+	s.waitUntil("the pulse has ended", func() bool { return !s.server.getUnit(1).coils[addressClosed] })
+	require.Zero(t, s.server.getUnit(1).commandCount)
+}

@@ -143,7 +143,7 @@ func (c *controller) readDevice(ctx context.Context, device *deviceOperation, is
 		return deviceReading{mismatch: device.violation, isOverdue: true}
 	}
 	now := time.Now()
-	priority := equipment.Priority{DueAt: now, FailsIfPreempted: true}
+	priority := equipment.Priority{DueAt: now, FailsIfPreempted: true, IsAfterCommit: true}
 	// Any reading may decide the result, which must not wait behind the checks of a busy connection until confirm_timeout.
 	if !device.wasRead || !device.EstimateLoad("").IsSilent {
 		// A check before commit_at has less time left.

@@ -43,6 +43,8 @@ type substation struct {
 	uptime        atomic.Int64
 	isStationDown atomic.Bool
 	responseDelay atomic.Int64
+	// laterClockDelay is the time.Duration by which each reading of the clock after the first two is delayed.
+	laterClockDelay, clockReadCount atomic.Int64
 
 	mutex     sync.Mutex
 	decisions map[string]client.Decision
@@ -107,6 +109,9 @@ func (s *substation) replaceDriver(name string, driver equipment.Driver) {
 
 func (s *substation) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	time.Sleep(time.Duration(s.responseDelay.Load()))
+	if r.URL.Path == "/v1/clock" && s.clockReadCount.Add(1) > 2 {
+		time.Sleep(time.Duration(s.laterClockDelay.Load()))
+	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	id, operationName, _ := strings.Cut(strings.TrimPrefix(r.URL.Path, "/v1/decisions/"), "/")

@@ -108,6 +108,12 @@ func (c *controller) reviewHolders(ctx context.Context, releaseRequestedAt time.
 	c.stationClock.Store(&clockSample{stationClock.Time, time.Now()})
 	c.lastClockReading.Store(&stationClock)
 	c.roundTripTimes.AddSample(time.Since(requestedAt))
+	// A holder that is released first would keep the output that an unrecorded command has set.
+	for c.needsAdoption.Load() {
+		if sleep(callCtx, adoptionPollInterval) != nil {
+			return false
+		}
+	}
 	var releasedBefore time.Time
 	if !releaseRequestedAt.IsZero() {
 		releasedBefore = stationClock.Time.Add(releaseRequestedAt.Sub(requestedAt))
@@ -168,7 +174,7 @@ func (c *controller) reviewHolder(ctx context.Context, holder client.Decision, s
 		c.tasks.Go(func() error { return c.interlocks.Update(holder) })
 	case holder.Outcome == client.OutcomePending && holder.Vote == client.VoteYes || holder.Execution == client.ExecutionScheduled:
 		c.startRecheck(ctx, holder, holder.CommitAt.Sub(stationTime))
-	case holder.Outcome == client.OutcomeGo && holder.Result == "" && !wasOperating && !c.needsAdoption.Load() && hasWindowClosed(holder, stationTime):
+	case holder.Outcome == client.OutcomeGo && holder.Result == "" && !wasOperating && hasWindowClosed(holder, stationTime):
 		c.startOperation(ctx, client.Event{Decision: holder}, func(*state) {})
 	}
 }
@@ -244,18 +250,19 @@ func (c *controller) cancelIfUnsafe(ctx context.Context, holder client.Decision,
 	if cause == nil {
 		cause = cmp.Or(action.Members.CheckGroup(holder.Members), c.checkInterlock(holder.ID, action))
 	}
-	if timeToCommit <= 0 || holder.Outcome != client.OutcomePending {
+	isAfterCommit := timeToCommit <= 0 || holder.Outcome != client.OutcomePending
+	if isAfterCommit {
 		// The check that found a device silent has tried to cancel.
 		c.waitForOtherWindows(ctx, listEquipment(action), maxReadBackDeferral)
 	}
-	priority := equipment.Priority{DueAt: time.Now().Add(min(timeToCommit.Abs()/checkDeferralDivisor, maxCheckDeferral))}
+	priority := equipment.Priority{DueAt: time.Now().Add(min(timeToCommit.Abs()/checkDeferralDivisor, maxCheckDeferral)), IsAfterCommit: isAfterCommit}
 	if holder.Outcome != client.OutcomePending {
 		// No cancellation depends on this check, so it yields to those that do and to read-backs.
 		priority.DueAt, priority.FailsIfPreempted = time.Now().Add(maxCheckDeferral), true
 		priority = c.deferUntilSlack(priority)
 	}
 	checkCtx, recordCheck := ctx, func(stallTimes) {}
-	if timeToCommit > 0 && holder.Outcome == client.OutcomePending {
+	if !isAfterCommit {
 		var stopWatching func()
 		checkCtx, recordCheck, stopWatching = c.watchForStalledCheck(ctx, action, commitAt)
 		defer stopWatching()
@@ -271,7 +278,7 @@ func (c *controller) cancelIfUnsafe(ctx context.Context, holder client.Decision,
 			c.checkTimes.recordCheck(holder.ID, readAt)
 		}
 	}
-	if timeToCommit <= 0 || holder.Outcome != client.OutcomePending {
+	if isAfterCommit {
 		c.schedule.commitOperation(c.switchgear.planOperation(holder, action))
 		c.schedule.retainHolders(c.interlocks.ListHolders)
 	} else if cause == nil && (time.Until(commitAt) < replanLead || !c.schedule.refreshOperation(c.switchgear.planOperation(holder, action))) {

@@ -38,6 +38,7 @@ type switchgear struct {
 
 func newSwitchgear(c *config.Config) *switchgear {
 	s := &switchgear{devices: map[string]equipment.Device{}, actions: c.Actions, lockoutPath: filepath.Join(c.Directory, "lockout")}
+	s.failures.byScope = map[string]commandFailure{}
 	modbus.AddDevices(s.devices, new(equipment.Builder), c)
 	for name, entry := range c.Equipment {
 		if entry.Simulated != nil {

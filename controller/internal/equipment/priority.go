@@ -33,6 +33,8 @@ type Priority struct {
 	PromotionSlack time.Duration
 	// OnSend, if set, is called just before each request is sent.
 	OnSend func()
+	// IsAfterCommit lets a request of UrgencyBackground use the server's last IP address if its name does not resolve.
+	IsAfterCommit bool
 	// FailsIfPreempted leaves it to the caller when to repeat a request that has yielded to a more urgent one.
 	FailsIfPreempted bool
 	// ShouldDefer, if set, is called once a repeatable request has the connection. If it returns true, the request waits and queues again.

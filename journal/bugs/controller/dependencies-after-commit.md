@@ -30,6 +30,19 @@ just after an unrecorded command sent no second one after its restart, and ended
 
 `TestNoCommandPrecedesItsRecord` demanded the old behaviour. `TestDiskThatFailsAfterTheVoteCostsNoCommand` and `TestNextProcessRepeatsNoCommandThatMayLackItsRecord` replace it.
 
+## Faults of these fixes
+
+An independent model's test found them, on real processes. 4e98aa9 has none of them.
+
+| Fault | Fix |
+|---|---|
+| Votes used the last IP address too, for good if the name server takes over 100 ms or has dropped the name. After the gateway had moved, the controller closed the breaker of the server at the old address, with `completed` | Only requests after `commit_at` fall back |
+| After a crash in an unrecorded pulse, a `release` file freed the interlock before the next process had adopted the operation. The close coil stayed set, with no alarm left | The first review waits for the adoption |
+| With the station down too, that coil stays set until the station answers | None. Only the station knows of the command, and a write of 0 to every reserved device at each start would also reach locked-out ones |
+| A controller that is paused at `execute` and killed 0.4 s later leaves its standby no command, with `failed` | None: it is the cost above. A marker in shared memory could tell the two cases apart, but not across containers |
+
+Killing the station with the controller after an unrecorded command, also with both on the full disk, repeated no command.
+
 ## What remains
 
 | Dependency | Why it stays |
@@ -39,4 +52,5 @@ just after an unrecorded command sent no second one after its restart, and ended
 | The controller's directory | Without it a second controller could be active |
 | The API's name and `ca_file` | They are needed only for a new connection, so after a second fault |
 
-**Tests.** Those two, `TestExecuteArrivesInTimeAfterTheConnectionsAreLost` and `TestRequestsOutlastTheServersName`. The unacknowledged segment needs a packet filter, and has only the run above.
+**Tests.** Those two, `TestExecuteArrivesInTimeAfterTheConnectionsAreLost`, `TestOnlyRequestsAfterCommitAtOutlastTheServersName`, `TestNextProcessEndsAnUnrecordedPulseBeforeItReleasesTheInterlock`,
+and `TestReadIsRepeatedOnANewConnectionIfItsSegmentIsNotAcknowledged`, whose socket filter needs no privilege.

@@ -42,6 +42,27 @@ The third row was a wrong guess, that the waits only added load. The log showed 
 
 **Not covered.** A response over 5 s after the unit's last request, one to a request of an earlier process, and a unit that answers out of order.
 
+### Exception 0B, and barriers
+
+An independent model's test found three faults in the design above.
+
+| Fault | Shown by |
+|---|---|
+| Exception 0B closed its request, although it says that the unit has not answered yet. The late response then counted for the next read | Real processes: a breaker closed onto a closed earthing switch of the same unit in 5 of 6 decisions, and in none after the fix |
+| Two silences are no proof. A unit whose times are uneven after one late response defeats them | Simulated: a wrong value in 40 of 2,000 runs. A constant slowdown gave none, and 24 attempts on real processes gave none |
+| The two waits cost four response times and 100 ms, also on a server that honours IDs | Real processes: one lost response cost a 250 ms device its command, which 4e98aa9 sent |
+
+Exception 0B now leaves its request open, and 06 and 0A close only their own. A read that could be mistaken follows a barrier: a read of another function or length that the unit has answered before.
+The rehearsal supplies one for most units, by reading the commands' points, so the objection to "a read of another function" in the table no longer holds. A barrier costs one response time.
+
+| Option for a unit with one shape of read | Verdict |
+|---|---|
+| Function 8, or a quantity of 0, as the barrier | Not tried. Both need a test of each device, and a fallback for those that do not answer |
+| Longer or more silences | Not tried. They cost more commands, and are still no proof |
+| **The silences as before** | Kept, as a known issue |
+
+**Tests.** `TestBarrierSeparatesAReadFromTheLateResponseToAnother`, `TestUnevenResponseTimesSwapNoValuesOfAUnitWithABarrier`, `TestKnownIssueUnevenResponseTimesSwapValuesOfAUnitWithOneShapeOfRead`.
+
 ## Echoes
 
 Any frame with a write's unit and function answers it. The read-back of the position judges a command. A reset with an inexact echo, or a refusal, is judged by a read of the output.

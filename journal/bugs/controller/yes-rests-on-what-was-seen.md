@@ -9,6 +9,9 @@
 A refusal is saved in `state.json` for the scope of its exception, and a command with no effect from its second failure in a row. One failure would make every lost request or repaired breaker need a visit to the station.
 A release does not clear the record, since an operator releases after every alarm. A timer was rejected because it repeats the partial switch. The new fields are optional, so the file has no new version.
 
+A device in position gets its command too, and some refuse that with exception 01 or 03. The first version then vetoed a command that works, and after 01 its reverse too: closing a closed tie blocked it from opening.
+Ignoring every refusal in position would let a wrong command pass its commissioning. So the state also records that a command has worked, and only then is such a refusal ignored (`TestRefusalInPositionKeepsACommandThatHasWorkedUsable`).
+
 ## The rehearsal
 
 A write needs a GO, so the controller tries the rest with reads: each command's point, and two requests with nothing between them. It does so at its start, and at a vote for a device that has not passed since its last timeout.

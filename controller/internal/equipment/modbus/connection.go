@@ -77,6 +77,8 @@ type request struct {
 	checkTurn func() error
 	// hasLostConnection means that an earlier attempt has found its connection closed.
 	hasLostConnection bool
+	// isBarrier means that only the arrival of the response matters.
+	isBarrier bool
 }
 
 // successor is a request with its result.
@@ -138,10 +140,11 @@ func (c *connection) canResolveName(ctx context.Context) bool {
 	return err == nil
 }
 
-// openSocket uses the last IP address inside a window, or if the name does not resolve, so that no operation depends on a name server.
-func (c *connection) openSocket(ctx context.Context, urgency equipment.Urgency) error {
+// openSocket uses the last IP address inside a window, and after commit_at if the name does not resolve, so that no operation depends
+// on a name server. A YES never rests on that address, which may belong to another server by now.
+func (c *connection) openSocket(ctx context.Context, priority equipment.Priority) error {
 	address := c.resolvedAddress
-	if urgency == equipment.UrgencyBackground && c.canResolveName(ctx) {
+	if priority.Urgency == equipment.UrgencyBackground && (!priority.IsAfterCommit || c.canResolveName(ctx)) {
 		address = c.times.Address
 	}
 	opened, err := c.dial(ctx, "tcp", address)
@@ -172,7 +175,7 @@ func (c *connection) sendRepeatable(ctx context.Context, request request) (frame
 			return response, err
 		case errors.Is(err, errDeferred):
 			time.Sleep(repeatInterval)
-		case errors.Is(err, errAmbiguousResponse): // Each repeat takes the place of an open request.
+		case errors.Is(err, errAmbiguousResponse): // The response has closed an open request.
 		case errors.Is(err, errPreempted):
 			if request.priority.FailsIfPreempted {
 				return frame{}, err
@@ -209,8 +212,13 @@ func (c *connection) sendRequest(ctx context.Context, request request) (frame, e
 	if c.idleTimer != nil && !c.idleTimer.Stop() {
 		c.closeSocket()
 	}
+	if barrier, isFound := queued.unit.openRequests.findBarrier(request.message); isFound {
+		request.message, request.isBarrier, request.recordTime = barrier, true, func(time.Duration) {}
+	}
 	response, err := c.sendInTurn(ctx, request, queued)
-	if next := request.successor; next != nil && (err == nil || isIllegalRequest(err)) {
+	if isAnswered, next := err == nil || isIllegalRequest(err), request.successor; isAnswered && request.isBarrier {
+		response, err = frame{}, errAmbiguousResponse
+	} else if isAnswered && next != nil {
 		_, next.err = c.sendInTurn(ctx, next.request, queued)
 		next.actualGap = c.startedAt.Sub(response.receivedAt)
 	}
@@ -247,7 +255,7 @@ func (c *connection) sendInTurn(ctx context.Context, request request, queued *qu
 	}
 	isReused := c.socket != nil
 	// Only a command's check must not rest on an older reading, and a wait in every read would starve a busy connection.
-	wait := responseWait{quietTime: silenceTime, acceptsRepeat: request.priority.Urgency != equipment.UrgencyCheck, onStart: func() { timeout.Stop() }}
+	wait := responseWait{quietTime: silenceTime, acceptsRepeat: request.isBarrier || request.priority.Urgency != equipment.UrgencyCheck, onStart: func() { timeout.Stop() }}
 	if !isCommand {
 		preemption := c.allowPreemption(ctx, cancel, queued, silenceTime, isReused)
 		defer preemption.Stop()
@@ -320,7 +328,7 @@ func (c *connection) sendInTurn(ctx context.Context, request request, queued *qu
 // exchangeMessages writes request and reads its response.
 func (c *connection) exchangeMessages(ctx context.Context, request request, wait responseWait) (frame, error) {
 	if c.socket == nil {
-		if err := c.openSocket(ctx, request.priority.Urgency); err != nil {
+		if err := c.openSocket(ctx, request.priority); err != nil {
 			return frame{}, err
 		}
 	}

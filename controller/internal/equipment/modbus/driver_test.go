@@ -1,7 +1,9 @@
 package modbus
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"io"
 	"net"
 	"syscall"
@@ -9,6 +11,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
 
 	"github.com/pelham-grid/gonogo/controller/internal/config"
 	"github.com/pelham-grid/gonogo/controller/internal/equipment"
@@ -94,15 +97,51 @@ func TestLoadIncludesTheTimeToConnect(t *testing.T) {
 	require.GreaterOrEqual(t, min(load.ReadTime, load.WriteTime), connectTime)
 }
 
-func TestRequestsOutlastTheServersName(t *testing.T) {
+func TestOnlyRequestsAfterCommitAtOutlastTheServersName(t *testing.T) {
 	device, listener := startListener(t)
 	go serveOneReadPerConnection(listener)
-	for _, urgency := range []equipment.Urgency{equipment.UrgencyBackground, equipment.UrgencyCheck, equipment.UrgencyBackground} {
-		_, err := device.ReadState(t.Context(), equipment.Priority{Urgency: urgency}, false)
+	for _, priority := range []equipment.Priority{{}, {Urgency: equipment.UrgencyCheck}, {IsAfterCommit: true}} {
+		_, err := device.ReadState(t.Context(), priority, false)
 		require.NoError(t, err)
 		// The resolver refuses this name with no query.
 		device.Driver.(*driver).connection.times.Address = "no such name:502"
 	}
+	_, err := device.ReadState(t.Context(), equipment.Priority{}, false)
+	require.ErrorContains(t, err, "no such name")
+}
+
+// dropIncomingSegments makes the kernel discard, and not acknowledge, what arrives for connection, as a firewall that has lost it does.
+func dropIncomingSegments(connection *net.TCPConn) (err error) {
+	raw, err := connection.SyscallConn()
+	if err != nil {
+		return err
+	}
+	dropAll := unix.SockFprog{Len: 1, Filter: &unix.SockFilter{Code: unix.BPF_RET | unix.BPF_K}}
+	return cmp.Or(raw.Control(func(descriptor uintptr) {
+		err = unix.SetsockoptSockFprog(int(descriptor), unix.SOL_SOCKET, unix.SO_ATTACH_FILTER, &dropAll)
+	}), err)
+}
+
+func TestReadIsRepeatedOnANewConnectionIfItsSegmentIsNotAcknowledged(t *testing.T) {
+	device, listener := startListener(t)
+	device.Driver.(*driver).settings.RequestTimeout = 10 * time.Second
+	filterErr := make(chan error, 1)
+	go func() {
+		connection, err := listener.AcceptTCP()
+		if err == nil {
+			defer connection.Close()
+			request := make([]byte, requestBytes)
+			_, _ = io.ReadFull(connection, request)
+			_, _ = connection.Write(append(request[:4], 0, 4, 3, 1, 1, 1))
+			err = dropIncomingSegments(connection)
+		}
+		filterErr <- err
+		serveOneReadPerConnection(listener)
+	}()
+	_, err := device.ReadState(t.Context(), equipment.Priority{}, false)
+	require.NoError(t, errors.Join(err, <-filterErr))
+	_, err = device.ReadState(t.Context(), equipment.Priority{Urgency: equipment.UrgencyCheck}, false)
+	require.NoError(t, err)
 }
 
 func TestUnitIsNotOverdueWithinTheTimeOfItsGatewaysOtherReads(t *testing.T) {

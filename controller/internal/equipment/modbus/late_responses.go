@@ -12,7 +12,8 @@ import (
 
 // A serial frame has no transaction ID, so a simple gateway gives a late response the ID of the latest request, on the latest connection.
 // A read's response has no address either. So a frame counts for a request only if no unanswered, different request can have caused it.
-// The one assumption is that a unit answers in order.
+// A unit is assumed to answer in order, so the response to a barrier, which is a read of another shape, closes all earlier requests.
+// For a unit that has no such read, silence stands in for it, which a unit with very uneven response times can defeat.
 
 const (
 	// maxResponseDelay is how long after the last unanswered request to a unit a response to any of them is expected.
@@ -43,6 +44,24 @@ type openRequests struct {
 	// as if they were lost. quietUntil, unless zero, is the end of such a time that has yet to be counted.
 	silenceCount int
 	quietUntil   time.Time
+	// answeredReads has the last read of each shape that the unit has answered.
+	answeredReads []message
+}
+
+// findBarrier returns a read whose response closes every open request that has the shape of next, if there are any.
+func (o *openRequests) findBarrier(next message) (barrier message, isFound bool) {
+	o.countSilence()
+	for index, open := range slices.Backward(o.messages) {
+		if open.hasSameShape(next) {
+			for _, read := range o.answeredReads {
+				if !slices.ContainsFunc(o.messages[:index+1], read.hasSameShape) {
+					return read, true
+				}
+			}
+			break
+		}
+	}
+	return message{}, false
 }
 
 // countSilence forgets the open requests, and reports that, once they have expired or shown minSilenceCount silences.
@@ -109,6 +128,14 @@ func (o *openRequests) readResponse(socket net.Conn, sent message, transaction u
 			ignored = received
 			continue
 		}
+		// A gateway sends these exceptions by itself, so they close no request that has reached the unit.
+		switch code := getException(received.getError()); {
+		case code == exceptionTargetSilent && slices.Contains(sources, ownIndex):
+			return received, socket.SetReadDeadline(time.Time{})
+		case (code == exceptionBusy || code == exceptionPathUnavailable) && sources[0] == ownIndex:
+			o.messages = o.messages[:ownIndex]
+			return received, socket.SetReadDeadline(time.Time{})
+		}
 		isRepeat := !slices.ContainsFunc(sources, func(index int) bool { return o.messages[index] != sent })
 		o.messages, o.silenceCount, o.quietUntil = o.messages[sources[0]+1:], 0, time.Time{}
 		if !slices.Contains(sources, ownIndex) {
@@ -116,6 +143,9 @@ func (o *openRequests) readResponse(socket net.Conn, sent message, transaction u
 			continue
 		}
 		if o.wasUnanswered = false; sources[0] == ownIndex {
+			if !sent.isWrite() {
+				o.answeredReads = append(slices.DeleteFunc(o.answeredReads, sent.hasSameShape), sent)
+			}
 			return received, socket.SetReadDeadline(time.Time{})
 		}
 		if candidate.function == 0 && received.receivedAt.Sub(sentAt) <= wait.quietTime {

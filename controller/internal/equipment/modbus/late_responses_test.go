@@ -4,14 +4,18 @@ import (
 	"bytes"
 	"encoding/binary"
 	"errors"
+	"io"
 	"math/rand/v2"
 	"net"
 	"os"
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/pelham-grid/gonogo/controller/internal/equipment"
 )
 
 // serialGateway is a unit that answers in order, behind a gateway that gives each response the ID of the latest request.
@@ -162,4 +166,86 @@ func TestCheckDoesNotWaitForARequestThatALaterOneHasOvertaken(t *testing.T) {
 		}
 		require.Equal(t, 2*usualTime, time.Since(startedAt))
 	})
+}
+
+// The gateway answers a read of register 0 with exception 0B, and passes the unit's response to it on to the next request.
+func TestBarrierSeparatesAReadFromTheLateResponseToAnother(t *testing.T) {
+	device, listener := startListener(t)
+	d, reads := device.Driver.(*driver), make(chan message, 16)
+	go func() {
+		connection, err := listener.Accept()
+		if err != nil {
+			return
+		}
+		defer connection.Close()
+		var latePDU []byte
+		for request := make([]byte, requestBytes); ; {
+			if _, err := io.ReadFull(connection, request); err != nil {
+				return
+			}
+			read := message{request[6], request[7], binary.BigEndian.Uint16(request[8:]), 1}
+			reads <- read
+			pdus := [][]byte{latePDU, {read.function, 2, 0, byte(read.address)}}
+			if latePDU = nil; read.address == 0 {
+				latePDU, pdus[1] = pdus[1], []byte{read.function | exceptionFlag, byte(exceptionTargetSilent)}
+			}
+			for _, pdu := range pdus {
+				if pdu != nil {
+					_, _ = connection.Write(slices.Concat(request[:5], []byte{byte(len(pdu) + 1), read.unit}, pdu))
+				}
+			}
+		}
+	}()
+	barrier, late, next := message{3, 3, 9, 1}, message{3, 4, 0, 1}, message{3, 4, 5, 1}
+	for _, read := range []message{barrier, barrier, late, next} {
+		request := d.newRequest(equipment.Priority{Urgency: equipment.UrgencyCheck}, read, &d.probeTimes)
+		request.recordTime, request.timeout = d.probeTimes.AddSample, time.Minute
+		if response, err := d.connection.sendRepeatable(t.Context(), request); read == late {
+			require.Equal(t, exceptionTargetSilent, getException(err))
+		} else {
+			require.NoError(t, err)
+			require.Equal(t, read.address, binary.BigEndian.Uint16(response.data[1:]))
+		}
+	}
+	require.Len(t, reads, 5)
+	require.Equal(t, []message{barrier, barrier, late, barrier, next}, []message{<-reads, <-reads, <-reads, <-reads, <-reads})
+}
+
+// countWrongValues returns in how many of seedCount runs a read has got the value of another. One response is late, and all later ones are uneven.
+func countWrongValues(t *testing.T, seedCount uint64, firstRead message) (runCount int) {
+	const usualTime, lateIndex, requestCount = 20 * time.Millisecond, 4, 30
+	for seed := range seedCount {
+		synctest.Test(t, func(*testing.T) {
+			var gateway serialGateway
+			var open openRequests
+			random := rand.New(rand.NewPCG(seed, 0))
+			for index, sent, err := 0, firstRead, error(nil); index < requestCount; index++ {
+				serviceTime := usualTime
+				if index >= lateIndex {
+					serviceTime += time.Duration(random.IntN(200)+map[bool]int{true: 500}[index == lateIndex]) * time.Millisecond
+				}
+				if index > 0 && !errors.Is(err, errAmbiguousResponse) {
+					sent = message{1, 4, uint16(random.IntN(2)), 1}
+				}
+				if barrier, isFound := open.findBarrier(sent); isFound {
+					_, _ = gateway.exchangeMessages(&open, barrier, serviceTime, true)
+					continue
+				}
+				var response frame
+				if response, err = gateway.exchangeMessages(&open, sent, serviceTime, false); err == nil && binary.BigEndian.Uint16(response.data[1:]) != sent.address {
+					runCount++
+					return
+				}
+			}
+		})
+	}
+	return runCount
+}
+
+func TestUnevenResponseTimesSwapNoValuesOfAUnitWithABarrier(t *testing.T) {
+	require.Zero(t, countWrongValues(t, 500, message{1, 3, 0, 1}))
+}
+
+func TestKnownIssueUnevenResponseTimesSwapValuesOfAUnitWithOneShapeOfRead(t *testing.T) {
+	require.NotZero(t, countWrongValues(t, 500, message{1, 4, 0, 1}), "the issue is fixed: merge this test with the previous one, and remove its row")
 }

@@ -136,11 +136,20 @@ func (m message) isExactResponse(f frame) bool {
 	case m.isWrite():
 		return bytes.Equal(f.data, m.encodeData())
 	}
-	byteCount := 2 * int(m.value)
+	return len(f.data) == 1+m.getByteCount() && int(f.data[0]) == m.getByteCount()
+}
+
+// getByteCount returns that of the response to a read.
+func (m message) getByteCount() int {
 	if m.function <= readFunctions[config.TableDiscreteInput] {
-		byteCount = (int(m.value) + 7) / 8
+		return (int(m.value) + 7) / 8
 	}
-	return len(f.data) == 1+byteCount && int(f.data[0]) == byteCount
+	return 2 * int(m.value)
+}
+
+// hasSameShape reports whether m and other are reads whose responses can differ only in their values.
+func (m message) hasSameShape(other message) bool {
+	return !m.isWrite() && m.function == other.function && m.getByteCount() == other.getByteCount()
 }
 
 // isEcho reports whether f accepts a write with the function of m. Some devices repeat another value than the one written, or none.
