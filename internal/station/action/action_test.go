@@ -173,6 +173,15 @@ func TestOfTwoOpenAttemptsExactlyOneYields(t *testing.T) {
 	}
 }
 
+func TestRepeatWithAnotherGroupGetsNoYesAfterAnAttempt(t *testing.T) {
+	ended, repeat := makeAttempt(1, 1, action.StatusNoGo, action.EndedOtherwise), makeAttempt(2, 1, action.StatusOpen, 0)
+	repeat.Members = []fleet.StationID{3, 4}
+	state := makeState(ended)
+	require.Equal(t, action.Obstacle{Cause: action.CauseClosed, Attempt: ended.ID}, state.FindObstacle(repeat))
+	state = makeState(makeAttempt(1, 1, action.StatusNoGo, action.EndedAsRefused))
+	require.Zero(t, state.FindObstacle(repeat), "a refusal leaves the key free for any group")
+}
+
 func TestFullSetOfCancellationsForbidsEveryAttempt(t *testing.T) {
 	state, retry := makeState(), makeAttempt(1, 2, action.StatusOpen, 0)
 	for index := range decision.MaxActionCancellations {
@@ -217,8 +226,10 @@ func TestOpening(t *testing.T) {
 	require.True(t, isFound, "a closed number leaves no key free")
 	retry.Endings |= action.EndedAsRefused
 	draft := makeAttempt(4, 2, action.StatusNoGo, action.EndedAsRefused)
-	draft.Rounds = 0
+	draft.ID, draft.Rounds = makeID(4, "draft"), 0
 	state.Merge(makeState(retry, draft))
+	_, isFound = state.FindRepeat("draft", 2)
+	require.False(t, isFound, "no station can show a retry that was never proposed")
 	require.Equal(t, retry.ID, state.FindOpeningObstacle(&decision.Lineage{Number: 2}).Attempt, "the only proposed attempt with the closed number")
 	state = addCancellation(state)
 	conflict := state.FindOpeningObstacle(&decision.Lineage{Number: 3}).NewConflict()

@@ -61,7 +61,7 @@ func (s *State) FindObstacle(candidate Attempt) Obstacle {
 	if unlisted := s.listUnlisted(candidate.Listed); len(unlisted) > 0 {
 		return Obstacle{Cause: CauseCancelled, Cancellations: unlisted}
 	}
-	if held, _ := s.FindAttempt(candidate.ID); candidate.Number <= s.Closed || held.Status.PermitsOthers() {
+	if held, _ := s.FindAttempt(candidate.ID); candidate.Number <= s.Closed || held.Status.PermitsOthers() || s.isFirstOfAnotherGroup(&candidate) {
 		return Obstacle{Cause: CauseClosed, Attempt: s.findLatest(candidate.ID)}
 	}
 	if id := findOther(func(other *Attempt) bool { return other.Status == StatusGo }); !id.IsZero() {
@@ -77,6 +77,15 @@ func (s *State) FindObstacle(candidate Attempt) Obstacle {
 		return Obstacle{Cause: CauseAwaited, Attempt: id}
 	}
 	return Obstacle{}
+}
+
+// isFirstOfAnotherGroup reports whether candidate repeats, with another group, the first request of an action that has had an attempt.
+// That attempt's initiator, which has closed its number, may be no member of candidate, and neither may the quorum that holds its retries.
+func (s *State) isFirstOfAnotherGroup(candidate *Attempt) bool {
+	return candidate.Number == 1 && slices.ContainsFunc(s.FirstGroups, func(group decision.FirstGroup) bool { return !slices.Equal(group.Members, candidate.Members) }) &&
+		slices.ContainsFunc(s.Attempts, func(other Attempt) bool {
+			return other.ID != candidate.ID && other.Status.PermitsOthers() && !other.Endings.IsWithdrawn()
+		})
 }
 
 // findLatest returns the attempt, other than excluded, that the next retry must name. It is a withdrawn one only if no other has the
@@ -145,11 +154,11 @@ func (o Obstacle) NewConflict() error {
 }
 
 // FindRepeat returns the attempt that a request with key and number repeats. The node returns that attempt if the terms
-// match, and otherwise a conflict. A withdrawn attempt counts only once its number is closed.
+// match, and otherwise a conflict. A withdrawn attempt counts only if it was proposed, and once its number is closed.
 func (s *State) FindRepeat(key string, number int) (repeated Attempt, isFound bool) {
 	found := s.findGreatest(func(attempt *Attempt) bool { return attempt.ID.HasDigestOf(key) && !attempt.Endings.IsWithdrawn() })
 	if found == nil && number <= s.Closed {
-		found = s.findGreatest(func(attempt *Attempt) bool { return attempt.ID.HasDigestOf(key) })
+		found = s.findGreatest(func(attempt *Attempt) bool { return attempt.ID.HasDigestOf(key) && attempt.Rounds > 0 })
 	}
 	if found == nil {
 		return Attempt{}, false
