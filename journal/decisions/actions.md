@@ -40,6 +40,7 @@ My wrong guesses, and what showed them:
 | A conflict names the latest attempt that was not withdrawn. If only a withdrawn one had the closed number, it named the attempt that the caller had just retried | The random test's liveness check |
 | Any member's reply shows that it could not end an open attempt. It had not heard of that attempt yet, and the cancellation was `too_late` | The random test with partitions |
 | A member may mark a retry that it has seen only in its round as `refused`. If that retry was proposed after all, a read left its number open, and another retry with that number switched | The random test, in 1 of 3,000 seeds with partitions. Such a veto now has its own ending |
+| Only the initiator need close a number, since every repeat includes it. A repeat with another group does not, and switched beside a retry | An independent model's test on real processes. A member that holds an ended attempt now refuses a first attempt of another group. The search has only one first group |
 
 The liveness check also found that every retry without a dead member was `busy`: the route's timeout counted from the ID's time, which precedes the round.
 
@@ -50,7 +51,7 @@ the same number of index entries. Other states are values beside the records, in
 
 Earlier records get their action ID when they are decoded, so the upgrade rewrites only retries and cancelled decisions. It rebuilds the index with the code of the repair.
 That took 9.2 s and 96 MB for a million records with keys, in one run on a loaded machine. A retry may have another action text, so the upgrade follows `retry_of`.
-A station that holds such a retry and no earlier attempt cannot, and files it under another ID. It then knows no first group, so its rounds are never complete, which is safe.
+A station that holds such a retry and no earlier attempt cannot, and files it under another ID. I first left that, because it knows no first group and so completes no round. But its reads then timed out for good, so it now asks the other members and the centres for the lineage.
 
 Writing each state twice would survive a damaged block. I chose to count such a block as a disk loss, as a block of records does, which needs no second read.
 

@@ -127,7 +127,7 @@ func (s *specSearch) addReply(peer fleet.StationID, isCentre bool, body []byte) 
 	case reader.Err() != nil || !s.id.IsZero() && s.id != reply.id:
 	case isCentre:
 		s.reportedSpec, s.reportedBy = &spec, peer
-	case s.spec == nil:
+	case s.spec == nil || !hasFirstGroup(s.spec) && hasFirstGroup(&spec):
 		s.spec, s.source = &spec, peer
 	}
 }
@@ -182,9 +182,13 @@ func (e *Engine) findRecord(now clock.Now, id decision.ID) (*decision.Record, er
 
 // findSpec returns the spec of id from the station's own record, or else from its initiator, peers or a centre. It returns nil if none has it.
 func (e *Engine) findSpec(now clock.Now, call *Call, id decision.ID, peers []fleet.StationID) (*decision.Spec, error) {
-	if record, err := e.findRecord(now, id); record != nil {
+	record, err := e.findRecord(now, id)
+	switch {
+	case record != nil && hasFirstGroup(&record.Spec):
 		return &record.Spec, nil
-	} else if err != nil && !e.self.IsCentre {
+	case record != nil:
+		peers = record.Spec.Members
+	case err != nil && !e.self.IsCentre:
 		return nil, err
 	}
 	if call.search == nil || call.search.id != id {
@@ -194,6 +198,9 @@ func (e *Engine) findSpec(now clock.Now, call *Call, id decision.ID, peers []fle
 			}
 		}
 		e.startSearch(now, call, id, peers)
+	}
+	if record != nil {
+		return call.search.completeLineage(now, record.Spec)
 	}
 	// A centre's spec lacks some of the times, so it serves only if no member has one.
 	if search := call.search; search.spec == nil && search.reportedSpec != nil && (search.hasEnded || now.Mono-search.startedAt >= action.OptionalReplyTimeout) {
@@ -212,6 +219,25 @@ func (e *Engine) findSpec(now clock.Now, call *Call, id decision.ID, peers []fle
 		return nil, decision.ErrPending
 	}
 	return nil, nil
+}
+
+func hasFirstGroup(spec *decision.Spec) bool {
+	return spec != nil && (spec.Lineage.IsZero() || len(spec.Lineage.FirstGroup.Members) > 0)
+}
+
+// completeLineage takes a retry of a disk format before 5 whose first attempt this station lacks. If its action text differs from
+// that attempt's, only a node that has both knows the action's ID.
+func (s *specSearch) completeLineage(now clock.Now, own decision.Spec) (*decision.Spec, error) {
+	for _, found := range []*decision.Spec{s.spec, s.reportedSpec} {
+		if hasFirstGroup(found) {
+			own.Lineage = found.Lineage
+			return &own, nil
+		}
+	}
+	if !s.hasEnded && now.Mono-s.startedAt < action.OptionalReplyTimeout {
+		return nil, decision.ErrPending
+	}
+	return &own, nil
 }
 
 // recoverRecord fetches the record of spec, if the call's search has found a decision that includes this station.
