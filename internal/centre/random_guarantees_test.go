@@ -167,13 +167,21 @@ func (r *actionRun) checkLiveness() (isRetried bool) {
 
 // resolveUncertainDecisions does what the alarm asks of an operator if every member has restarted, and none has executed.
 func (r *actionRun) resolveUncertainDecisions() {
+	const maxAlarmCount = 8
 	for _, station := range r.stations {
 		for _, id := range station.disk.selectIDs(func(record decision.Record) bool {
 			return record.Group == protocol.GroupUncertain && record.Resolution == nil
 		}) {
 			if _, isExecuted := r.executed[id]; !isExecuted {
 				resolution := decision.Resolution{Note: "checked on site", Failed: protocol.AllMembers(len(station.disk.records[id].Spec.Members))}
-				r.runCall(func(ctx context.Context) { _, _ = r.centres[0].Resolve(ctx, id, resolution, 0, nil, "operator") }) // The retry shows a failure.
+				r.runCall(func(ctx context.Context) {
+					// Each conflict names one more alarm that the operator must review.
+					var numbers []int
+					for isPending := true; isPending && len(numbers) < maxAlarmCount; numbers = append(numbers, len(numbers)+1) {
+						_, err := r.centres[0].Resolve(ctx, id, resolution, 0, numbers, "operator")
+						isPending = decision.GetErrorCode(err) == decision.CodeConflict
+					}
+				})
 				r.runFor(5 * time.Second)
 			}
 		}
@@ -204,7 +212,9 @@ func (r *actionRun) retryUntilSwitched(previous decision.ID, members []*virtualN
 		if station, isStation := node.(*virtualNode); isStation && !r.hasRecord(retry.RetryOf, func(record decision.Record) bool { return slices.Contains(record.Spec.Members, station.row.ID) }) {
 			node = r.centres[0] // A station retries only its own decisions.
 		}
-		retry.IdempotencyKey = fmt.Sprint("final-", len(errs))
+		if len(errs) == 0 || decision.GetErrorCode(errs[len(errs)-1]) != decision.CodeTimeout {
+			retry.IdempotencyKey = fmt.Sprint("final-", len(errs))
+		}
 		r.noteRetry(retry)
 		r.runCall(func(ctx context.Context) { _, err = r.sendRequest(ctx, node, retry) })
 		if err == nil {
@@ -214,7 +224,9 @@ func (r *actionRun) retryUntilSwitched(previous decision.ID, members []*virtualN
 		}
 		errs = append(errs, err)
 		conflict, _ := errors.AsType[*decision.Error](err)
-		if conflict != nil && conflict.RetryAfter > 0 {
+		if decision.GetErrorCode(err) == decision.CodeTimeout {
+			continue
+		} else if conflict != nil && conflict.RetryAfter > 0 {
 			r.runFor(conflict.RetryAfter)
 			continue
 		} else if conflict == nil || conflict.Code != decision.CodeConflict {
@@ -225,6 +237,12 @@ func (r *actionRun) retryUntilSwitched(previous decision.ID, members []*virtualN
 		}
 		if !conflict.Attempt.IsZero() {
 			retry.RetryOf = conflict.Attempt
+			// A retry needs a member of the attempt that it names.
+			for _, station := range r.stations {
+				if _, isStored := station.disk.records[retry.RetryOf]; isStored && station.engine != nil && !slices.Contains(retry.Members, station.row.Name) {
+					retry.Members = append(slices.Clone(retry.Members), station.row.Name)
+				}
+			}
 		}
 	}
 	r.t.Errorf("no retry opens at a %T after the faults: %v", node, errors.Join(errs...))
