@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -224,7 +225,9 @@ func (r *actionRun) retryUntilSwitched(previous decision.ID, members []*virtualN
 		}
 		errs = append(errs, err)
 		conflict, _ := errors.AsType[*decision.Error](err)
-		if decision.GetErrorCode(err) == decision.CodeTimeout {
+		if strings.Contains(err.Error(), fmt.Sprint("cancelled ", decision.MaxActionCancellations, " times")) {
+			return false
+		} else if decision.GetErrorCode(err) == decision.CodeTimeout {
 			continue
 		} else if conflict != nil && conflict.RetryAfter > 0 {
 			r.runFor(conflict.RetryAfter)

@@ -350,6 +350,15 @@ func TestReplacedDiskCountsOnlyInAnActionThatProvablyBeganLater(t *testing.T) {
 	}
 }
 
+func TestDuplicateOfAnUnknownAttemptNeedsEveryMember(t *testing.T) {
+	round := action.NewRound(makeState(makeAttempt(2, 1, action.StatusNoGo, action.EndedAsDuplicate)), nil, nil)
+	round.AddReply(1, action.Reply{})
+	round.AddReply(2, action.Reply{})
+	require.False(t, round.IsComplete(action.State{}))
+	round.AddReply(2, action.Reply{State: makeState(makeAttempt(1, 1, action.StatusNoGo, action.EndedOtherwise))})
+	require.True(t, round.IsComplete(action.State{}))
+}
+
 func TestQuorumOfUpgradedAndRepeatedGroups(t *testing.T) {
 	isComplete := func(groups []decision.FirstGroup, repliers ...fleet.StationID) bool {
 		round := action.NewRound(action.State{FirstGroups: groups}, nil, nil)

@@ -134,8 +134,16 @@ func (r *Round) IsComplete(required State) bool {
 	return len(r.State.FirstGroups) > 0 && !slices.ContainsFunc(r.State.FirstGroups, func(group decision.FirstGroup) bool {
 		doubledCount := 2 * countStations(group.Members, isCounted)
 		isQuorum := doubledCount > len(group.Members) || doubledCount == len(group.Members) && isCounted(group.Members[0])
-		return !holdsForAll(group.Members, hasSaved) && (group.NeedsAll || !isQuorum)
+		return !holdsForAll(group.Members, hasSaved) && (group.NeedsAll || !isQuorum || r.State.mayLackFirstGroup())
 	})
+}
+
+// mayLackFirstGroup reports whether a first attempt has yielded to one that the state may not have. That one can have another
+// group, which only the member that voted no knows.
+func (s *State) mayLackFirstGroup() bool {
+	return s.Closed == 0 &&
+		slices.ContainsFunc(s.Attempts, func(attempt Attempt) bool { return attempt.Number == 1 && attempt.Endings&EndedAsDuplicate != 0 }) &&
+		!slices.ContainsFunc(s.Attempts, func(attempt Attempt) bool { return attempt.Number == 1 && !attempt.Endings.IsWithdrawn() })
 }
 
 // hasOptionalReplies reports whether the round need wait no longer for nodes that it does not require. A centre knows only what
