@@ -60,6 +60,8 @@ const (
 	probeLifetime = 4 * time.Second
 	// initiationInterval is the time between handshakes with a silent peer that may have restarted.
 	initiationInterval = time.Second
+	// A link that uses SourceRouted tries SourceFleet with one frame, which may be lost, at intervals that double within these limits.
+	minSourceTrialInterval, maxSourceTrialInterval = time.Second, time.Minute
 
 	// A link of a burst sends minLinkBurstFrames probes on average, so that two are answered under loss, and at most
 	// maxLinkBurstFrames, which one acknowledgement covers. The answers are due burstTimeout after two round trips.

@@ -59,10 +59,12 @@ type endpoint struct {
 	*Transport
 	link *Link
 	// isCut drops every datagram that the endpoint sends.
-	isCut   bool
-	loss    lossProcess
-	advert  []byte
-	version uint32
+	isCut bool
+	// isSourceDropped does so for one Source.
+	isSourceDropped [2]bool
+	loss            lossProcess
+	advert          []byte
+	version         uint32
 	// excessDelays holds the seconds by which each undisturbed round trip exceeded its nominal time.
 	excessDelays []float64
 	lastSample   RoundTrip
@@ -161,7 +163,7 @@ func (p *pair) transmit(side int) (wakeAt time.Duration) {
 		if p.longestPayload > maxPayloadBytes {
 			p.Fatalf("a datagram has %d bytes, expected at most %d", p.longestPayload, maxPayloadBytes)
 		}
-		if e.loss.isLost(p.random, p.loss, p.now.Mono) || e.isCut {
+		if e.loss.isLost(p.random, p.loss, p.now.Mono) || e.isCut || e.isSourceDropped[datagram.Source] {
 			continue
 		}
 		at := p.now.Mono + e.self.Link.GetHopTime(e.self.Link, len(datagram.Payload)+HeaderBytes) + p.drawDuration(p.jitter)

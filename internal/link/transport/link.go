@@ -40,6 +40,7 @@ type Link struct {
 	role       Role
 	// address follows the peer's newest authenticated datagram, for peers behind NAT.
 	address netip.AddrPort
+	source  sourceSelector
 	flow    scheduler.Flow
 	// isRemoved means that the peer has left the fleet.
 	isRemoved bool

@@ -180,6 +180,7 @@ func (l *Link) receiveAck(now clock.Now, frame *wire.Frame, wireBytes int) {
 	}
 	l.ackedEnd = largest + 1
 	if isNew {
+		l.recordSourceAck(largest, arrived)
 		l.confirmAlive(now.Mono, largest)
 	}
 }

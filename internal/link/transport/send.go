@@ -22,6 +22,7 @@ func (l *Link) transmit(now clock.Now) {
 		// A long silence may mean that the peer restarted and lost the session.
 		isStale := l.isSuspected || l.needsHandshake || t.sessions.NeedsRekey(now.Mono, l.peer.ID)
 		l.minGap, l.needsHandshake = l.getShortestGap(), false
+		l.chooseSource(now.Mono)
 		if !isEstablished || isStale && now.Mono-l.initiatedAt > initiationInterval {
 			l.initiatedAt = now.Mono
 			l.sendDatagram(now.Mono, t.sessions.Initiate(now.Mono, l.peer.ID, t.arena))
@@ -104,7 +105,7 @@ func (l *Link) chooseAddress() netip.AddrPort {
 
 // sendDatagram sends what has just been appended to the arena.
 func (l *Link) sendDatagram(now time.Duration, arena []byte) (wireBytes int) {
-	datagram := Datagram{Peer: l.peer.ID, Address: l.chooseAddress(), IsPeerSilent: (l.isSuspected || !l.HasSession()) && l.GetSilence(now) > probeLifetime}
+	datagram := Datagram{Peer: l.peer.ID, Address: l.chooseAddress(), Source: l.source.current, IsPeerSilent: (l.isSuspected || !l.HasSession()) && l.GetSilence(now) > probeLifetime}
 	wireBytes = l.transport.queueDatagram(now, datagram, arena, l.role.IsInCell)
 	l.minGap = max(l.minGap, time.Duration(float64(wireBytes)/l.usableRate*float64(time.Second)))
 	return wireBytes

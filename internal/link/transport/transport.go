@@ -62,6 +62,7 @@ type Event struct {
 type Datagram struct {
 	Peer    fleet.StationID
 	Address netip.AddrPort
+	Source  Source
 	Payload []byte
 	// IsPeerSilent means that Peer is suspected or has not answered yet, so Address may be absent from the network.
 	IsPeerSilent bool
@@ -106,6 +107,8 @@ type Transport struct {
 	absent *Link
 	// homeRelay is the link to the relay of the station's cell, or nil.
 	homeRelay *Link
+	// lastSource is the source that a link last found to work.
+	lastSource Source
 
 	// silentSince is since when the station has waited for an acknowledgement and received nothing on any
 	// link. outageEndAt is when such a silence of more than outageTime last ended.
@@ -215,9 +218,10 @@ func (t *Transport) Receive(now clock.Now, from netip.AddrPort, datagram []byte)
 	case session.KindReply:
 		// Replies skip the schedule, so drop them when a flood of initiations fills the link.
 		if len(received.Reply) > 0 && t.scheduler.GetBacklog(now.Mono) < time.Second {
-			t.queueDatagram(now.Mono, Datagram{Peer: received.Peer, Address: from}, append(t.arena, received.Reply...), l.role.IsInCell)
+			t.queueDatagram(now.Mono, Datagram{Peer: received.Peer, Address: from, Source: l.getSource()}, append(t.arena, received.Reply...), l.role.IsInCell)
 		}
 	case session.KindResponse:
+		l.recordSourceResponse()
 		// The peer cannot use the session before it gets a frame.
 		l.confirmAlive(now.Mono, l.lastNeedsAck)
 		l.lastSentAt = distantPast
@@ -235,7 +239,7 @@ func (t *Transport) Transmit(now clock.Now) (datagrams []Datagram, wakeAt time.D
 	wakeAt = t.scheduler.Run(now)
 	probes, probeAt := t.sessions.TakeProbes(now.Mono)
 	for _, probe := range probes {
-		t.queueDatagram(now.Mono, Datagram{Peer: probe.Peer, Address: probe.Address}, append(t.arena, probe.Payload...), false)
+		t.queueDatagram(now.Mono, Datagram{Peer: probe.Peer, Address: probe.Address, Source: t.lastSource}, append(t.arena, probe.Payload...), false)
 	}
 	datagrams = t.datagrams
 	t.datagrams, t.arena = t.datagrams[:0], t.arena[:0]

@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/pelham-grid/gonogo/internal/base/udpbatch"
+	"github.com/pelham-grid/gonogo/internal/link/transport"
 	"github.com/pelham-grid/gonogo/internal/station/engine"
 )
 
@@ -93,9 +94,8 @@ func (s *udpSocket) getLocalAddress() netip.AddrPort {
 	return s.getBinding().connection.LocalAddr().(*net.UDPAddr).AddrPort()
 }
 
-// setSourceAddress makes a socket that is bound to all interfaces send from address whenever the host
-// has it. The kernel would choose the outgoing interface's first address, which a peer's firewall
-// may not admit. Binding address instead would fail behind NAT and while its interface is down.
+// setSourceAddress makes a socket that is bound to all interfaces use address for transport.SourceFleet whenever
+// the host has it. Binding address instead would fail behind NAT and while its interface is down.
 func (s *udpSocket) setSourceAddress(address netip.Addr) {
 	if !s.getLocalAddress().Addr().IsUnspecified() {
 		address = netip.Addr{}
@@ -140,12 +140,12 @@ func (s *udpSocket) getDatagram(index int) udpbatch.Datagram { return s.incoming
 // sendDatagrams drops and counts what the kernel refuses, as the network might. It is not safe for
 // concurrent use, nor after close.
 func (s *udpSocket) sendDatagrams(datagrams []engine.Datagram) {
-	source := *s.source.Load()
+	sources := [...]netip.Addr{transport.SourceFleet: *s.source.Load(), transport.SourceRouted: {}}
 	for index, datagram := range datagrams {
 		if datagram.IsPeerSilent && s.isSendBufferHalfFull() {
 			s.sendErrors.Add(1)
 		} else {
-			s.outgoing.AddDatagram(source, datagram.Address, datagram.Payload)
+			s.outgoing.AddDatagram(sources[datagram.Source], datagram.Address, datagram.Payload)
 		}
 		if s.outgoing.IsFull() || index == len(datagrams)-1 {
 			s.sendErrors.Add(uint64(s.outgoing.SendBatch(s.descriptor)))
