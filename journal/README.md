@@ -1,0 +1,86 @@
+# Journal
+
+Each file has a problem, the options tried with their numbers, and the choice. A replaced design links to its successor at the top.
+[Untraced leads](untraced-leads.md) lists what was seen and not explained.
+
+## Decisions
+
+- [Ablations: what each mechanism gains by itself](decisions/ablations.md)
+- [One state for each action](decisions/actions.md)
+- [Admission: a ledger at the relay, reserved along the route](decisions/admission.md)
+- [Making the 1/R bound checkable](decisions/adversaries.md)
+- [The API certificate and local commands](decisions/api-certificate.md)
+- [A backup hub for late decisions](decisions/backup-hub.md)
+- [Actions at a centre](decisions/centre-actions.md)
+- [Alarms at the centre: its own timer, and a history](decisions/centre-alarms.md)
+- [The centre's database](decisions/centre-database.md)
+- [Getting every decision to a control centre](decisions/centre-feed.md)
+- [Wrong clocks](decisions/clocks.md)
+- [Costs of single components](decisions/component-costs.md)
+- [Congestion control and recovery from outages](decisions/congestion.md)
+- [Checking promise 2 and execution](decisions/contract-check.md)
+- [When a controller counts as connected](decisions/controller-liveness.md)
+- [The controller](decisions/controller.md)
+- [The daemon's hot path](decisions/daemon.md)
+- [Links that are worse than planned](decisions/degraded-links.md)
+- [Moving levels: routes and streaming links](decisions/dissemination.md)
+- [Drain without abstentions](decisions/drain.md)
+- [What a protocol's driver has to do](decisions/equipment-driver.md)
+- [The event stream and the cost of the API](decisions/event-stream.md)
+- [Execution splits](decisions/execution.md)
+- [A wire format that later releases can extend](decisions/extensible-wire.md)
+- [Failover](decisions/failover.md)
+- [Judging each decision by its own faults](decisions/fault-scope.md)
+- [Measurements of 0.1.0](decisions/first-measurements.md)
+- [Flaky tests](decisions/flaky-tests.md)
+- [Recording and checking a run](decisions/history-check.md)
+- [Names, addresses and the service unit](decisions/hosts.md)
+- [Faults known from other software](decisions/known-faults.md)
+- [Speed for the decisions that are late](decisions/late-decisions.md)
+- [Level encoding](decisions/level-encoding.md)
+- [The safety of the level schedule](decisions/level-schedule-safety.md)
+- [How much slack the level schedule gets](decisions/level-schedule.md)
+- [Decisions and idempotency keys after a lost disk](decisions/lost-keys.md)
+- [Runs on many machines](decisions/many-machines.md)
+- [A station's resident memory](decisions/memory.md)
+- [The bytes of offers and invitations](decisions/offer-bytes.md)
+- [An action switches at most once](decisions/once.md)
+- [One planner, and estimates that recover](decisions/one-planner.md)
+- [Serving a delayed tower from outside](decisions/outside-relay.md)
+- [Verifying a pause once for each peer](decisions/pause-verification.md)
+- [Shared periods for decisions with time to spare](decisions/periods.md)
+- [Planning and admission](decisions/planner.md)
+- [Keeping predicted_go true under loss](decisions/prediction-feedback.md)
+- [Predicting the time of a level](decisions/prediction.md)
+- [An independent check of the promises](decisions/promise-check.md)
+- [The proxy and the runner](decisions/proxy.md)
+- [Traffic of reconciliation](decisions/reconciliation-traffic.md)
+- [Recovery and reconciliation](decisions/recovery.md)
+- [Resolving an incident](decisions/resolution.md)
+- [When relays report through a root](decisions/root.md)
+- [One scheduler for a station's bottleneck](decisions/scheduler.md)
+- [Exit codes, waiting and alerts](decisions/scripts-and-alerts.md)
+- [Sessions](decisions/sessions.md)
+- [The simulator's scheduler](decisions/simulator.md)
+- [Actions at a station](decisions/station-actions.md)
+- [Keeping history whole: retention, names, a full disk and migration](decisions/store-history.md)
+- [Telling a torn write from damage](decisions/store-log-damage.md)
+- [The store: a small log in front of pebble](decisions/store.md)
+- [Where the time goes at 20,000 stations](decisions/time-breakdown.md)
+- [Faults that a station cannot detect](decisions/undetectable-faults.md)
+
+## Bugs
+
+A file is named for its symptom.
+
+| Directory | Subject |
+|---|---|
+| [actions](bugs/actions) | Repeats, retries, keys and cancellations |
+| [centre](bugs/centre) | The control centre's records, alarms and page |
+| [clocks](bugs/clocks) | Clocks, pauses and reboots |
+| [controller](bugs/controller) | The controller and its equipment |
+| [interfaces](bugs/interfaces) | The API, the client, commands and files |
+| [network](bugs/network) | Links, relays, plans and admission |
+| [station](bugs/station) | A station's outcomes, results and restarts |
+| [storage](bugs/storage) | Disks, recovery and exports |
+| [testbed](bugs/testbed) | The simulator, the runner and the checker |
