@@ -125,8 +125,7 @@ func newExportCommand() *cobra.Command {
 			return err
 		}
 		if station.useJSON {
-			// In the exported file, the body of a refusal would pass for a decision.
-			*format, station.useJSON = string(client.FormatJSONLines), false
+			*format = string(client.FormatJSONLines)
 		}
 		if err := station.Export(ctx, filter, client.ExportFormat(strings.ToLower(*format)), station.stdout); err != nil {
 			return err

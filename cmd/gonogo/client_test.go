@@ -97,6 +97,7 @@ func TestHistoryPlanAndStatusCommands(t *testing.T) {
 	if _, rows, _ := strings.Cut(exported, "\n"); !strings.HasPrefix(rows, old.Spec.ID.String()+",") {
 		t.Errorf("export does not start with the oldest decision:\n%s", exported)
 	}
+	requireCommand(t, 2, `{"code":"invalid"`, "export", "--json", "--member", "nobody")
 	requireCommand(t, 0, "5s 0s 0s 10 1/10 99% 0s 0s 0 relay - 20s 0s 9s 50 1/50 99.99% 0s 0s 4200 relay yes", "plan", "-m", "east")
 	requireCommand(t, 0, "east yes 240ms 20%", "status")
 	station.Update(func(script *apitest.Script) { script.Status = engine.Status{NotReadyReason: "starting"} })

@@ -55,7 +55,7 @@ func (s *server) exportDecisions(_ context.Context, input *exportInput) (*huma.S
 		case err == nil && input.EndLine != "":
 			fmt.Fprintln(body, input.EndLine)
 		case err == nil:
-		case !body.hasWritten:
+		case !body.hasWritten && !errors.As(err, new(centreGapError)):
 			s.describeError(err).write(writer)
 		default:
 			s.Logger.Warn("export aborted", "error", err)
@@ -112,8 +112,15 @@ func (s *server) writeExport(ctx context.Context, header http.Header, output *bu
 			return cmp.Or(err, block.err)
 		}
 	}
-	return cmp.Or(output.Flush(), s.checkHistory(&selected, gapErr))
+	err := cmp.Or(output.Flush(), s.checkHistory(&selected, gapErr))
+	if err != nil && s.findCentre() != nil {
+		return centreGapError{err}
+	}
+	return err
 }
+
+// centreGapError follows every stored row of a centre. It is no refusal even if there were none, as after a disk loss.
+type centreGapError struct{ error }
 
 // exportBlock is the text of consecutive decisions, and the error that follows them.
 type exportBlock struct {
