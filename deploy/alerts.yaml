@@ -35,7 +35,7 @@ groups:
         annotations:
           summary: A deadline passed with the outcome not on disk, so this station did not execute.
       - alert: GonogoConflictingResult
-        expr: last_over_time(gonogo_open_alarms{alarm="conflicting_result"}[1d]) > 0
+        expr: increase(gonogo_unrecorded_conflicting_results_total[1d]) > 0 or last_over_time(gonogo_open_alarms{alarm="conflicting_result"}[1d]) > 0
         labels: {severity: critical}
         annotations:
           summary: A controller's result contradicts the saved result or outcome. The station's log names the decision.

@@ -95,6 +95,12 @@ tests:
     promql_expr_test:
       - {eval_time: 600m, expr: *firing, exp_samples: [{labels: '{alertname="GonogoLevelRefused"}', value: 1}]}
 
+  - name: a conflicting result that no record can hold is reported
+    interval: 1m
+    input_series: [{series: gonogo_unrecorded_conflicting_results_total, values: 0 1x600}]
+    promql_expr_test:
+      - {eval_time: 600m, expr: *firing, exp_samples: [{labels: '{alertname="GonogoConflictingResult"}', value: 1}]}
+
   - name: a centre reports each station by name, and ignores a brief restart
     interval: 1m
     input_series:

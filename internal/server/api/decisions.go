@@ -107,7 +107,7 @@ func (s *server) recordConflictingResult(ctx context.Context, id decision.ID, re
 	s.Logger.Error("a reported result contradicts the saved decision; check the equipment", "decision", id.String(), "action", view.Spec.Action,
 		"status", view.Status, "saved_result", view.Result, "refused_result", refused, "token", getCallerName(ctx), "address", getCaller(ctx).request.RemoteAddr)
 	if s.OnConflictingResult != nil {
-		s.OnConflictingResult()
+		s.OnConflictingResult(len(view.Spec.Members) > 0)
 	}
 }
 

@@ -50,7 +50,8 @@ type Config struct {
 	// GetStatus, if set, replaces Backend.GetStatus.
 	GetStatus func(context.Context) (engine.Status, error)
 	// OnConflictingResult, if set, is called for each result that contradicts the saved result or outcome.
-	OnConflictingResult func()
+	// Without a record, no alarm can be saved.
+	OnConflictingResult func(hasRecord bool)
 	Logger              *slog.Logger
 }
 

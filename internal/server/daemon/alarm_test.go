@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pelham-grid/gonogo/client"
+	"github.com/pelham-grid/gonogo/internal/domain/decision"
 )
 
 // runVotingController votes YES on every proposal, takes every execute, and never reports a result.
@@ -64,6 +65,12 @@ func TestContradictoryResultIsCounted(t *testing.T) {
 	_, err = stations[0].ReportResult(t.Context(), opened.ID, client.ResultFailed)
 	require.Equal(t, client.CodeConflict, client.GetErrorCode(err), "error code")
 	stations[0].waitForMetric(t, "gonogo_conflicting_results_total 1")
+	stations[0].waitForMetric(t, "gonogo_unrecorded_conflicting_results_total 0")
+
+	expiredID := decision.NewID(time.Now().AddDate(-5, 0, 0), 1, [decision.IDRandomBytes]byte{})
+	_, err = stations[0].ReportResult(t.Context(), expiredID.String(), client.ResultSwitched)
+	require.Equal(t, client.CodeConflict, client.GetErrorCode(err), "error code without a record")
+	stations[0].waitForMetric(t, "gonogo_unrecorded_conflicting_results_total 1")
 }
 
 func TestContradictoryResultIsSavedBeforeItsRefusal(t *testing.T) {

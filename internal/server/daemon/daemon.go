@@ -110,7 +110,7 @@ func (d *daemon) openComponents(ctx context.Context, logs *logQueue) error {
 	registerRefusalMetrics(d.driver.metrics.registry, guard)
 	d.server, err = listenHTTP(&d.config, d.driver.certificate, api.Config{
 		CheckHistory: d.driver.checkHistory, CheckHistoryGap: d.driver.checkHistoryGap,
-		Guard: guard, GetStatus: d.driver.getNodeStatus, OnConflictingResult: d.driver.metrics.resultConflicts.Inc,
+		Guard: guard, GetStatus: d.driver.getNodeStatus, OnConflictingResult: d.driver.metrics.countConflictingResult,
 		Backend: d.driver.getBackend(), Hub: d.driver.hub, Station: member.self.Name, Version: getVersion(),
 		Metrics: d.driver.metrics.newHandler(d.driver, d.self, logs), NameHistory: d.getNameHistory(), GetDiskFault: d.driver.getDiskFault, Logger: d.logger,
 	})
