@@ -136,6 +136,9 @@ func (f *Fleet) CheckSuccessor(next *Fleet) error {
 			return fmt.Errorf("it changes the ID of station %q from %d to %d", station.Name, currentID, station.ID)
 		case f.FindByID(station.ID) == nil && next.serial == f.serial:
 			return fmt.Errorf("it has the removed station %q (ID %d), and no higher serial number", station.Name, station.ID)
+		case next.serial == f.serial && f.serial > 1 && f.FindByID(station.ID).PublicKey != station.PublicKey:
+			// Both were built over an earlier file, so this key may be one that f has replaced.
+			return fmt.Errorf("it has another key for station %q (ID %d), and no higher serial number", station.Name, station.ID)
 		}
 	}
 	return nil

@@ -62,6 +62,8 @@ func TestCheckSuccessor(t *testing.T) {
 		"before a removal":           {"a1 b2,a1", "a1 b2", true, "serial number 1 is below 2"},
 		"before a new key":           {"a1 b2,a1 b3", "a1 b2", true, "serial number 1 is below 2"},
 		"built over a backup":        {"a1 b2,a1", "a1 b2,a1 b2 c3", true, `removed station "b"`},
+		"built over an earlier key":  {"a1 b2,a1 b3", "a1 b2,a1 b2 c4", true, `another key for station "b"`},
+		"two additions with one ID":  {"a1,a1 b2", "a1,a1 c3", true, `another key for station "c"`},
 		"built twice over a backup":  {"a1,a1 b2", "a1,a3,a4", true, "next_id 2 is below 3"},
 		"built to a new path":        {"a1 b2 c3", "a1 d4 b2 c3", true, `ID of station "b" from 2 to 3`},
 		"restored":                   {"a1 b2,a1", "a1 b2,a1,a1 b2", true, ""},
