@@ -38,6 +38,24 @@ func TestHeldUpByNamesTheMembersThatWereCutOff(t *testing.T) {
 	}
 }
 
+func TestHeldUpByOfAProposalThatReachedNobody(t *testing.T) {
+	t.Parallel()
+	for _, cutOff := range [][]fleet.StationID{{1}, {1, 2}, {2, 3, 4, 5}} {
+		t.Run(fmt.Sprint(cutOff), func(t *testing.T) {
+			runVirtualFleet(t, 5, func(f *virtualFleet) {
+				for _, station := range cutOff {
+					f.stations[station-1].cutLink(30 * time.Second)
+				}
+				id := f.openDecision(f.stations[0], buildOrder(f.stations...))
+				f.runFor(90 * time.Second)
+				view := f.getView(f.centres[0], id)
+				require.Equal(t, decision.StatusNoGo, view.Status)
+				require.Equal(t, cutOff, view.HeldUpBy, view.Reason)
+			})
+		})
+	}
+}
+
 func TestReasonOfASplitBelongsToItsOutcome(t *testing.T) {
 	t.Parallel()
 	s := startScriptedFleet(t)

@@ -13,8 +13,35 @@ import (
 	"github.com/pelham-grid/gonogo/internal/station/feed"
 )
 
-// witnessWindow covers the spread of the reports that members in contact send when they close together.
-const witnessWindow = 3 * time.Second
+const (
+	// witnessWindow covers the spread of the reports that members in contact send when they close together.
+	witnessWindow = 3 * time.Second
+	// maxContactGap allows for one repeat of a heartbeat.
+	maxContactGap = feed.HeartbeatInterval + 5*time.Second
+)
+
+// findContactStart returns since when the station's reports have had no gap, if the next one arrives at now.
+func (s *Station) findContactStart(now time.Time) time.Time {
+	if s.contactStart.IsZero() || now.Sub(s.LastContact).Abs() > maxContactGap {
+		return now
+	}
+	return s.contactStart
+}
+
+// findConnectedMembers returns the members that have reported without a gap since before the decision, if its initiator has not.
+func (t *Transaction) findConnectedMembers(spec *decision.Spec) (connected protocol.MemberSet) {
+	createdAt := spec.ID.CreatedAt()
+	for index, member := range spec.Members {
+		switch station := t.GetStation(member); {
+		case station.findContactStart(t.now).After(createdAt):
+		case member == spec.ID.Initiator():
+			return 0
+		case station.LastContact.After(createdAt):
+			connected |= protocol.OnlyMember(index)
+		}
+	}
+	return connected
+}
 
 // witnesses are the first members to report a timeout. Each side of a cut names the other, and only the time
 // of their reports shows which side still had a link.
@@ -23,18 +50,21 @@ type witnesses struct {
 	// stations is immutable.
 	stations []fleet.StationID
 	heldUpBy protocol.MemberSet
+	// connected members had a link while the initiator could not even report the opening, so they may have nothing to report.
+	connected protocol.MemberSet
 }
 
 func (w *witnesses) codeFields(c *codec.Coder) {
 	c.Time(&w.firstAt)
 	codec.Slice(c, &w.stations, protocol.MaxMembers, func(station *fleet.StationID) { codec.Unsigned(c, station, uint64(fleet.MaxStationID)) })
 	codec.Unsigned(c, &w.heldUpBy, math.MaxUint64)
+	codec.Unsigned(c, &w.connected, math.MaxUint64)
 }
 
 func (w *witnesses) observeEntry(now time.Time, station fleet.StationID, entry *feed.Entry) {
 	isInWindow := w.firstAt.IsZero() || now.Sub(w.firstAt).Abs() <= witnessWindow
 	if isInWindow && isTimeout(entry.Own.Reason) && !entry.IsReplay && !slices.Contains(w.stations, station) && len(w.stations) < protocol.MaxMembers {
-		*w = witnesses{cmp.Or(w.firstAt, now), append(slices.Clip(w.stations), station), selectShorterList(w.heldUpBy, entry.HeldUpBy)}
+		*w = witnesses{cmp.Or(w.firstAt, now), append(slices.Clip(w.stations), station), selectShorterList(w.heldUpBy, entry.HeldUpBy), w.connected}
 	}
 }
 
@@ -97,13 +127,16 @@ func (s *Summary) explainOutcome() (decision.Reason, protocol.MemberSet) {
 // findCutOffMembers prefers the witnesses' account of a timeout, unless their reports were late too, as after an outage of the centre.
 func (s *Summary) findCutOffMembers() protocol.MemberSet {
 	w := &s.witnesses
-	if w.firstAt.After(s.Spec.ExecuteAt().Add(feed.HeartbeatInterval)) {
+	reporters, initiator := s.selectStations(w.stations...), s.selectStations(s.ID.Initiator())
+	switch {
+	case w.connected != 0 && reporters&w.connected == 0:
+		return (s.selectMembers(func(state *decision.MemberState) bool { return isTimeout(state.Reason) }) | s.HeldUpBy) &^ w.connected
+	case w.firstAt.After(s.Spec.ExecuteAt().Add(feed.HeartbeatInterval)):
 		return s.HeldUpBy
-	}
-	inContact, initiator := s.selectStations(w.stations...), s.selectStations(s.ID.Initiator())
-	if w.heldUpBy == 0 && inContact&initiator == 0 && s.HeldUpBy&inContact != 0 {
+	case w.heldUpBy == 0 && reporters&initiator == 0 && s.HeldUpBy&reporters != 0:
 		// The witnesses heard nothing from the route, and the initiator, which reports at once if it can, names some of them.
-		return initiator | s.HeldUpBy&^inContact
+		return initiator | s.HeldUpBy&^reporters
+	default:
+		return cmp.Or(w.heldUpBy, s.HeldUpBy)
 	}
-	return cmp.Or(w.heldUpBy, s.HeldUpBy)
 }

@@ -58,6 +58,8 @@ type Station struct {
 	LastAcknowledgement feed.Acknowledgement
 	// CaughtUpAt is in memory only: the time of the last report that left the station with no backlog.
 	CaughtUpAt time.Time
+	// contactStart is in memory only: the time of the first report after the last gap.
+	contactStart time.Time
 }
 
 func (s *Station) codeFields(c *codec.Coder) {

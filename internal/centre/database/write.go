@@ -161,6 +161,9 @@ func (t *Transaction) AddEntry(station fleet.StationID, entry *feed.Entry) {
 	d, summary, createdAt := t.database, t.loadSummary(entry.ID), entry.ID.CreatedAt()
 	isPruned := createdAt.Before(selectLatestTime(d.header.prunedBefore, d.header.format2PrunedBefore)) && d.IsExpired(t.now, createdAt)
 	if !entry.IsReplay || !isPruned || len(summary.Stations) > 0 {
+		if summary.Spec == nil && entry.Spec != nil && station == entry.ID.Initiator() && isTimeout(entry.Own.Reason) && !entry.IsReplay {
+			summary.witnesses.connected = t.findConnectedMembers(entry.Spec)
+		}
 		summary.mergeEntry(station, entry)
 		summary.witnesses.observeEntry(t.now, station, entry)
 	}
@@ -189,7 +192,12 @@ func (t *Transaction) GetStation(id fleet.StationID) Station {
 }
 
 // SetStation replaces a station's state.
-func (t *Transaction) SetStation(id fleet.StationID, station Station) { t.stations[id] = station }
+func (t *Transaction) SetStation(id fleet.StationID, station Station) {
+	if previous := t.GetStation(id); !station.LastContact.Equal(previous.LastContact) {
+		station.contactStart = previous.findContactStart(station.LastContact)
+	}
+	t.stations[id] = station
+}
 
 // Opening is the use of an idempotency key at this centre.
 type Opening struct {

@@ -12,7 +12,7 @@
 
 | Rule | Finding |
 |---|---|
-| `GonogoConflictingResult` | It read a counter in memory: a crash before the scrape lost it, and it outlasted a resolution by a day. The saved mark is now an open alarm. A result for a decision with no record is only logged and counted |
+| `GonogoConflictingResult` | It read a counter in memory: a crash before the scrape lost it, and it outlasted a resolution by a day. The saved mark is now an open alarm. A result for a decision with no record has no mark, and at first raised no alert. The rule now reads a counter of only those too |
 | `GonogoConflictingPosition` | It ended while the centre was down. It now has `last_over_time`, like the other alarms about decisions |
 | `GonogoUncertain` | The count was 0 for some seconds after a start, since a start postpones the time at which results are overdue |
 | The other alarms about decisions | Counted from the unfinished records from the first scrape on |

@@ -16,7 +16,11 @@ The accounts alone cannot settle the first case: an initiator whose four members
 The centre keeps the members that reported a timeout within 3 s of the first, and their shortest list. If they name nobody, and a later initiator names some of them, it names the initiator and
 the rest of its list. The evidence is ignored if the first report itself came late.
 
-**What remains.** A centre that was down at the time, or is refilled, has only the accounts. So does one whose dark initiator never got its proposal out. A station's own `held_up_by` is its own view.
+**A proposal that reached nobody.** The healthy members then have no record, and report nothing. On real processes, with one of three towers dark for 30 s, 15 of 120 decisions named them, and all
+15 were of this kind. Lateness alone is no evidence, since a storm delays reports too. So when an initiator's first report is already its timeout, and its reports have had a gap of over 20 s, the centre notes
+the members that it has heard without such a gap, and names the others.
+
+**What remains.** A centre that was down at the time, or is refilled, has only the accounts. So does one whose initiator was dark for less than about a heartbeat. A station's own `held_up_by` is its own view.
 
 **A split** read `outcome go, reason below_threshold`, because the outcome came from any GO and the reason from the most specific account. A GO now always has `threshold_reached`, and each member's state has its own reason.
 
