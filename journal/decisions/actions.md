@@ -77,3 +77,5 @@ Each of 25 cases with a weakened rule gives a violation, and none does with the 
 Three attempts with both a cancellation and a read, or with a read and every ending among 3 members, had not finished at 30 GB, so each is split in two.
 
 The search trusts `all_no_go`, and leaves out liveness, the upgrade, generated keys and the engine's driver. `TestRandomOperatorsAndFaults` checks the guarantees and liveness on real engines and centres.
+It has run on 7,000 seeds of each workload, and fewer with failed equipment, with the fixes above made along the way. Its last failures were conflicts that named a retry which no station can show.
+One that was never proposed is no longer named. One whose only record was on a lost disk still is, as a known issue: letting its number be reused would also allow a second key for any retry whose initiator is silent.

@@ -225,9 +225,10 @@ func TestOpening(t *testing.T) {
 	_, isFound = state.FindRepeat("withdrawn", 1)
 	require.True(t, isFound, "a closed number leaves no key free")
 	retry.Endings |= action.EndedAsRefused
+	openDraft := makeAttempt(5, 3, action.StatusOpen, 0)
 	draft := makeAttempt(4, 2, action.StatusNoGo, action.EndedAsRefused)
-	draft.ID, draft.Rounds = makeID(4, "draft"), 0
-	state.Merge(makeState(retry, draft))
+	draft.ID, draft.Rounds, openDraft.Rounds = makeID(4, "draft"), 0, 0
+	state.Merge(makeState(retry, draft, openDraft))
 	_, isFound = state.FindRepeat("draft", 2)
 	require.False(t, isFound, "no station can show a retry that was never proposed")
 	require.Equal(t, retry.ID, state.FindOpeningObstacle(&decision.Lineage{Number: 2}).Attempt, "the only proposed attempt with the closed number")

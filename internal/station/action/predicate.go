@@ -88,10 +88,12 @@ func (s *State) isFirstOfAnotherGroup(candidate *Attempt) bool {
 		})
 }
 
-// findLatest returns the attempt, other than excluded, that the next retry must name. It is a withdrawn one only if no other has the
-// closed number, and then one that was proposed.
+// findLatest returns the attempt, other than excluded, that the next retry must name. It is one that is known to have been
+// proposed, and a withdrawn one only if no other has the closed number.
 func (s *State) findLatest(excluded decision.ID) decision.ID {
-	latest := s.findGreatest(func(other *Attempt) bool { return other.ID != excluded && !other.Endings.IsWithdrawn() })
+	latest := s.findGreatest(func(other *Attempt) bool {
+		return other.ID != excluded && other.Rounds > 0 && !other.Endings.IsWithdrawn()
+	})
 	if latest == nil || latest.Number < s.Closed {
 		latest = cmp.Or(s.findGreatest(func(other *Attempt) bool { return other.ID != excluded && other.Number == s.Closed && other.Rounds > 0 }), latest, &Attempt{})
 	}
