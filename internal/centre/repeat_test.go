@@ -10,6 +10,28 @@ import (
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
 )
 
+func TestRepeatOfADuplicateLeavesTheDiskTrusted(t *testing.T) {
+	t.Parallel()
+	runVirtualFleet(t, 3, func(f *virtualFleet) {
+		initiator, order := f.stations[1], buildOrder(f.stations...)
+		id := f.runVetoedDecision(initiator, order)
+		f.runFor(orderDuration)
+		unrelated := f.openDecision(f.stations[0], decision.Request{Action: "open tie 9", Members: order.Members, Rounds: 10, Deadline: 30 * time.Second, RideThrough: 20 * time.Second})
+		f.runFor(15 * time.Second)
+		// The initiator had one member's NO as a duplicate before another member's veto.
+		record, lostBefore := initiator.disk.records[id], initiator.disk.lostBefore
+		record.Reason = decision.ReasonDuplicate
+		initiator.disk.records[id] = record
+		initiator.startProcess()
+		f.runFor(5 * time.Second)
+		require.NotEqual(f.t, id, f.openDecision(initiator, order), "repeat, to which a duplicate leaves its number")
+		f.runFor(time.Second)
+		require.Equal(f.t, lostBefore, initiator.disk.lostBefore, "time of the last disk loss")
+		f.requireExecutionCount(2)
+		require.Equal(f.t, decision.ResultSwitched, f.getView(initiator, unrelated).Result, "result of an unrelated decision")
+	})
+}
+
 func TestRefusalFreesItsKeyAtAMemberThatVetoedFirst(t *testing.T) {
 	t.Parallel()
 	runVirtualFleet(t, 3, func(f *virtualFleet) {
