@@ -10,6 +10,7 @@ import (
 
 	"github.com/pelham-grid/gonogo/internal/base/clock"
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
+	"github.com/pelham-grid/gonogo/internal/station/action"
 	"github.com/pelham-grid/gonogo/internal/station/engine"
 	"github.com/pelham-grid/gonogo/internal/testbed/scenario"
 )
@@ -109,8 +110,10 @@ func openAfterDiskLoss(t *testing.T, loss float64, editRequest func(f *testFleet
 }
 
 func TestLookupAfterDiskLossShortensWaitOfLossyPlan(t *testing.T) {
-	elapsed, err := openAfterDiskLoss(t, 0.2, func(*testFleet, int, *decision.Request) {})
+	// The only other member is down, so the lookup of the key lasts until its timeout.
+	elapsed, err := openAfterDiskLoss(t, 0.2, func(_ *testFleet, _ int, request *decision.Request) { request.Members = request.Members[:2] })
 	require.NoError(t, err)
+	require.GreaterOrEqual(t, elapsed, action.OptionalReplyTimeout, "duration of the call")
 	if elapsed > 1100*time.Millisecond {
 		t.Errorf("the call took %v, expected at most 1.1 s", elapsed)
 	}
