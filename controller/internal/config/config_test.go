@@ -98,6 +98,7 @@ func TestErrorsNameTheCause(t *testing.T) {
 		{"  open tie 14:", "  Commissioning:", "reserved for tests"},
 		{"unit: 2", "", "equipment.Q8.modbus.unit: is required"},
 		{"unit: 2", "unit: 0", "would command every unit"},
+		{"127.0.0.1:5020", "0.0.0.0:5020", "address: expected host:port"},
 		{"127.0.0.1:5020", "localhost:5020", "are one server"},
 		{"127.0.0.1:5020", "127.0.0.1:05020", "are one server"},
 		{"mask: 0x3, value: 1", "mask: 0x3, value: 0", "Q8.modbus.positions.open.status: a dead device"},

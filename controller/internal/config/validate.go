@@ -121,7 +121,8 @@ func (m *Modbus) validate(problems *problemList, key string, operateTimeout time
 	problemCount := len(*problems)
 	host, portText, _ := net.SplitHostPort(m.Address)
 	port, err := strconv.ParseUint(portText, 10, 16)
-	problems.require(host != "" && err == nil && port != 0, key+".address", "expected host:port, usually with port 502, got %q", m.Address)
+	// 0.0.0.0 is a server's listen address. A connection to it reaches this machine, under a spelling that no other rule equates.
+	problems.require(host != "" && !net.ParseIP(host).IsUnspecified() && err == nil && port != 0, key+".address", "expected host:port, usually with port 502, got %q", m.Address)
 	if problems.require(m.Unit != nil, key+".unit", "is required, since several devices have the address %s", m.Address) {
 		problems.require(*m.Unit <= math.MaxUint8, key+".unit", "%d is above %d", *m.Unit, math.MaxUint8)
 	}

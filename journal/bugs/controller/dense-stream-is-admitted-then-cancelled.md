@@ -34,3 +34,17 @@ In the runs of that column the gateway became slow only after the controller's s
 the unit as silent, and its read-back or the end of its pulse then waited for a gap in the stream. The difference between the versions was not traced.
 
 **Test.** `TestStreamIsAdmittedOnlyAsFarAsItsLastChecksFit`. The promotion has only the measurement above.
+
+## The alarms after late responses
+
+A later test counted every `unconfirmed` in the log, also those that a late report then completed. Real processes on a loaded host, 50 orders, 4% of the responses 170 ms late, two runs for each cell:
+
+| Controller | 0.6 s apart | 0.8 s apart |
+|---|---|---|
+| 4e98aa9 | 4, 5 | 2, 5 |
+| With barriers | 1, 1 | 2, 1 |
+| Also one immediate, promoted repeat of a preempted read-back, deferred only by the windows' slack | 2, 3 | 0, 0 |
+
+Earlier runs of the second row had 5 and 6 at 0.6 s, and at least 4 once at 0.8 s, so the runs differ more than the versions do. The repeat was dropped: it shows no clear gain, and gives a dead unit a second hold of the bus.
+In nine of the ten alarms that were read, one preempted read-back had marked its unit as silent. By the code, the next read then waits 5 s for a gap and has no promotion; most arrived only when the stream ended.
+In the tenth, the end of a pulse had timed out.

@@ -49,7 +49,7 @@ An independent model's test found three faults in the design above.
 | Fault | Shown by |
 |---|---|
 | Exception 0B closed its request, although it says that the unit has not answered yet. The late response then counted for the next read | Real processes: a breaker closed onto a closed earthing switch of the same unit in 5 of 6 decisions, and in none after the fix |
-| Two silences are no proof. A unit whose times are uneven after one late response defeats them | Simulated: a wrong value in 40 of 2,000 runs. A constant slowdown gave none, and 24 attempts on real processes gave none |
+| Two silences are no proof. A unit whose times are uneven after one late response defeats them | Simulated: a wrong value in 40 of 2,000 runs. A constant slowdown gave none, and 18 attempts on real processes gave none |
 | The two waits cost four response times and 100 ms, also on a server that honours IDs | Real processes: one lost response cost a 250 ms device its command, which 4e98aa9 sent |
 
 Exception 0B now leaves its request open, and 06 and 0A close only their own. A read that could be mistaken follows a barrier: a read of another function or length that the unit has answered before.
