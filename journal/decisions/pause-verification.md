@@ -71,4 +71,5 @@ Bytes per decision, simulated, seeds 11 to 13:
 - **That an unanswered probe before an execution should be urgent.** Under loss that is common, and bypassed the budgets for nothing. Only a sign of a pause or a restart does now.
 - **That the component sees every change of a record's members.** The reconciler adds a member with its result. If that member had agreed already, nothing changed in the component, and the record stayed unfinished: 3 of 6,274 random decisions.
 - **That finished timers may stay uncorrected.** After a later pause whose wall clocks were not yet set, a restarted member got only contradictions from that tower, and raised `time_unverified`. A reply now removes the dated pauses first.
+- **That members of the own tower can wait until no urgent call is left.** After the restart of a cut-off tower every open order has one for 2 s, and `execute` waits only 1 s. A paused member then switched 5 to 9 s late, with an alarm, beside a member that had kept running: in 3 of 56 random schedules on real processes, where the earlier design did not switch. An order that is about to execute now asks them regardless.
 - **That scripts would shorten the tests.** 23 tests became scripts of about the same size with their driver. They cover more combinations, and a new case takes ten lines. The random tests stay in Go.

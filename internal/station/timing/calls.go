@@ -200,14 +200,15 @@ func (t *Timers) addNeeds(now clock.Now, needs needTable, isLinkFree bool) {
 		if t.state.isOpen() && now.Mono <= t.since+urgentTime {
 			ask(remote, 1, urgencyDirect)
 			// The direct session can then verify the execution without any contact with the own tower.
-			if t.progress.Stage == StageAllGo && now.Mono >= t.getDueAt()-exchangeTime {
+			if t.isAboutToExecute(now) {
 				t.audit.scope = max(t.audit.scope, scopeIsolated)
 			}
 		}
 		return
 	}
 	ask(remote, width, u)
-	if t.isRebooted || elapsed >= widenInterval && isLinkFree {
+	// In a tower that is cut off only a local member can show a pause, and an execution does not wait until the links are free.
+	if t.isRebooted || elapsed >= widenInterval && (isLinkFree || t.isAboutToExecute(now)) {
 		local, _ := m.towers.interleave(t.listMembers(t.others&^t.remote&^t.audit.agreed&^t.audit.compared), len(t.members))
 		ask(local, width, u)
 	}
@@ -217,6 +218,10 @@ func (t *Timers) addNeeds(now clock.Now, needs needTable, isLinkFree bool) {
 		ask(local, width/initialPeerCount, u)
 		ask(remote, width/initialPeerCount, u)
 	}
+}
+
+func (t *Timers) isAboutToExecute(now clock.Now) bool {
+	return t.state.isOpen() && t.progress.Stage == StageAllGo && now.Mono >= t.getDueAt()-exchangeTime
 }
 
 // isRelaySilent reports whether no peer has acknowledged an earlier call, or the probes around the execution.
