@@ -14,8 +14,8 @@ import (
 )
 
 const (
-	// witnessWindow covers the spread of the reports that members in contact send when they close together.
-	witnessWindow = 3 * time.Second
+	// firstReportWindow covers the spread of the reports that members in contact send when they close together.
+	firstReportWindow = 3 * time.Second
 	// maxContactGap allows for one repeat of a heartbeat.
 	maxContactGap = feed.HeartbeatInterval + 5*time.Second
 )
@@ -43,9 +43,9 @@ func (t *Transaction) findConnectedMembers(spec *decision.Spec) (connected proto
 	return connected
 }
 
-// witnesses are the first members to report a timeout. Each side of a cut names the other, and only the time
+// firstTimeoutReports has the first members to report a timeout. Each side of a cut names the other, and only the time
 // of their reports shows which side still had a link.
-type witnesses struct {
+type firstTimeoutReports struct {
 	firstAt time.Time
 	// stations is immutable.
 	stations []fleet.StationID
@@ -54,17 +54,17 @@ type witnesses struct {
 	connected protocol.MemberSet
 }
 
-func (w *witnesses) codeFields(c *codec.Coder) {
-	c.Time(&w.firstAt)
-	codec.Slice(c, &w.stations, protocol.MaxMembers, func(station *fleet.StationID) { codec.Unsigned(c, station, uint64(fleet.MaxStationID)) })
-	codec.Unsigned(c, &w.heldUpBy, math.MaxUint64)
-	codec.Unsigned(c, &w.connected, math.MaxUint64)
+func (r *firstTimeoutReports) codeFields(c *codec.Coder) {
+	c.Time(&r.firstAt)
+	codec.Slice(c, &r.stations, protocol.MaxMembers, func(station *fleet.StationID) { codec.Unsigned(c, station, uint64(fleet.MaxStationID)) })
+	codec.Unsigned(c, &r.heldUpBy, math.MaxUint64)
+	codec.Unsigned(c, &r.connected, math.MaxUint64)
 }
 
-func (w *witnesses) observeEntry(now time.Time, station fleet.StationID, entry *feed.Entry) {
-	isInWindow := w.firstAt.IsZero() || now.Sub(w.firstAt).Abs() <= witnessWindow
-	if isInWindow && isTimeout(entry.Own.Reason) && !entry.IsReplay && !slices.Contains(w.stations, station) && len(w.stations) < protocol.MaxMembers {
-		*w = witnesses{cmp.Or(w.firstAt, now), append(slices.Clip(w.stations), station), selectShorterList(w.heldUpBy, entry.HeldUpBy), w.connected}
+func (r *firstTimeoutReports) observeEntry(now time.Time, station fleet.StationID, entry *feed.Entry) {
+	isInWindow := r.firstAt.IsZero() || now.Sub(r.firstAt).Abs() <= firstReportWindow
+	if isInWindow && isTimeout(entry.Own.Reason) && !entry.IsReplay && !slices.Contains(r.stations, station) && len(r.stations) < protocol.MaxMembers {
+		*r = firstTimeoutReports{cmp.Or(r.firstAt, now), append(slices.Clip(r.stations), station), selectShorterList(r.heldUpBy, entry.HeldUpBy), r.connected}
 	}
 }
 
@@ -124,19 +124,19 @@ func (s *Summary) explainOutcome() (decision.Reason, protocol.MemberSet) {
 	return s.Reason, heldUpBy
 }
 
-// findCutOffMembers prefers the witnesses' account of a timeout, unless their reports were late too, as after an outage of the centre.
+// findCutOffMembers prefers the first reports of a timeout, unless those were late too, as after an outage of the centre.
 func (s *Summary) findCutOffMembers() protocol.MemberSet {
-	w := &s.witnesses
-	reporters, initiator := s.selectStations(w.stations...), s.selectStations(s.ID.Initiator())
+	r := &s.firstTimeouts
+	reporters, initiator := s.selectStations(r.stations...), s.selectStations(s.ID.Initiator())
 	switch {
-	case w.connected != 0 && reporters&w.connected == 0:
-		return (s.selectMembers(func(state *decision.MemberState) bool { return isTimeout(state.Reason) }) | s.HeldUpBy) &^ w.connected
-	case w.firstAt.After(s.Spec.ExecuteAt().Add(feed.HeartbeatInterval)):
+	case r.connected != 0 && reporters&r.connected == 0:
+		return (s.selectMembers(func(state *decision.MemberState) bool { return isTimeout(state.Reason) }) | s.HeldUpBy) &^ r.connected
+	case r.firstAt.After(s.Spec.ExecuteAt().Add(feed.HeartbeatInterval)):
 		return s.HeldUpBy
-	case w.heldUpBy == 0 && reporters&initiator == 0 && s.HeldUpBy&reporters != 0:
-		// The witnesses heard nothing from the route, and the initiator, which reports at once if it can, names some of them.
+	case r.heldUpBy == 0 && reporters&initiator == 0 && s.HeldUpBy&reporters != 0:
+		// The first reporters heard nothing from the route, and the initiator, which reports at once if it can, names some of them.
 		return initiator | s.HeldUpBy&^reporters
 	default:
-		return cmp.Or(w.heldUpBy, s.HeldUpBy)
+		return cmp.Or(r.heldUpBy, s.HeldUpBy)
 	}
 }

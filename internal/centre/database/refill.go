@@ -50,9 +50,9 @@ func (d *Database) ListRefills() map[fleet.StationID]time.Time {
 func (d *Database) IsNew() bool { return d.isNew.Load() }
 
 // StartRefill follows evidence that the database lacks earlier reports. Any station's may be among them, so it applies to each
-// known one that has not caught up since the database was opened. Evidence from a witness that is refilling already is not new.
-func (t *Transaction) StartRefill(witness fleet.StationID) {
-	if t.getRefill(witness).IsZero() && t.GetStation(witness).CaughtUpAt.IsZero() {
+// known one that has not caught up since the database was opened. Evidence from a source that is refilling already is not new.
+func (t *Transaction) StartRefill(source fleet.StationID) {
+	if t.getRefill(source).IsZero() && t.GetStation(source).CaughtUpAt.IsZero() {
 		for id := range *t.database.names.Load() {
 			if t.GetStation(id).CaughtUpAt.IsZero() {
 				t.refills[id] = t.now

@@ -23,7 +23,7 @@ type Summary struct {
 	// Reason is the most specific one that a member gave. HeldUpBy and Note belong to it.
 	Reason decision.Reason
 	feed.GroupState
-	witnesses witnesses
+	firstTimeouts firstTimeoutReports
 	// ChangedAt is when the centre last stored a change.
 	ChangedAt time.Time
 	// IsOverdue means that the centre's own timer has expired, and that missing reports are an alarm.
@@ -99,7 +99,7 @@ func (s *Summary) codeFields(c *codec.Coder) {
 	}
 	c.Flags(&s.IsOverdue)
 	codec.Slice(c, &s.Alarms, maxAlarms, func(occurrence *Alarm) { occurrence.codeFields(c) })
-	if !s.witnesses.firstAt.IsZero() || c.HasInput() {
-		s.witnesses.codeFields(c)
+	if !s.firstTimeouts.firstAt.IsZero() || c.HasInput() {
+		s.firstTimeouts.codeFields(c)
 	}
 }

@@ -162,10 +162,10 @@ func (t *Transaction) AddEntry(station fleet.StationID, entry *feed.Entry) {
 	isPruned := createdAt.Before(selectLatestTime(d.header.prunedBefore, d.header.format2PrunedBefore)) && d.IsExpired(t.now, createdAt)
 	if !entry.IsReplay || !isPruned || len(summary.Stations) > 0 {
 		if summary.Spec == nil && entry.Spec != nil && station == entry.ID.Initiator() && isTimeout(entry.Own.Reason) && !entry.IsReplay {
-			summary.witnesses.connected = t.findConnectedMembers(entry.Spec)
+			summary.firstTimeouts.connected = t.findConnectedMembers(entry.Spec)
 		}
 		summary.mergeEntry(station, entry)
-		summary.witnesses.observeEntry(t.now, station, entry)
+		summary.firstTimeouts.observeEntry(t.now, station, entry)
 	}
 	if entry.IsReplay && t.predatesDatabase(entry.ID) {
 		t.StartRefill(station)

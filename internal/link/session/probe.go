@@ -74,7 +74,7 @@ func (s *probeSchedule) expediteTargets(now time.Duration, p *peerState) {
 	}
 }
 
-// watchAddress starts or prolongs the probes of p at address. The oldest of too many addresses gives way.
+// watchAddress starts or prolongs the probes of p at address. The oldest of too many addresses is evicted.
 func (m *Manager) watchAddress(now time.Duration, p *peerState, address netip.AddrPort) {
 	var target, oldest *probeTarget
 	count := 0

@@ -41,13 +41,13 @@ type RouteWait struct {
 }
 
 // Originate distributes an offer that was passed to Debit, once the initiator has saved it. A dissemination.NoticeAnswer
-// follows. The opening call has spent inquiryTime before the decision's plan, and syncTime since.
-func (n *Network) Originate(now clock.Now, offer *wire.Offer, start *planner.Start, inquiryTime, syncTime time.Duration) RouteWait {
+// follows. The opening call has spent lookupTime before the decision's plan, and syncTime since.
+func (n *Network) Originate(now clock.Now, offer *wire.Offer, start *planner.Start, lookupTime, syncTime time.Duration) RouteWait {
 	usualSyncTime := n.linkState.GetSyncTime(n.transport.FindLink(n.config.Self.ID))
 	timeout := max(n.gate.GetAnswerTimeout(offer, usualSyncTime, 0), start.RouteTime)
 	wait := RouteWait{IsSyncLate: syncTime > timeout/2, ExtendedUntil: clock.Never}
 	if offer.Pace.IsLossy {
-		timeout = max(timeout-inquiryTime, 0) // Silence admits it, unless it bypasses the relays after a recent refusal.
+		timeout = max(timeout-lookupTime, 0) // Silence admits it, unless it bypasses the relays after a recent refusal.
 	} else if extended := n.gate.GetAnswerTimeout(offer, usualSyncTime, n.gate.GetExtraDelay(offer)); extended > timeout {
 		timeout, wait.ExtendedUntil = extended, (*host)(n).ToMono(now, offer.Spec.ID.CreatedAt())+min(start.PlannedAt+extended, start.AnswerBy)
 	}

@@ -38,8 +38,8 @@ const (
 	earlierStartRatio = 1.1
 	// Levels wait for a period only while periodReserveShare of the slack is left.
 	periodReserveShare = 0.25
-	// An initiator waits giveUpExchanges exchanges and one stall after vote_by for the last YES.
-	giveUpExchanges = 2
+	// An initiator waits lastVoteExchanges exchanges and one stall after vote_by for the last YES.
+	lastVoteExchanges = 2
 	// fadeMissProbability is that with which a fade outlasts the settle period, or the slack for a stall.
 	fadeMissProbability = 0.01
 

@@ -67,7 +67,7 @@ func (s *schedule) buildPlan() Plan {
 	// The initiator shows its YES only after the answer.
 	plan.Start.AnswerBy = spec.VoteBy
 	plan.Start.RouteTime = toDuration(s.predictRouteTime())
-	plan.Start.TimeoutAt = min(max(spec.VoteBy, spec.CommitAt)+toDuration(giveUpExchanges*max(s.boundAreaExchange(), s.getLevelTime())+s.getStallTime()), spec.SettleAt-time.Millisecond)
+	plan.Start.TimeoutAt = min(max(spec.VoteBy, spec.CommitAt)+toDuration(lastVoteExchanges*max(s.boundAreaExchange(), s.getLevelTime())+s.getStallTime()), spec.SettleAt-time.Millisecond)
 
 	expected := s.getExpected(s.interval)
 	cutoffs.Last = settleAt - startAt

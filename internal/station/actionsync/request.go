@@ -12,7 +12,7 @@ import (
 	"github.com/pelham-grid/gonogo/internal/station/action"
 )
 
-// maxHeldRequests of one action allow two rounds of each member at once. A sender repeats one that gives way.
+// maxHeldRequests of one action allow two rounds of each member at once. A sender repeats one that is evicted.
 const maxHeldRequests = 2 * protocol.MaxMembers
 
 // requestBody is the body of a request of rpc.KindActionState. Later versions may append fields to it, and to replyBody.

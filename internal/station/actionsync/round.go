@@ -23,7 +23,7 @@ const (
 	messageOverheadBytes = 40
 	// SpreadTime is how long a change is resent to a silent node. It outlasts every decision.
 	SpreadTime = decision.MaxDeadline
-	// maxBackgroundRounds bounds memory, and the traffic to a member that is down. The oldest gives way.
+	// maxBackgroundRounds bounds memory, and the traffic to a member that is down. The oldest is evicted.
 	maxBackgroundRounds = 256
 )
 

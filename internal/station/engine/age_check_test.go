@@ -208,7 +208,7 @@ func TestRandomTowerRestartIntoItsApparentWindowNeverExecutesEarly(t *testing.T)
 	})
 }
 
-// The second restart discards the age check before any other tower has answered.
+// The second restart discards the comparison of timers before any other tower has answered.
 func TestRandomTowerThatRestartsAfterAnUnconfirmedExecutionRaisesAlarm(t *testing.T) {
 	runEachRestartKind(t, func(t *testing.T, kind restartKind) {
 		runSeeds(t, multiTowerFleets, func(f *testFleet, random *rand.Rand) {

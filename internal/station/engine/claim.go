@@ -48,7 +48,7 @@ func (m *liveDecision) canClaim(now clock.Now) bool {
 func (m *liveDecision) claimIfAllowed(now clock.Now) {
 	if m.isWaitingToStart() {
 		if now.Mono >= m.getTimeoutAt() {
-			m.giveUp()
+			m.cancelAtStartTimeout()
 		}
 		return
 	}

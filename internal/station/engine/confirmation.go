@@ -115,7 +115,7 @@ func (m *liveDecision) advanceConfirmation(now clock.Now) {
 	if record.UpdateConfirmation(now.Mono >= m.getOverdueAt()) {
 		m.isRecordDirty = true
 	}
-	m.showConfirmation(now)
+	m.publishConfirmation(now)
 }
 
 // isGatheringResults reports whether the route may still complete the confirmation. In every other

@@ -85,7 +85,7 @@ func (e *Engine) addLiveDecision(now clock.Now, record decision.Record, isRestor
 	if isRestored {
 		m.member = protocol.RestoreMember(record.Threshold, record.GetSchedule(), record.Durable)
 		m.isSpecSaved, m.hasProposed = true, true
-		m.facts.saved, m.facts.shown = getGroupFacts(&record), getGroupFacts(&record)
+		m.facts.saved, m.facts.published = getGroupFacts(&record), getGroupFacts(&record)
 		m.hasDecided = record.Outcome != protocol.OutcomeNone
 	} else {
 		m.member = protocol.NewMember(record.Threshold, record.GetSchedule())
@@ -135,8 +135,8 @@ func (m *liveDecision) getUnsavedAt() time.Duration {
 
 // closeIfDue runs before any input, because a paused process may read datagrams before its timers fire.
 func (m *liveDecision) closeIfDue(now clock.Now) {
-	if m.hasMissedGiveUp(now) {
-		m.giveUp()
+	if m.hasMissedStartTimeout(now) {
+		m.cancelAtStartTimeout()
 	}
 	if !m.isAwaitingRecovery() {
 		m.member.CloseIfDue(now.Mono - m.createdAt - m.getCloseDelay())
@@ -166,7 +166,7 @@ func (m *liveDecision) advance(now clock.Now) {
 		m.endReservationWait()
 		m.closedAt = now.Mono
 	}
-	m.showCancellation()
+	m.recordCancellation()
 	m.publishClaim(now)
 	if !m.hasProposed && m.isSpecSaved {
 		m.hasProposed = true
@@ -175,7 +175,7 @@ func (m *liveDecision) advance(now clock.Now) {
 	}
 	if outcome, group := m.getPublishedResult(now); outcome != protocol.OutcomeNone {
 		m.resolveGroup(group)
-		m.showGroup(now)
+		m.publishGroup(now)
 		m.advanceExecution(now, outcome)
 	} else if now.Mono >= m.getUnsavedAt() && m.member.IsClosed() && !m.record.WasUnsaved {
 		m.record.WasUnsaved, m.isRecordDirty = true, true

@@ -164,15 +164,15 @@ func (c *openCall) judgeLookup(now clock.Now) (step, error) {
 		}
 		return nil, newFormat1Error(decision.CodeTimeout, c.key.format1[index], "only its initiator has its key, and does not answer")
 	}
-	hasWitness := !c.key.hasDuplicate && c.hasIntactMember(c.engine.self.ID)
+	hasIntactReply := !c.key.hasDuplicate && c.hasIntactMember(c.engine.self.ID)
 	if search := c.search; search != nil {
 		if search.spec != nil && !slices.Contains(c.key.format1, search.spec.ID) {
 			c.key.format1 = append(c.key.format1, search.spec.ID)
 		}
-		hasWitness = hasWitness && slices.ContainsFunc(search.responders, c.round.HasIntactReply)
+		hasIntactReply = hasIntactReply && slices.ContainsFunc(search.responders, c.round.HasIntactReply)
 	}
 	// The centres matter if every disk is new. A silent member's own vote stops a repeat.
-	if !hasWitness && (len(c.round.ListSilent()) > 0 || c.round.HasOutstandingRequests() || c.search != nil && !c.search.hasEnded) && elapsed < c.engine.getLookupTimeout(c.members) {
+	if !hasIntactReply && (len(c.round.ListSilent()) > 0 || c.round.HasOutstandingRequests() || c.search != nil && !c.search.hasEnded) && elapsed < c.engine.getLookupTimeout(c.members) {
 		return nil, decision.ErrPending
 	}
 	c.hasAskedMembers = true

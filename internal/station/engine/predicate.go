@@ -135,8 +135,8 @@ func (m *liveDecision) voteNoForObstacle(now clock.Now, obstacle action.Obstacle
 	m.voteNo(reason, note)
 }
 
-// showCancellation adds the caller and the note of a cancellation to a record that has ended without GO.
-func (m *liveDecision) showCancellation() {
+// recordCancellation adds the caller and the note of a cancellation to a record that has ended without GO.
+func (m *liveDecision) recordCancellation() {
 	if cancellation := findEndingCancellation(m.action.State(), &m.action.attempt); cancellation != nil && m.isAllNoGo() && m.record.MarkCancelled(cancellation) {
 		m.isRecordDirty = true
 	}

@@ -26,12 +26,12 @@ func getGroupFacts(record *decision.Record) groupFacts {
 
 // factState has the groupFacts on disk, and those that views and events hold.
 type factState struct {
-	saved, shown groupFacts
+	saved, published groupFacts
 	// announcedFailures is the members that a failed event has named.
 	announcedFailures protocol.MemberSet
-	// showFailedAt, unless zero, is when timer shows an unsaved failed alarm.
-	showFailedAt time.Duration
-	timer        clock.Timer
+	// publishFailedAt, unless zero, is when timer publishes an unsaved failed alarm.
+	publishFailedAt time.Duration
+	timer           clock.Timer
 }
 
 // getPublishedResult is Member.GetResult, except that an early GO waits for its own write. With only level K on disk, a
@@ -43,30 +43,30 @@ func (m *liveDecision) getPublishedResult(now clock.Now) (protocol.Outcome, prot
 	return m.member.GetResult()
 }
 
-// showGroup requires an outcome from getPublishedResult.
-func (m *liveDecision) showGroup(now clock.Now) {
+// publishGroup requires an outcome from getPublishedResult.
+func (m *liveDecision) publishGroup(now clock.Now) {
 	facts := &m.facts
-	before := facts.shown.group
-	if facts.shown.group = cmp.Or(facts.saved.group, m.member.GetSaved().InferGroup(m.record.Threshold)); m.hasDecided && facts.shown.group != before {
+	before := facts.published.group
+	if facts.published.group = cmp.Or(facts.saved.group, m.member.GetSaved().InferGroup(m.record.Threshold)); m.hasDecided && facts.published.group != before {
 		m.emitEvent(now, decision.EventReconciled)
 	}
 }
 
-func (m *liveDecision) showConfirmation(now clock.Now) {
+func (m *liveDecision) publishConfirmation(now clock.Now) {
 	facts, latest := &m.facts, m.record.Confirmation
-	if latest == decision.ConfirmationFailed && facts.showFailedAt == 0 {
-		facts.showFailedAt = now.Mono + failedSyncTimeout
+	if latest == decision.ConfirmationFailed && facts.publishFailedAt == 0 {
+		facts.publishFailedAt = now.Mono + failedSyncTimeout
 		facts.timer.Fire = func(now clock.Now) { m.engine.refreshLive(now, m.record.Spec.ID) }
-		m.engine.timers.Set(&facts.timer, facts.showFailedAt)
+		m.engine.timers.Set(&facts.timer, facts.publishFailedAt)
 	}
-	needsWrite := latest == decision.ConfirmationCompleted || latest == decision.ConfirmationFailed && now.Mono < facts.showFailedAt
-	if latest == decision.ConfirmationFailed && latest == facts.shown.confirmation {
+	needsWrite := latest == decision.ConfirmationCompleted || latest == decision.ConfirmationFailed && now.Mono < facts.publishFailedAt
+	if latest == decision.ConfirmationFailed && latest == facts.published.confirmation {
 		m.announceFurtherFailures(now)
 	}
-	if latest == facts.shown.confirmation || needsWrite && latest != facts.saved.confirmation {
+	if latest == facts.published.confirmation || needsWrite && latest != facts.saved.confirmation {
 		return
 	}
-	if facts.shown.confirmation = latest; latest != decision.ConfirmationPending {
+	if facts.published.confirmation = latest; latest != decision.ConfirmationPending {
 		facts.announcedFailures = m.record.GetNotSwitched()
 		m.emitEvent(now, decision.EventType(latest))
 		if latest == decision.ConfirmationFailed {
@@ -88,9 +88,9 @@ func (m *liveDecision) announceFurtherFailures(now clock.Now) {
 
 func (m *liveDecision) buildPublishedView() decision.View {
 	record := m.record
-	record.Group = cmp.Or(m.facts.shown.group, m.facts.saved.group, protocol.GroupUncertain)
+	record.Group = cmp.Or(m.facts.published.group, m.facts.saved.group, protocol.GroupUncertain)
 	if record.Confirmation != decision.ConfirmationNone {
-		record.Confirmation = cmp.Or(m.facts.shown.confirmation, decision.ConfirmationPending)
+		record.Confirmation = cmp.Or(m.facts.published.confirmation, decision.ConfirmationPending)
 	}
 	return decision.NewView(&record, m.engine.self.ID)
 }

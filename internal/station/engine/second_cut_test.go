@@ -104,7 +104,7 @@ func TestRestartBeforeVerificationAsksEveryMember(t *testing.T) {
 	f.restartStations(time.Second, restarted)
 	f.advance(20 * time.Second)
 	record, _ = f.ReadRecord(restarted, trial.id)
-	require.True(t, slices.Contains(toIndexes(record.Spec.ListMembers(record.UnverifiedTimerMembers)), silent), "UnheardMembers has the cut-off member")
+	require.True(t, slices.Contains(toIndexes(record.Spec.ListMembers(record.UnverifiedTimerMembers)), silent), "UnverifiedTimerMembers has the cut-off member")
 	f.hooks.OnSend = nil
 	f.advance(2 * time.Minute)
 	f.requireNoTimeAlarm(trial)

@@ -32,13 +32,13 @@ func (m *liveDecision) getTimeoutAt() time.Duration {
 	return max(m.createdAt+m.start.TimeoutAt, m.getCommitAt())
 }
 
-// hasMissedGiveUp reports whether a paused process is about to close without the NO that would have ended its wait.
-func (m *liveDecision) hasMissedGiveUp(now clock.Now) bool {
+// hasMissedStartTimeout reports whether a paused process is about to close without the NO that would have ended its wait.
+func (m *liveDecision) hasMissedStartTimeout(now clock.Now) bool {
 	return m.member.CanCancel() && now.Mono >= max(m.getCloseAt(), m.getTimeoutAt()) && (m.isAwaitingReservation || m.isWaitingToStart())
 }
 
-// giveUp cancels the decision in the name of the members that held it up.
-func (m *liveDecision) giveUp() {
+// cancelAtStartTimeout cancels the decision in the name of the members that held it up.
+func (m *liveDecision) cancelAtStartTimeout() {
 	reason, heldUpBy := decision.ReasonVotesMissing, m.getMissingVotes()
 	switch {
 	case m.member.GetLatest().Vote == protocol.VoteNone:

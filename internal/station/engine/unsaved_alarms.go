@@ -8,7 +8,7 @@ import (
 	"github.com/pelham-grid/gonogo/internal/domain/protocol"
 )
 
-// UnsavedAlarm is an unsaved or failed alarm that was shown while a faulty disk could not save it. The caller keeps
+// UnsavedAlarm is an unsaved or failed alarm that was published while a faulty disk could not save it. The caller keeps
 // these in memory that outlasts the process, so that the next one neither executes after unsaved nor forgets failed.
 type UnsavedAlarm struct {
 	ID decision.ID
@@ -74,14 +74,14 @@ func (e *Engine) addUnsavedAlarm(event *decision.Event) {
 		return
 	}
 	id := event.View.Spec.ID
-	alarm, shown := e.unsavedAlarms.byID[id], e.reconciler.GetPublishedRecord(id)
+	alarm, published := e.unsavedAlarms.byID[id], e.reconciler.GetPublishedRecord(id)
 	if m := e.live[id]; m != nil {
-		shown = &m.record
+		published = &m.record
 	}
 	if event.Type == decision.EventUnsaved {
 		alarm.WasUnsaved = true
-	} else if shown != nil {
-		alarm.Switched, alarm.Failed, alarm.Missed, alarm.SavedNoGo = shown.Switched, shown.Failed, shown.Missed, shown.SavedNoGo
+	} else if published != nil {
+		alarm.Switched, alarm.Failed, alarm.Missed, alarm.SavedNoGo = published.Switched, published.Failed, published.Missed, published.SavedNoGo
 	}
 	alarm.ID = id
 	e.unsavedAlarms.byID[id], e.unsavedAlarms.hasChanged = alarm, true

@@ -18,7 +18,7 @@ import (
 const (
 	// noticeDelay leaves the links to the route's own copy of the NO.
 	noticeDelay = time.Second
-	// maxNotices bounds memory, and the traffic to a member that is down. The oldest gives way.
+	// maxNotices bounds memory, and the traffic to a member that is down. The oldest is evicted.
 	maxNotices = 64
 )
 

@@ -118,14 +118,9 @@ func codeOffset(c *codec.Coder, value *time.Duration) {
 	*value = time.Duration(count) * time.Millisecond
 }
 
-func codeList[T any](c *codec.Coder, list *[]T, limit uint64, codeElement func(*codec.Coder, *T)) {
-	count := len(*list)
-	if codec.Unsigned(c, &count, limit); c.IsDecoding() {
-		*list = make([]T, count)
-	}
-	for index := range *list {
-		c.Delimited(func(c *codec.Coder) { codeElement(c, &(*list)[index]) })
-	}
+// codeList gives each element a length, so that a later version can append fields to it.
+func codeList[T any](c *codec.Coder, list *[]T, limit int, codeElement func(*codec.Coder, *T)) {
+	codec.Slice(c, list, limit, func(element *T) { c.Delimited(func(c *codec.Coder) { codeElement(c, element) }) })
 }
 
 func (m *message) encode() []byte {
