@@ -25,6 +25,20 @@ type Coder struct {
 // NewDecoder returns a Coder that fills fields from input. The zero Coder encodes.
 func NewDecoder(input []byte) *Coder { return &Coder{reader: NewReader(input), isDecoding: true} }
 
+// Encode returns the encoding of the fields that codeFields codes.
+func Encode(codeFields func(*Coder)) []byte {
+	var encoder Coder
+	codeFields(&encoder)
+	return encoder.Output
+}
+
+// DecodePrefix fills the fields that codeFields codes from input. It ignores the rest of input, so later versions can append fields.
+func DecodePrefix(input []byte, codeFields func(*Coder)) error {
+	decoder := NewDecoder(input)
+	codeFields(decoder)
+	return decoder.FinishPrefix()
+}
+
 // IsDecoding reports the direction.
 func (c *Coder) IsDecoding() bool { return c.isDecoding }
 
@@ -62,7 +76,7 @@ func (c *Coder) Delimited(codeFields func(c *Coder)) {
 	c.Output = AppendBytes(c.Output, inner.Output)
 }
 
-// Flags codes up to 8 booleans in one byte.
+// Flags codes up to 8 booleans in one byte. A decoder rejects any other bit, so a later version cannot add a flag for an earlier one to skip.
 func (c *Coder) Flags(flags ...*bool) {
 	var bits uint8
 	for index, flag := range flags {

@@ -35,18 +35,11 @@ func (s *Spec) hasLinks() bool {
 }
 
 // EncodeLinks returns the fields that link a decision to the other attempts of its action.
-func (s *Spec) EncodeLinks() []byte {
-	var encoder codec.Coder
-	s.codeLinks(&encoder)
-	return encoder.Output
-}
+func (s *Spec) EncodeLinks() []byte { return codec.Encode(s.codeLinks) }
 
-// DecodeLinks reads the result of EncodeLinks, and ignores the fields that a later version appends.
-func (s *Spec) DecodeLinks(encoded []byte) error {
-	decoder := codec.NewDecoder(encoded)
-	s.codeLinks(decoder)
-	return decoder.FinishPrefix()
-}
+// DecodeLinks reads the result of EncodeLinks, and drops the fields that a later version appends. The seals cover those, so a
+// member that drops one, or gets the spec from a relay that has, stays out. A new field belongs in Spec.Extensions.
+func (s *Spec) DecodeLinks(encoded []byte) error { return codec.DecodePrefix(encoded, s.codeLinks) }
 
 func (s *Spec) codeLinks(c *codec.Coder) {
 	isRetry, hasLineage := !s.RetryOf.IsZero(), !s.Lineage.IsZero()

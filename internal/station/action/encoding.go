@@ -18,11 +18,7 @@ const (
 )
 
 // Encode returns the form that is stored and sent.
-func (s State) Encode() []byte {
-	var encoder codec.Coder
-	s.Code(&encoder)
-	return encoder.Output
-}
+func (s State) Encode() []byte { return codec.Encode(s.Code) }
 
 // DecodeState reads the result of Encode. Empty input is the zero state.
 func DecodeState(encoded []byte) (state State, err error) {

@@ -53,8 +53,8 @@ func (t *Table) HandleEvent(now clock.Now, event *rpc.Event) {
 		return
 	}
 	var body requestBody
-	decoder, sender := codec.NewDecoder(event.Body), t.fleet.FindByID(event.Peer)
-	if body.code(decoder); event.Type != rpc.EventRequest || decoder.FinishPrefix() != nil || sender == nil || t.actions[body.id] == nil && len(t.actions) >= maxActions {
+	sender := t.fleet.FindByID(event.Peer)
+	if event.Type != rpc.EventRequest || codec.DecodePrefix(event.Body, body.code) != nil || sender == nil || t.actions[body.id] == nil && len(t.actions) >= maxActions {
 		return
 	}
 	a := t.Acquire(body.id)
@@ -91,9 +91,7 @@ func (t *Table) answerRequests(now clock.Now, a *Action, loss decision.DiskLoss)
 		if reply.isEqual {
 			reply.State = action.State{}
 		}
-		var encoder codec.Coder
-		reply.code(&encoder)
-		t.endpoint.Reply(now, request.Request, encoder.Output)
+		t.endpoint.Reply(now, request.Request, codec.Encode(reply.code))
 	}
 	a.requests = nil
 }

@@ -154,8 +154,7 @@ func (t *Table) handleRoundEvent(round *Round, event *rpc.Event) {
 	peer := round.peers[event.Peer]
 	peer.call = 0
 	var reply replyBody
-	decoder := codec.NewDecoder(event.Body)
-	if reply.code(decoder); event.Status == rpc.StatusOK && decoder.FinishPrefix() == nil {
+	if event.Status == rpc.StatusOK && codec.DecodePrefix(event.Body, reply.code) == nil {
 		if reply.isEqual {
 			reply.State = *peer.sent
 		}
@@ -222,9 +221,7 @@ func (t *Table) sendRequests(now clock.Now, round *Round, peers []fleet.StationI
 	if len(call.Peers) == 0 || call.Timeout <= 0 || call.Priority == rpc.PriorityBulk && round.endAt == clock.Never {
 		return
 	}
-	var encoder codec.Coder
-	body.code(&encoder)
-	call.Body = encoder.Output
+	call.Body = codec.Encode(body.code)
 	// On a narrow link a retransmission must not queue behind the first copies, which a relay may carry twice.
 	sendTime := clock.FromSeconds(float64(len(call.Peers)*(len(call.Body)+messageOverheadBytes)) / scheduler.GetUsableRate(t.fleet.FindByID(t.self).Link.Rate))
 	if 2*sendTime > pollInterval {

@@ -68,11 +68,9 @@ func (e *Engine) startSearch(now clock.Now, call *Call, id decision.ID, peers []
 func (e *Engine) sendSpecRequest(now clock.Now, call *Call, request specRequest, peers []fleet.StationID) {
 	isSkipped := func(peer fleet.StationID) bool { return peer == e.self.ID || e.fleet.FindByID(peer) == nil }
 	search := &specSearch{id: request.id, startedAt: now.Mono, hasInitiatorReply: isSkipped(request.id.Initiator())}
-	var encoder codec.Coder
-	request.code(&encoder)
 	var err error
 	search.call, err = e.RPC().Start(now, rpc.Call{
-		Kind: rpc.KindSpec, Peers: slices.DeleteFunc(slices.Clone(peers), isSkipped), Body: encoder.Output, Priority: rpc.PriorityUrgent, Timeout: action.RoundTimeout, Owner: search,
+		Kind: rpc.KindSpec, Peers: slices.DeleteFunc(slices.Clone(peers), isSkipped), Body: codec.Encode(request.code), Priority: rpc.PriorityUrgent, Timeout: action.RoundTimeout, Owner: search,
 	})
 	search.hasEnded = err != nil
 	e.setSearch(call, search)
@@ -100,8 +98,7 @@ func (e *Engine) handleSpecEvent(now clock.Now, event rpc.Event) {
 	switch event.Type {
 	case rpc.EventRequest:
 		var request specRequest
-		decoder := codec.NewDecoder(event.Body)
-		if request.code(decoder); decoder.FinishPrefix() == nil {
+		if codec.DecodePrefix(event.Body, request.code) == nil {
 			e.runOrDefer(now, func(now clock.Now) error { return e.answerSpecRequest(now, event.Request, request) })
 		}
 	case rpc.EventReply:
@@ -115,8 +112,7 @@ func (e *Engine) handleSpecEvent(now clock.Now, event rpc.Event) {
 
 func (s *specSearch) addReply(peer fleet.StationID, isCentre bool, body []byte) {
 	var reply specReply
-	decoder := codec.NewDecoder(body)
-	if reply.code(decoder); decoder.FinishPrefix() != nil {
+	if codec.DecodePrefix(body, reply.code) != nil {
 		return
 	}
 	if s.responders = append(s.responders, peer); peer == s.id.Initiator() {
@@ -165,9 +161,7 @@ func (e *Engine) answerSpecRequest(now clock.Now, request rpc.Request, body spec
 		}
 		reply.spec = string(spec.AppendBody(nil))
 	}
-	var encoder codec.Coder
-	reply.code(&encoder)
-	e.RPC().Reply(now, request, encoder.Output)
+	e.RPC().Reply(now, request, codec.Encode(reply.code))
 	return nil
 }
 

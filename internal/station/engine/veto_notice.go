@@ -35,8 +35,7 @@ func (n *vetoNotice) code(c *codec.Coder) {
 
 // startVetoNotice sends the note of the station's veto in record, once that is on disk.
 func (e *Engine) startVetoNotice(now clock.Now, record *decision.Record) {
-	var encoder codec.Coder
-	(&vetoNotice{record.Spec.ID, record.Note}).code(&encoder)
+	body := codec.Encode((&vetoNotice{record.Spec.ID, record.Note}).code)
 	id, timer := record.Spec.ID, &clock.Timer{}
 	peers := slices.DeleteFunc(slices.Clone(record.Spec.Members), func(member fleet.StationID) bool { return member == e.self.ID })
 	timer.Fire = func(now clock.Now) {
@@ -48,7 +47,7 @@ func (e *Engine) startVetoNotice(now clock.Now, record *decision.Record) {
 			e.RPC().Cancel(e.notices[0])
 			e.notices = e.notices[1:]
 		}
-		if call, err := e.RPC().Start(now, rpc.Call{Kind: rpc.KindVetoNotice, Peers: peers, Body: encoder.Output, Priority: rpc.PriorityBulk, Timeout: decision.MaxDeadline}); err == nil {
+		if call, err := e.RPC().Start(now, rpc.Call{Kind: rpc.KindVetoNotice, Peers: peers, Body: body, Priority: rpc.PriorityBulk, Timeout: decision.MaxDeadline}); err == nil {
 			e.notices = append(e.notices, call)
 		}
 	}
@@ -57,10 +56,9 @@ func (e *Engine) startVetoNotice(now clock.Now, record *decision.Record) {
 
 func (e *Engine) handleVetoNotice(now clock.Now, event rpc.Event) {
 	var notice vetoNotice
-	decoder := codec.NewDecoder(event.Body)
-	if notice.code(decoder); event.Type == rpc.EventDone {
+	if event.Type == rpc.EventDone {
 		e.notices = slices.DeleteFunc(e.notices, func(call rpc.CallID) bool { return call == event.Call })
-	} else if event.Type == rpc.EventRequest && decoder.FinishPrefix() == nil {
+	} else if event.Type == rpc.EventRequest && codec.DecodePrefix(event.Body, notice.code) == nil {
 		notice.note = strings.ToValidUTF8(notice.note, "")
 		e.runOrDefer(now, func(now clock.Now) error {
 			isDone, err := e.applyVetoNotice(now, event.Peer, &notice)

@@ -123,16 +123,11 @@ func codeList[T any](c *codec.Coder, list *[]T, limit int, codeElement func(*cod
 	codec.Slice(c, list, limit, func(element *T) { c.Delimited(func(c *codec.Coder) { codeElement(c, element) }) })
 }
 
-func (m *message) encode() []byte {
-	var c codec.Coder
-	m.code(&c)
-	return c.Output
-}
+func (m *message) encode() []byte { return codec.Encode(m.code) }
 
 func decodeMessage(body []byte) (m message, err error) {
-	c := codec.NewDecoder(body)
-	m.code(c)
-	return m, c.FinishPrefix()
+	err = codec.DecodePrefix(body, m.code)
+	return m, err
 }
 
 // getAge returns the age of id by the clock that is lead ahead of the sender's wall clock.
