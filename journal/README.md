@@ -66,6 +66,7 @@ Each file has a problem, the options tried with their numbers, and the choice. A
 - [Keeping history whole: retention, names, a full disk and migration](decisions/store-history.md)
 - [Telling a torn write from damage](decisions/store-log-damage.md)
 - [The store: a small log in front of pebble](decisions/store.md)
+- [What to merge, split and delete next](decisions/structure.md)
 - [Where the time goes at 20,000 stations](decisions/time-breakdown.md)
 - [Faults that a station cannot detect](decisions/undetectable-faults.md)
 
