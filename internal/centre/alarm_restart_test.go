@@ -60,7 +60,7 @@ func TestUnsavedAlarmEndsIfNoStationHasStoredTheDecision(t *testing.T) {
 	spec := &decision.Spec{ID: decision.NewID(time.Now(), 1, [6]byte{}), Members: []fleet.StationID{1, 2}, Action: "close tie", Rounds: 50, Deadline: time.Hour}
 	s.setDownStations(1)
 	report := s.newReport(1, &feed.Entry{ID: spec.ID, Spec: spec, Own: decision.MemberState{Status: decision.StatusUnsaved}})
-	s.centre.Receive(feed.Envelope{Peer: 1, Payload: feed.Encode(report.Report)})
+	s.centre.HandleEvent(newReportEvent(report))
 	testutil.WaitUntil(t, "the alarm is open", func() bool { return s.db.GetAlarmCounts()[alarm.Unsaved] == 1 })
 	s.setDownStations()
 	testutil.WaitUntil(t, "the alarm has ended", func() bool { return s.db.GetAlarmCounts()[alarm.Unsaved] == 0 })

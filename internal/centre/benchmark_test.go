@@ -99,7 +99,7 @@ func BenchmarkPage(b *testing.B) {
 		// At this age it is on the first page of its station, and not on that of the fleet.
 		failed.Spec.ID, failed.Spec.Action = decision.NewID(time.Now().Add(-21*time.Second), member, [6]byte{}), fmt.Sprintf("failure %d.", index)
 		measureStep("worst-alarm-s", func() {
-			s.centre.Receive(feed.Envelope{Peer: member, Payload: feed.Encode(s.newReport(member, feed.NewRecordEntry(&failed, member)).Report)})
+			s.centre.HandleEvent(newReportEvent(s.newReport(member, feed.NewRecordEntry(&failed, member))))
 			page.WaitForText("[data-alarm=failed]", failed.Spec.Action)
 		})
 		measureStep("worst-decision-s", func() {

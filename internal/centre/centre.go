@@ -17,8 +17,6 @@ import (
 	"github.com/pelham-grid/gonogo/internal/domain/fleet"
 	"github.com/pelham-grid/gonogo/internal/overlay/rpc"
 	"github.com/pelham-grid/gonogo/internal/station/engine"
-	"github.com/pelham-grid/gonogo/internal/station/feed"
-	"github.com/pelham-grid/gonogo/internal/station/recovery"
 )
 
 const (
@@ -41,7 +39,6 @@ type Node interface {
 	GetFleet() *fleet.Fleet
 	GetStatus(ctx context.Context) (engine.Status, error)
 	Drain(ctx context.Context) error
-	SendMessages(messages []feed.Envelope)
 	// UseRPC runs use with exclusive access to the node's endpoint, unless the node has stopped. It may return before use has run.
 	UseRPC(use func(now clock.Now, endpoint *rpc.Endpoint))
 	// RunActionCall starts a call of the node's engine, and returns it once it is done. The error is that of the call or of ctx.
@@ -69,7 +66,6 @@ type Centre struct {
 	alarmReports       chan ReceivedReport
 	otherReports       chan ReceivedReport
 	requests           chan rpc.Event
-	recoveryRequests   chan feed.Envelope
 	contacts           contactLog
 	startedAt          time.Time
 	reportCount        atomic.Uint64
@@ -89,35 +85,11 @@ func New(config Config) *Centre {
 	c := &Centre{
 		Node: config.Node, config: config, db: config.Database, startedAt: config.ReadClock(),
 		alarmReports: make(chan ReceivedReport, maxQueuedReports), otherReports: make(chan ReceivedReport, maxQueuedReports),
-		requests:         make(chan rpc.Event, maxQueuedRequests),
-		recoveryRequests: make(chan feed.Envelope, maxQueuedRequests),
-		refreshes:        map[decision.ID]*refresh{},
+		requests:  make(chan rpc.Event, maxQueuedRequests),
+		refreshes: map[decision.ID]*refresh{},
 	}
 	c.contacts.restoreSilence(c.db.GetStationAlarms())
 	return c
-}
-
-// Receive takes a message from an authenticated peer. It never blocks, and drops a malformed message.
-func (c *Centre) Receive(received feed.Envelope) {
-	if recovery.IsCentreRequest(received.Payload) {
-		select {
-		case c.recoveryRequests <- received:
-		default:
-		}
-	}
-	decoded, _ := feed.Decode(received.Payload)
-	if message, isReport := decoded.(*feed.Report); isReport {
-		c.contacts.recordContact(received.Peer)
-		report, queue := ReceivedReport{received.Peer, message}, c.otherReports
-		if report.hasAlarm() || len(message.Entries) == 0 {
-			queue = c.alarmReports
-		}
-		select {
-		case queue <- report:
-		default:
-			c.droppedReportCount.Add(1)
-		}
-	}
 }
 
 // Run stores reports and maintains the database until ctx ends.
@@ -129,7 +101,6 @@ func (c *Centre) Run(ctx context.Context) {
 	maintenance.Go(func() { c.greetStations(ctx) })
 	maintenance.Go(func() { c.serveRequests(ctx.Done()) })
 	maintenance.Go(func() { c.watchOverdue(ctx) })
-	maintenance.Go(func() { c.answerRecoveryRequests(ctx) })
 	maintenance.Go(func() { c.watchUnsaved(ctx) })
 	maintenance.Go(func() { c.deliverResolutions(ctx) })
 	maintenance.Go(func() { c.repeatTask(ctx, stationAlarmInterval, "save the stations' alarms", c.saveStationAlarms) })
@@ -151,24 +122,24 @@ func (c *Centre) Run(ctx context.Context) {
 			continue
 		}
 		c.reportCount.Add(uint64(len(reports)))
-		c.SendMessages(acknowledgements)
+		c.UseRPC(func(now clock.Now, endpoint *rpc.Endpoint) {
+			SendAcknowledgements(now, endpoint, reports, acknowledgements)
+		})
 		c.PublishEvents(events)
 	}
 	// A deferred call would keep a panic from ending the process.
 	maintenance.Wait()
 }
 
-// greetStations repeats the startup notification to each station until it has reported, or counts as silent.
+// greetStations tells each station that has not reported of the start, until it answers or counts as silent.
 func (c *Centre) greetStations(ctx context.Context) {
-	messages := rate.NewLimiter(startupNotificationsPerSecond, 1)
-	rounds := rate.NewLimiter(rate.Every(startupNotificationInterval), 1)
-	ctx, cancel := context.WithTimeout(ctx, silenceTimeout)
-	defer cancel()
-	for rounds.Wait(ctx) == nil {
-		for _, station := range c.GetFleet().Stations() {
-			if !station.IsCentre && !c.contacts.hasRecentContact(station.ID) && messages.Wait(ctx) == nil {
-				c.SendMessages([]feed.Envelope{{Peer: station.ID, Payload: feed.Encode(&feed.StartupNotification{})}})
-			}
+	calls := rate.NewLimiter(startupNotificationsPerSecond, 1)
+	for _, station := range c.GetFleet().Stations() {
+		if !station.IsCentre && !c.contacts.hasRecentContact(station.ID) && calls.Wait(ctx) == nil {
+			c.UseRPC(func(now clock.Now, endpoint *rpc.Endpoint) {
+				// If the endpoint is full, the station's next heartbeat finds the centre.
+				_, _ = endpoint.Start(now, rpc.Call{Kind: rpc.KindCentreStart, Peers: []fleet.StationID{station.ID}, RetryInterval: startupNotificationInterval, Timeout: silenceTimeout})
+			})
 		}
 	}
 }

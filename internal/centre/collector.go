@@ -5,11 +5,13 @@ import (
 	"slices"
 	"time"
 
+	"github.com/pelham-grid/gonogo/internal/base/clock"
 	"github.com/pelham-grid/gonogo/internal/centre/database"
 	"github.com/pelham-grid/gonogo/internal/domain/alarm"
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
 	"github.com/pelham-grid/gonogo/internal/domain/fleet"
 	"github.com/pelham-grid/gonogo/internal/domain/protocol"
+	"github.com/pelham-grid/gonogo/internal/overlay/rpc"
 	"github.com/pelham-grid/gonogo/internal/station/feed"
 )
 
@@ -17,13 +19,27 @@ import (
 type ReceivedReport struct {
 	From fleet.StationID
 	*feed.Report
+	Request rpc.Request
+}
+
+// DecodeReport reads a request of rpc.KindReport.
+func DecodeReport(event *rpc.Event) (ReceivedReport, error) {
+	report, err := feed.DecodeReport(event.Body)
+	return ReceivedReport{From: event.Peer, Report: report, Request: event.Request}, err
+}
+
+// SendAcknowledgements replies to reports with the result of SaveReports.
+func SendAcknowledgements(now clock.Now, endpoint *rpc.Endpoint, reports []ReceivedReport, acknowledgements []*feed.Acknowledgement) {
+	for index, acknowledgement := range acknowledgements {
+		endpoint.Reply(now, reports[index].Request, acknowledgement.Encode())
+	}
 }
 
 func (r ReceivedReport) hasAlarm() bool { return slices.ContainsFunc(r.Entries, (*feed.Entry).IsAlarm) }
 
-// SaveReports stores reports with one sync, and returns their acknowledgements, each with any feed.NameRequest after it, and the events that
+// SaveReports stores reports with one sync, and returns the acknowledgement of each, and the events that
 // they cause. It is a function of its arguments, so the simulator uses it too.
-func SaveReports(db *database.Database, now time.Time, reports []ReceivedReport) (acknowledgements []feed.Envelope, events []decision.Event, err error) {
+func SaveReports(db *database.Database, now time.Time, reports []ReceivedReport) (acknowledgements []*feed.Acknowledgement, events []decision.Event, err error) {
 	changes, err := db.Update(now, func(t *database.Transaction) {
 		for _, report := range reports {
 			for _, entry := range report.Entries {
@@ -40,16 +56,11 @@ func SaveReports(db *database.Database, now time.Time, reports []ReceivedReport)
 				station.CaughtUpAt = now
 				t.EndRefill(report.From)
 			}
-			acknowledgement.IsThrottling = db.IsShortOfSpace()
+			acknowledgement.IsThrottling, acknowledgement.NeedsName = db.IsShortOfSpace(), db.HasNames() && station.NeedsName()
 			acknowledgement.AddEarlier(&station.LastAcknowledgement)
 			station.LastAcknowledgement = *acknowledgement
 			t.SetStation(report.From, station)
-			acknowledgements = append(acknowledgements, feed.Envelope{
-				Peer: report.From, Payload: feed.Encode(acknowledgement), IsUrgent: report.hasAlarm() || report.NeedsProbe, NeedsProbe: report.NeedsProbe,
-			})
-			if db.HasNames() && station.NeedsName() {
-				acknowledgements = append(acknowledgements, feed.Envelope{Peer: report.From, Payload: feed.Encode(&feed.NameRequest{})})
-			}
+			acknowledgements = append(acknowledgements, acknowledgement)
 		}
 	})
 	if err != nil {

@@ -19,6 +19,7 @@ import (
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
 	"github.com/pelham-grid/gonogo/internal/domain/fleet"
 	"github.com/pelham-grid/gonogo/internal/domain/protocol"
+	"github.com/pelham-grid/gonogo/internal/overlay/rpc"
 	"github.com/pelham-grid/gonogo/internal/station/feed"
 )
 
@@ -59,9 +60,10 @@ type deliveryTest struct {
 	// db is nil while the centre is down.
 	db *database.Database
 	// toCentre and toStation are in flight. Each step delivers some, in any order.
-	toCentre, toStation [][]byte
-	sentBytes           int
-	// dropsNameRequests imitates a station of an earlier build.
+	toCentre, toStation   [][]byte
+	sentBytes             int
+	stationRPC, centreRPC *rpc.Endpoint
+	// dropsNameRequests keeps the centre from learning the station's name.
 	dropsNameRequests bool
 	// eventCounts counts the centre's events.
 	eventCounts map[decision.EventType]int
@@ -102,7 +104,8 @@ func (d *deliveryTest) LoadRecords(from decision.ID, limit int) ([]decision.Reco
 }
 
 func (d *deliveryTest) restartStation() {
-	d.station = feed.NewStation(d.now, feed.Config{Self: stationID, Random: d.random}, d, newTestFleet(d.t))
+	d.stationRPC = rpc.New(stationID, d.random)
+	d.station = feed.NewStation(d.now, feed.Config{Self: stationID, Random: d.random, RPC: d.stationRPC}, d, newTestFleet(d.t))
 	for index := range d.records {
 		if !d.records[index].Finished {
 			d.station.ObserveRecord(d.now, &d.records[index])
@@ -112,6 +115,7 @@ func (d *deliveryTest) restartStation() {
 
 func (d *deliveryTest) startCentre() {
 	var err error
+	d.centreRPC = rpc.New(centreID, d.random)
 	d.db, err = database.Open(database.Options{Directory: "centre", FS: deliveryFS{d.fs, d}})
 	require.NoError(d.t, err)
 }
@@ -157,32 +161,52 @@ func (d *deliveryTest) takeArrivals(inFlight *[][]byte) (arrived [][]byte) {
 	return arrived
 }
 
+func (d *deliveryTest) takePackets(endpoint *rpc.Endpoint) (payloads [][]byte) {
+	for _, priority := range rpc.Priorities {
+		for packet, found := endpoint.TakePacket(d.now, priority); found; packet, found = endpoint.TakePacket(d.now, priority) {
+			payloads = append(payloads, packet.Payload)
+		}
+	}
+	return payloads
+}
+
 func (d *deliveryTest) runFor(duration time.Duration) {
 	for range duration / step {
 		d.now = clock.Now{Mono: d.now.Mono + step, Wall: d.now.Wall.Add(step)}
 		for _, payload := range d.takeArrivals(&d.toStation) {
-			d.station.Receive(centreID, payload)
+			require.NoError(d.t, d.stationRPC.Receive(d.now, centreID, payload))
 		}
-		for _, sent := range d.station.Advance(d.now) {
-			d.toCentre, d.sentBytes = append(d.toCentre, sent.Payload), d.sentBytes+len(sent.Payload)
+		d.stationRPC.Advance(d.now)
+		for event, found := d.stationRPC.TakeEvent(); found; event, found = d.stationRPC.TakeEvent() {
+			d.station.HandleEvent(d.now, &event)
+		}
+		d.station.Advance(d.now)
+		for _, payload := range d.takePackets(d.stationRPC) {
+			d.toCentre, d.sentBytes = append(d.toCentre, payload), d.sentBytes+len(payload)
 		}
 		for _, payload := range d.takeArrivals(&d.toCentre) {
-			message, err := feed.Decode(payload)
-			if require.NoError(d.t, err); d.db != nil {
-				acknowledgements, events, err := SaveReports(d.db, d.now.Wall, []ReceivedReport{{stationID, message.(*feed.Report)}})
-				require.NoError(d.t, err)
-				for _, sent := range acknowledgements {
-					if d.dropsNameRequests && sent.Payload[0] == feed.Encode(&feed.NameRequest{})[0] {
-						continue
-					}
-					d.toStation = append(d.toStation, sent.Payload)
-				}
-				for _, event := range events {
-					d.eventCounts[event.Type]++
-				}
+			if d.db != nil {
+				d.receiveAtCentre(payload)
 			}
 		}
 	}
+}
+
+func (d *deliveryTest) receiveAtCentre(payload []byte) {
+	require.NoError(d.t, d.centreRPC.Receive(d.now, stationID, payload))
+	for request, found := d.centreRPC.TakeEvent(); found; request, found = d.centreRPC.TakeEvent() {
+		report, err := DecodeReport(&request)
+		require.NoError(d.t, err)
+		reports := []ReceivedReport{report}
+		acknowledgements, events, err := SaveReports(d.db, d.now.Wall, reports)
+		require.NoError(d.t, err)
+		acknowledgements[0].NeedsName = acknowledgements[0].NeedsName && !d.dropsNameRequests
+		SendAcknowledgements(d.now, d.centreRPC, reports, acknowledgements)
+		for _, event := range events {
+			d.eventCounts[event.Type]++
+		}
+	}
+	d.toStation = append(d.toStation, d.takePackets(d.centreRPC)...)
 }
 
 func (d *deliveryTest) requireAllDelivered() {
@@ -427,9 +451,12 @@ func TestFirstReportAfterARestartHasTheRealHealth(t *testing.T) {
 	d.health.IsReady = true
 	d.saveRecord(decision.Record{Spec: d.newRecord(stationID, 0).Spec})
 	d.restartStation()
-	message, err := feed.Decode(d.station.Advance(d.now)[0].Payload)
+	d.station.Advance(d.now)
+	require.NoError(t, d.centreRPC.Receive(d.now, stationID, d.takePackets(d.stationRPC)[0]))
+	event, _ := d.centreRPC.TakeEvent()
+	report, err := DecodeReport(&event)
 	require.NoError(t, err)
-	require.Equal(t, feed.Health{IsReady: true, Revision: newTestFleet(t).GetRevision()}, message.(*feed.Report).Health, "health")
+	require.Equal(t, feed.Health{IsReady: true, Revision: newTestFleet(t).GetRevision()}, report.Health, "health")
 }
 
 func TestSpecIsSentAgainWhenItsDecisionEndsWhileTheCentreIsReplaced(t *testing.T) {

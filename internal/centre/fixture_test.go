@@ -158,9 +158,6 @@ func (s *scriptedFleet) countOpened() int {
 	return len(s.openedByKey)
 }
 
-// SendMessages drops the acknowledgements, which no scripted station needs.
-func (s *scriptedFleet) SendMessages([]feed.Envelope) {}
-
 // UseRPC also runs the endpoint's timers, and answers the calls that it sends.
 func (s *scriptedFleet) UseRPC(use func(clock.Now, *rpc.Endpoint)) {
 	s.mutex.Lock()
@@ -196,7 +193,7 @@ func (s *scriptedFleet) answerPacket(now clock.Now, packet *rpc.Packet) {
 			continue
 		}
 		if queued, isQueued := s.queuedReports[packet.Peer]; isQueued && call.Operation == feed.OperationGet {
-			s.centre.Receive(feed.Envelope{Peer: packet.Peer, Payload: feed.Encode(queued.Report)})
+			s.centre.HandleEvent(newReportEvent(queued))
 		}
 		reply := s.serveCall(packet.Peer, call)
 		if s.answerCall != nil && call.Operation != feed.OperationPing {
@@ -324,4 +321,8 @@ func (s *scriptedFleet) saveRecord(record *decision.Record, silent ...fleet.Stat
 		}
 	}
 	s.saveReports(reports...)
+}
+
+func newReportEvent(report centre.ReceivedReport) rpc.Event {
+	return rpc.Event{Type: rpc.EventRequest, Kind: rpc.KindReport, Peer: report.From, Body: report.Encode()}
 }

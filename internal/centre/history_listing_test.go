@@ -11,12 +11,12 @@ import (
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
 	"github.com/pelham-grid/gonogo/internal/domain/fleet"
 	"github.com/pelham-grid/gonogo/internal/domain/protocol"
-	"github.com/pelham-grid/gonogo/internal/station/feed"
+	"github.com/pelham-grid/gonogo/internal/overlay/rpc"
 )
 
 func TestCentreListsEveryDecisionThatAStationHasStored(t *testing.T) {
 	t.Parallel()
-	const station, historyRequestKind, idBytes = 2, 5, len(decision.ID{})
+	const station, idBytes = 2, len(decision.ID{})
 	s := startScriptedFleet(t)
 	var expected, listed []decision.ID
 	for index := range 60 {
@@ -37,11 +37,10 @@ func TestCentreListsEveryDecisionThatAStationHasStored(t *testing.T) {
 		}
 	}
 	for from, isDone := (decision.ID{}), false; !isDone; isDone = from.IsZero() {
-		// A request is its kind, the cursor and the latest creation time. A page is its kind, a flag, the cursor, the next one and the IDs.
-		answers := centre.AnswerRecoveryRequest(s.db, feed.Envelope{Peer: station, Payload: slices.Concat([]byte{historyRequestKind}, from[:], []byte{0})})
-		require.Equal(t, 1, len(answers), "answer count")
-		from = decision.ID(answers[0].Payload[2+idBytes:])
-		for id := range slices.Chunk(answers[0].Payload[2+2*idBytes:], idBytes) {
+		// A request is the cursor and the latest creation time. A page is a header byte, the next cursor and the IDs.
+		page := centre.AnswerRecoveryRequest(s.db, &rpc.Event{Type: rpc.EventRequest, Kind: rpc.KindHistoryPage, Peer: station, Body: append(from[:], 0)})
+		from = decision.ID(page[1:])
+		for id := range slices.Chunk(page[1+idBytes:], idBytes) {
 			listed = append(listed, decision.ID(id))
 		}
 	}

@@ -2,7 +2,6 @@ package centre
 
 import (
 	"cmp"
-	"context"
 	"slices"
 	"time"
 
@@ -11,30 +10,13 @@ import (
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
 	"github.com/pelham-grid/gonogo/internal/domain/fleet"
 	"github.com/pelham-grid/gonogo/internal/domain/protocol"
-	"github.com/pelham-grid/gonogo/internal/station/feed"
+	"github.com/pelham-grid/gonogo/internal/overlay/rpc"
 	"github.com/pelham-grid/gonogo/internal/station/recovery"
 )
 
-func (c *Centre) answerRecoveryRequests(ctx context.Context) {
-	for {
-		select {
-		case <-ctx.Done():
-			return
-		case received := <-c.recoveryRequests:
-			c.SendMessages(AnswerRecoveryRequest(c.db, received))
-		}
-	}
-}
-
-// AnswerRecoveryRequest serves a station that has lost its disk. It returns nothing for any other message.
-func AnswerRecoveryRequest(db *database.Database, received feed.Envelope) (messages []feed.Envelope) {
-	if recovery.IsCentreRequest(received.Payload) {
-		for _, payload := range recovery.AnswerAtCentre(recoveryHistory{db}, received.Peer, received.Payload) {
-			// The station's budget has paced the request.
-			messages = append(messages, feed.Envelope{Peer: received.Peer, Payload: payload, IsUrgent: true})
-		}
-	}
-	return messages
+// AnswerRecoveryRequest is recovery.AnswerAtCentre from db.
+func AnswerRecoveryRequest(db *database.Database, event *rpc.Event) (body []byte) {
+	return recovery.AnswerAtCentre(recoveryHistory{db}, event)
 }
 
 // recoveryHistory implements recovery.CentreHistory.

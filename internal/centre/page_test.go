@@ -30,7 +30,7 @@ func (s *scriptedFleet) openPage(t testing.TB, viewport browsertest.Viewport) *b
 	go func() {
 		for ticker := time.Tick(5 * time.Second); t.Context().Err() == nil; <-ticker {
 			for _, report := range reports {
-				s.centre.Receive(feed.Envelope{Peer: report.From, Payload: feed.Encode(report.Report)})
+				s.centre.HandleEvent(newReportEvent(report))
 			}
 		}
 	}()

@@ -3,14 +3,35 @@ package centre
 import (
 	"github.com/pelham-grid/gonogo/internal/base/clock"
 	"github.com/pelham-grid/gonogo/internal/overlay/rpc"
+	"github.com/pelham-grid/gonogo/internal/station/recovery"
 )
 
 // HandleEvent takes each of engine.Output.CentreEvents. It never blocks, and does not call the Node.
 func (c *Centre) HandleEvent(event rpc.Event) {
 	if replies, isCall := event.Owner.(replyQueue); isCall {
 		replies.addEvent(&event)
+	} else if event.Type == rpc.EventRequest && event.Kind == rpc.KindReport {
+		c.queueReport(&event)
 	} else if event.Type == rpc.EventRequest {
 		c.queueRequest(event)
+	}
+}
+
+// queueReport drops a report that is malformed, or finds its queue full.
+func (c *Centre) queueReport(event *rpc.Event) {
+	report, err := DecodeReport(event)
+	if err != nil {
+		return
+	}
+	c.contacts.recordContact(report.From)
+	queue := c.otherReports
+	if report.hasAlarm() || len(report.Entries) == 0 {
+		queue = c.alarmReports
+	}
+	select {
+	case queue <- report:
+	default:
+		c.droppedReportCount.Add(1)
 	}
 }
 
@@ -27,7 +48,11 @@ func (c *Centre) serveRequests(done <-chan struct{}) {
 	for {
 		select {
 		case event := <-c.requests:
-			c.UseRPC(func(now clock.Now, endpoint *rpc.Endpoint) { endpoint.Reject(now, event.Request) })
+			if !recovery.IsKind(event.Kind) {
+				c.UseRPC(func(now clock.Now, endpoint *rpc.Endpoint) { endpoint.Reject(now, event.Request) })
+			} else if body := AnswerRecoveryRequest(c.db, &event); body != nil {
+				c.UseRPC(func(now clock.Now, endpoint *rpc.Endpoint) { endpoint.Reply(now, event.Request, body) })
+			}
 		case <-done:
 			return
 		}

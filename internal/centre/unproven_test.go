@@ -65,7 +65,7 @@ func TestStoredHealthIsNotShownAsCurrent(t *testing.T) {
 	s.saveReports(s.newReport(1))
 	state := s.centre.DescribeFleet().Stations[0]
 	require.Equal(t, []bool{false, false}, []bool{state.Ready, state.Controller}, "ready and controller")
-	s.centre.Receive(feed.Envelope{Peer: 1, Payload: feed.Encode(s.newReport(1).Report)})
+	s.centre.HandleEvent(newReportEvent(s.newReport(1)))
 	require.True(t, s.centre.DescribeFleet().Stations[0].Ready, "ready after a report")
 }
 

@@ -26,7 +26,6 @@ import (
 	"github.com/pelham-grid/gonogo/internal/domain/protocol"
 	"github.com/pelham-grid/gonogo/internal/overlay/rpc"
 	"github.com/pelham-grid/gonogo/internal/station/engine"
-	"github.com/pelham-grid/gonogo/internal/station/feed"
 )
 
 const virtualLinkDelay, virtualDiskDelay = 10 * time.Millisecond, time.Millisecond
@@ -118,7 +117,7 @@ func (f *virtualFleet) startCentreOnDisk(node *virtualNode, disk vfs.FS) {
 	started := centre.New(centre.Config{
 		Self: node.row.ID, Node: centreNode{node}, Database: db, Settings: engine.DefaultSettings(), ReadClock: time.Now, Logger: slog.New(slog.DiscardHandler),
 	})
-	f.centres, node.receiveFeed, node.handleRPC = append(f.centres, started), started.Receive, started.HandleEvent
+	f.centres, node.handleRPC = append(f.centres, started), started.HandleEvent
 	node.centre = started
 	var running sync.WaitGroup
 	running.Go(func() { started.Run(f.t.Context()) })
@@ -219,14 +218,6 @@ func (centreNode) Drain(context.Context) error { return errors.ErrUnsupported }
 
 func (centreNode) PublishEvents([]decision.Event) {}
 
-func (n centreNode) SendMessages(messages []feed.Envelope) {
-	for _, message := range messages {
-		n.fleet.postInput(int(n.row.ID)<<8|int(message.Peer), func() {
-			n.scheduleInput(0, func(now clock.Now) { n.engine.SendCentreMessages(now, []feed.Envelope{message}) })
-		})
-	}
-}
-
 func (n centreNode) UseRPC(use func(now clock.Now, endpoint *rpc.Endpoint)) {
 	n.fleet.postInput(int(n.row.ID)<<8, func() {
 		n.scheduleInput(0, func(now clock.Now) { use(now, n.engine.RPC()) })
@@ -297,11 +288,10 @@ func buildExplicitRetry(previous decision.ID, members ...*virtualNode) decision.
 // dropReports keeps all reports from the first centre, until the returned function is called.
 func (f *virtualFleet) dropReports() (restore func()) {
 	node := f.nodes[len(f.stations)]
-	node.receiveFeed = func(received feed.Envelope) {
-		message, _ := feed.Decode(received.Payload)
-		if _, isReport := message.(*feed.Report); !isReport {
-			f.centres[0].Receive(received)
+	node.handleRPC = func(event rpc.Event) {
+		if event.Kind != rpc.KindReport {
+			f.centres[0].HandleEvent(event)
 		}
 	}
-	return func() { node.receiveFeed = f.centres[0].Receive }
+	return func() { node.handleRPC = f.centres[0].HandleEvent }
 }

@@ -17,7 +17,6 @@ import (
 	"github.com/pelham-grid/gonogo/internal/overlay/rpc"
 	"github.com/pelham-grid/gonogo/internal/station/action"
 	"github.com/pelham-grid/gonogo/internal/station/engine"
-	"github.com/pelham-grid/gonogo/internal/station/feed"
 	"github.com/pelham-grid/gonogo/internal/storage/store"
 )
 
@@ -27,10 +26,9 @@ type virtualNode struct {
 	row   fleet.Station
 	disk  *virtualDisk
 	// engine is nil while the process is stopped.
-	engine      *engine.Engine
-	receiveFeed func(feed.Envelope)
-	handleRPC   func(rpc.Event)
-	wakeTimer   clock.Timer
+	engine    *engine.Engine
+	handleRPC func(rpc.Event)
+	wakeTimer clock.Timer
 	// cutUntil is the end of a link outage. One of length cutAfterOpening starts when the station next opens a decision.
 	cutUntil, cutAfterOpening time.Duration
 	// partition is the same at the nodes that can reach each other.
@@ -107,9 +105,6 @@ func (n *virtualNode) handleOutput(output engine.Output) {
 		if receiver, payload := n.fleet.nodes[datagram.Address.Port()-1], slices.Clone(datagram.Payload); !n.isCutOff() && !receiver.isCutOff() && n.partition == receiver.partition {
 			receiver.scheduleInput(n.row.Link.Delay+receiver.row.Link.Delay, func(now clock.Now) { receiver.engine.Receive(now, n.row.Address, payload) })
 		}
-	}
-	for _, message := range output.CentreMessages {
-		n.receiveFeed(message)
 	}
 	for _, event := range output.CentreEvents {
 		n.handleRPC(event)

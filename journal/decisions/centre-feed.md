@@ -1,5 +1,7 @@
 # Getting every decision to a control centre
 
+Retransmission, probes and the pace of alarms have moved to [the RPC layer](rpc-layer.md).
+
 ## The problem
 
 A centre needs each decision's result, every alarm, and when each member voted and switched, after an outage of either side.

@@ -41,4 +41,4 @@ Each run has the same figure in both. Only a spec that recovery fetches is longe
 
 The first envelope left out the source and destination where the hop implies them, which saves 3 bytes on a direct path and 1 of 12 over three hops. In `small` that gave 107,029
 bytes against 107,142 (6 seeds). Without loss it gave 44,559 against 44,097 (16 seeds, single runs from -2% to +7%), although nearly no control message is sent there: any change of the first
-datagrams changes the first measurements, and so every plan. It also tipped three tests with fixed seeds. The gain was not worth that, and the envelope kept its bytes.
+datagrams changes the first measurements, and so every plan. It also tipped three tests with fixed seeds. So the figures above were measured with the old envelope. The shorter one came later, with [the RPC layer](rpc-layer.md#cost), which changes those datagrams anyway and needed its spare flags.

@@ -1,5 +1,7 @@
 # Traffic of reconciliation
 
+The queue for each peer, its backoff and its budget have moved to [the RPC layer](rpc-layer.md).
+
 ## Problem
 
 An uncertain member needed a report from each of the others. For 10 s it asked only the initiator, which asked everyone;

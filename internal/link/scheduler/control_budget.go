@@ -9,18 +9,21 @@ import (
 )
 
 // ControlBudget limits control messages, so that a wave of reconciliation cannot take the capacity of
-// live decisions. A paced message, such as a request, waits for it. Any other, such as an answer, is sent
-// at once or dropped. SetRate must be called first.
+// live decisions. A paced message leaves half of the burst to the more urgent ones.
+// SetRate must be called first.
 type ControlBudget struct {
-	limiter rate.Limiter
+	limiter *rate.Limiter
 	// pacedAt is when the next paced message may be sent whatever the balance.
 	pacedAt time.Duration
 }
 
 func toTime(now clock.Now) time.Time { return time.Unix(0, int64(now.Mono)) }
 
-// SetRate keeps the balance, up to burstBytes.
+// SetRate keeps the balance, up to burstBytes. The first call fills it.
 func (b *ControlBudget) SetRate(now clock.Now, bytesPerSecond, burstBytes float64) {
+	if b.limiter == nil {
+		b.limiter = rate.NewLimiter(rate.Limit(bytesPerSecond), max(int(burstBytes), 1))
+	}
 	b.limiter.SetLimitAt(toTime(now), rate.Limit(bytesPerSecond))
 	b.limiter.SetBurstAt(toTime(now), max(int(burstBytes), 1))
 }
@@ -33,6 +36,14 @@ func (b *ControlBudget) Spend(now clock.Now, messageBytes int) bool {
 	}
 	b.chargeMessage(now, messageBytes)
 	return true
+}
+
+// GetDelay returns the time until Spend allows a message.
+func (b *ControlBudget) GetDelay(now clock.Now) time.Duration {
+	if missingBytes := -b.limiter.TokensAt(toTime(now)); missingBytes > 0 {
+		return clock.FromSeconds(missingBytes/float64(b.limiter.Limit())) + time.Microsecond // That covers the rounding.
+	}
+	return 0
 }
 
 // GetPacingDelay returns the time until the next paced message. Paced messages leave half of the burst

@@ -7,36 +7,62 @@ import (
 	"github.com/pelham-grid/gonogo/internal/domain/fleet"
 )
 
+// Class selects the budget in which a relay forwards an envelope.
+type Class uint8
+
+// Classes. A relay treats the fourth value as ClassNormal.
+const (
+	ClassNormal Class = iota
+	ClassUrgent
+	ClassCritical
+)
+
 // Envelope is a control message on its way through relays.
 type Envelope struct {
 	Source, Destination fleet.StationID
-	IsUrgent            bool
+	Class               Class
 	// Extensions travel from Source to Destination. A node ignores the ones that it does not know.
 	Extensions codec.Fields
 	Body       []byte
 }
 
-// Encode returns the message. No station has the ID zero, so a zero byte can precede the extensions.
-func (e *Envelope) Encode() []byte {
-	out := make([]byte, 0, 8+len(e.Body))
-	if e.Extensions != "" {
-		out = e.Extensions.Append(append(out, 0))
+// The first byte of an envelope. A receiver ignores the other flags.
+const (
+	envelopeClassMask   = 0x03
+	envelopeSource      = 0x04
+	envelopeDestination = 0x08
+	envelopeExtensions  = 0x10
+)
+
+// Encode returns the message for the hop from sender to receiver, which omits a station that the hop implies.
+func (e *Envelope) Encode(sender, receiver fleet.StationID) []byte {
+	out := append(make([]byte, 0, 8+len(e.Body)), byte(e.Class)|byte(packFlags(e.Source != sender, e.Destination != receiver, e.Extensions != ""))*envelopeSource)
+	if e.Source != sender {
+		out = binary.AppendUvarint(out, uint64(e.Source))
 	}
-	out = binary.AppendUvarint(out, uint64(e.Source)<<1|packFlags(e.IsUrgent))
-	return append(binary.AppendUvarint(out, uint64(e.Destination)), e.Body...)
+	if e.Destination != receiver {
+		out = binary.AppendUvarint(out, uint64(e.Destination))
+	}
+	if e.Extensions != "" {
+		out = e.Extensions.Append(out)
+	}
+	return append(out, e.Body...)
 }
 
-// DecodeEnvelope reads a message. The result's Body aliases it.
-func DecodeEnvelope(message []byte) (e Envelope, err error) {
-	const maxSource = uint64(fleet.MaxStationID)<<1 | 1
+// DecodeEnvelope reads a message of the hop from sender to receiver. The result's Body aliases it.
+func DecodeEnvelope(message []byte, sender, receiver fleet.StationID) (Envelope, error) {
 	reader := codec.NewReader(message)
-	source := reader.ReadUvarint(maxSource)
-	if source == 0 {
-		e.Extensions, source = reader.ReadFields(len(message)), reader.ReadUvarint(maxSource)
+	flags := reader.ReadUint8()
+	e := Envelope{Source: sender, Destination: receiver, Class: Class(flags & envelopeClassMask)}
+	if flags&envelopeSource != 0 {
+		e.Source = fleet.StationID(reader.ReadUvarint(uint64(fleet.MaxStationID)))
 	}
-	e.Source, e.IsUrgent, e.Destination = fleet.StationID(source>>1), source&1 != 0, fleet.StationID(reader.ReadUvarint(uint64(fleet.MaxStationID)))
-	if e.Body = reader.ReadFixed(reader.Len()); e.Source == 0 {
-		reader.Fail(codec.ErrOutOfRange)
+	if flags&envelopeDestination != 0 {
+		e.Destination = fleet.StationID(reader.ReadUvarint(uint64(fleet.MaxStationID)))
 	}
+	if flags&envelopeExtensions != 0 {
+		e.Extensions = reader.ReadFields(len(message))
+	}
+	e.Body = reader.ReadFixed(reader.Len())
 	return e, reader.Err()
 }

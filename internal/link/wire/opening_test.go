@@ -245,10 +245,10 @@ func FuzzOpeningDecode(f *testing.F) {
 }
 
 func FuzzEnvelopeDecode(f *testing.F) {
-	f.Add((&Envelope{Source: 1, Destination: 2}).Encode())
-	f.Add((&Envelope{Source: fleet.MaxStationID + 1, Destination: 2}).Encode())
+	f.Add((&Envelope{Source: 1, Destination: 2}).Encode(1, 3))
+	f.Add((&Envelope{Source: fleet.MaxStationID + 1, Destination: 2}).Encode(1, 3))
 	f.Fuzz(func(t *testing.T, encoded []byte) {
-		if envelope, err := DecodeEnvelope(encoded); err == nil {
+		if envelope, err := DecodeEnvelope(encoded, 1, 2); err == nil {
 			if max(envelope.Source, envelope.Destination) > fleet.MaxStationID {
 				t.Fatalf("accepted %+v", envelope)
 			}
@@ -259,7 +259,7 @@ func FuzzEnvelopeDecode(f *testing.F) {
 
 func requireEnvelopeRoundTrip(t *testing.T, envelope Envelope) {
 	t.Helper()
-	decoded, err := DecodeEnvelope(envelope.Encode())
+	decoded, err := DecodeEnvelope(envelope.Encode(1, 2), 1, 2)
 	require.NoError(t, err)
 	require.Equal(t, envelope, decoded, "the decoded envelope")
 }
@@ -268,7 +268,8 @@ func TestEnvelopeRoundTrips(t *testing.T) {
 	g := newGenerator()
 	for range 100 {
 		requireEnvelopeRoundTrip(t, Envelope{
-			Source: g.drawStations(1)[0], Destination: g.drawStations(1)[0], IsUrgent: g.drawBool(), Extensions: g.drawFields(), Body: g.drawBytes(20),
+			Source: g.drawStations(1)[0], Destination: g.drawStations(1)[0], Class: Class(g.IntN(4)), Extensions: g.drawFields(), Body: g.drawBytes(20),
 		})
 	}
+	require.Equal(t, []byte{0, 9}, (&Envelope{Source: 1000, Destination: 2000, Body: []byte{9}}).Encode(1000, 2000), "an envelope on a direct path")
 }

@@ -16,10 +16,14 @@ const (
 	spareControlShare     = 0.4
 	spareControlBurst     = 250 * time.Millisecond
 	maxSpareIntervalScale = 0.25
-	// With a guaranteed decision, a station's urgent reports get reportShare of its link and of its part of the tower, which the ledger
-	// leaves free. Without one they get idleReportShare, since its neighbours may have one and an offer may come. Those are rare from maxGuaranteeLoss on.
-	reportShare, idleReportShare = 0.1, 0.4
-	maxGuaranteeLoss             = 0.05
+	// From maxGuaranteeLoss on, guaranteed decisions are rare.
+	maxGuaranteeLoss = 0.05
+	// A bulk packet waits for at most normalPacketsPerBulk normal ones.
+	normalPacketsPerBulk = 2
+	// urgentBurstBytes lets 16 full packets of alarms, or a cancellation to 40 members, leave without a wait.
+	urgentBurstBytes = 16 * 464
+	// peakBurstBytes lets one alarm leave for each of two centres at once.
+	peakBurstBytes = 2 * 464
 	// The members' budgets add up to the relay's for each controlOverbookingRate bytes per second that it
 	// has, up to maxControlOverbooking times.
 	controlOverbookingRate = 20_000

@@ -5,6 +5,7 @@ import (
 
 	"github.com/pelham-grid/gonogo/internal/base/clock"
 	"github.com/pelham-grid/gonogo/internal/domain/fleet"
+	"github.com/pelham-grid/gonogo/internal/link/scheduler"
 	"github.com/pelham-grid/gonogo/internal/planning/placement"
 )
 
@@ -21,6 +22,8 @@ type controlPath struct {
 	directUntil, attemptAt time.Duration
 	// Until mismatchUntil the peer is known to be alive, and to use a relay that the local fleet file does not name.
 	mismatchUntil time.Duration
+	// urgentRequests and otherRequests limit what a centre asks of the peer.
+	urgentRequests, otherRequests scheduler.ControlBudget
 }
 
 // ensureControlPath requires that peer is in the fleet.

@@ -40,18 +40,6 @@ type Config struct {
 	MayLackOpenDecisions func() bool
 }
 
-// Control is a message for the engine's other roles, or with no Message the news that Source is heard again.
-type Control struct {
-	Source  fleet.StationID
-	Message []byte
-}
-
-// Inbox is what has arrived for the engine.
-type Inbox struct {
-	Notices  []dissemination.Notice
-	Controls []Control
-}
-
 // Network is the lower layers of one station. It is not safe for concurrent use.
 type Network struct {
 	config    Config
@@ -68,16 +56,16 @@ type Network struct {
 	linkState *linkstate.Monitor
 	rpc       *rpc.Endpoint
 	// dispatchTimer fires when the next decision in the gate's queue may invite its members.
-	dispatchTimer                              clock.Timer
-	ownControl, forwardedControl, spareControl scheduler.ControlBudget
-	controlPaths                               map[fleet.StationID]*controlPath
+	dispatchTimer clock.Timer
+	budgets       controlBudgets
+	controlPaths  map[fleet.StationID]*controlPath
 	// directAttemptAt is the earliest time at which a silent peer is next tried directly.
 	directAttemptAt time.Duration
 	startedAt       time.Duration
 
 	// now is the time of the current call, for the transport's questions.
 	now          clock.Now
-	inbox        Inbox
+	notices      []dissemination.Notice
 	invalidCount uint64
 }
 
@@ -145,12 +133,13 @@ func (n *Network) RunTimers(now clock.Now) {
 	n.rpc.Advance(now)
 }
 
-// Poll returns what has arrived, which is valid until the next call, or nil.
-func (n *Network) Poll(now clock.Now) *Inbox {
+// Poll handles what has arrived, and returns the notices for the engine, which are valid until the next call. Call it until
+// it returns false, and then take the events of RPC.
+func (n *Network) Poll(now clock.Now) (notices []dissemination.Notice, found bool) {
 	if !n.transport.HasEvent() && !n.node.HasNotice() {
-		return nil
+		return nil, false
 	}
-	n.now, n.inbox.Controls = now, n.inbox.Controls[:0]
+	n.now = now
 	for event, found := n.transport.TakeEvent(); found; event, found = n.transport.TakeEvent() {
 		isValid := true
 		switch event.Kind {
@@ -171,16 +160,15 @@ func (n *Network) Poll(now clock.Now) *Inbox {
 		}
 		if event.Kind == transport.EventConnected || event.Kind == transport.EventReachability && event.Link.IsReachable() {
 			n.rpc.ResetBackoff(now, event.Link.Peer().ID)
-			n.inbox.Controls = append(n.inbox.Controls, Control{Source: event.Link.Peer().ID})
 		}
 	}
-	n.inbox.Notices = n.node.TakeNotices(n.inbox.Notices[:0])
-	for index := range n.inbox.Notices {
-		if notice := &n.inbox.Notices[index]; notice.Kind == dissemination.NoticeAnswer {
+	n.notices = n.node.TakeNotices(n.notices[:0])
+	for index := range n.notices {
+		if notice := &n.notices[index]; notice.Kind == dissemination.NoticeAnswer {
 			n.gate.Settle(now.Mono, notice.Offer, notice.Value.Kind == wire.KindRefused)
 		}
 	}
-	return &n.inbox
+	return n.notices, true
 }
 
 // Transmit returns the datagrams that are due, valid until the next call of Receive or Transmit, and

@@ -5,14 +5,6 @@ import (
 	"github.com/pelham-grid/gonogo/internal/domain/fleet"
 )
 
-// ProbePeer tests the direct path to a peer whose control messages go unanswered. Datagrams ask for no
-// acknowledgement, so nothing else finds a lost session, or a cut that the relays can bypass.
-func (n *Network) ProbePeer(now clock.Now, peer fleet.StationID) {
-	if n.config.Fleet.FindByID(peer) != nil {
-		n.transport.EnsureLink(peer).Probe(now)
-	}
-}
-
 // RequestAcks asks peers for an acknowledgement, which has a clock sample if the station has been silent.
 func (n *Network) RequestAcks(now clock.Now, peers []fleet.StationID) {
 	for _, peer := range peers {

@@ -1,6 +1,7 @@
 package network
 
 import (
+	"slices"
 	"time"
 
 	"github.com/pelham-grid/gonogo/internal/base/clock"
@@ -12,22 +13,22 @@ import (
 // RPC returns the station's endpoint. Its user takes the events, and the Network runs its timers and carries its packets.
 func (n *Network) RPC() *rpc.Endpoint { return n.rpc }
 
-// sendPackets sends what the budget allows, and returns when it allows more.
+// sendPackets sends what the budgets allow, and returns when they allow more.
 func (n *Network) sendPackets(now clock.Now) (wakeAt time.Duration) {
+	if !slices.ContainsFunc(rpc.Priorities[:], n.rpc.HasPacket) {
+		return clock.Never
+	}
+	n.updateOwnBudgets(now)
 	wakeAt = clock.Never
-	for _, priority := range rpc.Priorities {
+	for _, priority := range n.budgets.listPriorities() {
 		for n.rpc.HasPacket(priority) {
-			budget := n.getOwnBudget(now)
-			if delay := budget.GetPacingDelay(now); delay > 0 && priority != rpc.PriorityUrgent {
+			if delay := n.budgets.getDelay(now, priority); delay > 0 {
 				wakeAt = min(wakeAt, now.Mono+delay)
+				n.requestLoad(now)
 				break
 			}
 			if packet, found := n.rpc.TakePacket(now, priority); found {
-				if priority == rpc.PriorityUrgent {
-					budget.Spend(now, len(packet.Payload))
-				} else {
-					budget.SpendPaced(now, len(packet.Payload))
-				}
+				n.budgets.chargePacket(now, &packet)
 				n.sendPacket(now, &packet)
 			}
 		}
@@ -35,23 +36,41 @@ func (n *Network) sendPackets(now clock.Now) (wakeAt time.Duration) {
 	return wakeAt
 }
 
+func getClass(priority rpc.Priority) wire.Class {
+	switch priority {
+	case rpc.PriorityCritical:
+		return wire.ClassCritical
+	case rpc.PriorityUrgent:
+		return wire.ClassUrgent
+	default:
+		return wire.ClassNormal
+	}
+}
+
 func (n *Network) sendPacket(now clock.Now, packet *rpc.Packet) {
-	destination := n.config.Fleet.FindByID(packet.Peer)
+	self, destination := n.config.Self, n.config.Fleet.FindByID(packet.Peer)
 	if destination == nil {
 		return
 	}
-	envelope := &wire.Envelope{Source: n.config.Self.ID, Destination: packet.Peer, IsUrgent: packet.Priority == rpc.PriorityUrgent, Body: packet.Payload}
-	if packet.IsDirect {
+	if self.IsCentre && packet.HasRequests {
+		n.paceCentreRequests(now, destination, packet)
+	}
+	envelope := &wire.Envelope{Source: self.ID, Destination: packet.Peer, Class: getClass(packet.Priority), Body: packet.Payload}
+	switch {
+	case packet.IsDirect:
 		if n.transport.EnsureLink(packet.Peer).HasSession() || n.node.AllowAlternatePeer(now) {
 			n.sendEnvelope(now, envelope, []*fleet.Station{destination}, false)
 		}
-		return
-	}
-	isCentrePathInDoubt := packet.IsRetry && (n.config.Self.IsCentre || destination.IsCentre)
-	if isCentrePathInDoubt {
-		n.ProbePeer(now, packet.Peer)
-	}
-	if n.routeEnvelope(now, envelope); isCentrePathInDoubt && envelope.IsUrgent {
-		n.SendControlThroughRelay(now, packet.Peer, packet.Payload)
+	case packet.NeedsProbe && (self.IsCentre || destination.IsCentre):
+		// A centre's datagrams ask for no acknowledgement, so nothing else finds a lost session or a cut.
+		direct := n.transport.EnsureLink(packet.Peer)
+		direct.Probe(now)
+		// A cut takes several seconds to be noticed, which is too long for an alarm or an operator. After that, routeEnvelope takes the relay.
+		if n.routeEnvelope(now, envelope); envelope.Class != wire.ClassNormal && direct.IsReachable() {
+			n.budgets.chargePacket(now, packet)
+			n.sendEnvelope(now, envelope, n.listHops(self, destination)[1:], false)
+		}
+	default:
+		n.routeEnvelope(now, envelope)
 	}
 }

@@ -26,9 +26,15 @@ type exchange struct {
 	// ids has the request IDs that a reply may name, oldest first. It is empty before the first transmission.
 	ids         []requestID
 	firstSentAt time.Duration
+	sentCount   int
 	timer       clock.Timer
 	lane        *lane
 	element     *list.Element
+}
+
+// needsProbe applies to the next transmission. At 20% loss a third of the requests need a second one, so only an urgent one probes then.
+func (x *exchange) needsProbe() bool {
+	return x.call.NeedsProbe || x.sentCount > 1 || x.sentCount == 1 && (x.call.Priority == PriorityUrgent || x.call.Priority == PriorityCritical)
 }
 
 type transmission struct {
@@ -67,6 +73,31 @@ func (e *Endpoint) AddPeers(now clock.Now, id CallID, peers ...fleet.StationID) 
 		}
 	}
 	e.advanceCall(now, c)
+}
+
+// SetBody replaces the body in the later transmissions of a call that is in progress. A reply may answer
+// any of its bodies. body must not exceed MaxBodyBytes.
+func (e *Endpoint) SetBody(id CallID, body []byte) {
+	if c := e.calls[id]; c != nil {
+		c.Body = body
+	}
+}
+
+// IsQueued reports whether a request of a call waits for the budget or a window.
+func (e *Endpoint) IsQueued(id CallID) bool {
+	c := e.calls[id]
+	return c != nil && slices.ContainsFunc(c.exchanges, func(x *exchange) bool { return x.lane != nil })
+}
+
+// Expedite makes the next retransmissions of a call due by the time at, for a caller that has evidence of their loss.
+func (e *Endpoint) Expedite(id CallID, at time.Duration) {
+	if c := e.calls[id]; c != nil {
+		for _, x := range c.exchanges {
+			if e.timers.GetTime(&x.timer) != clock.Never {
+				e.timers.Expedite(&x.timer, at)
+			}
+		}
+	}
 }
 
 // Cancel ends a call, and removes its pending events. A request that was sent may still arrive. id may be zero, or of a call that has ended.
@@ -126,7 +157,7 @@ func (e *Endpoint) buildRequest(x *exchange) *message {
 
 // recordTransmission takes the ID of buildRequest's result, and schedules the retransmission.
 func (e *Endpoint) recordTransmission(now clock.Now, x *exchange, id requestID) {
-	if len(x.ids) == 0 {
+	if x.sentCount++; x.sentCount == 1 {
 		x.firstSentAt = now.Mono
 	}
 	if len(x.ids) == 0 || id != x.ids[0] {
@@ -138,7 +169,7 @@ func (e *Endpoint) recordTransmission(now clock.Now, x *exchange, id requestID) 
 	}
 	var delay time.Duration
 	switch c, elapsed := x.call, now.Mono-x.firstSentAt; c.Priority {
-	case PriorityUrgent:
+	case PriorityUrgent, PriorityCritical:
 		delay = e.drawRetryDelay(elapsed, cmp.Or(c.RetryInterval, urgentRetryInterval), 8)
 	case PriorityNormal:
 		delay = e.drawRetryDelay(elapsed, cmp.Or(c.RetryInterval, retryInterval), 4)
@@ -155,7 +186,6 @@ func (e *Endpoint) receiveReply(now clock.Now, peer fleet.StationID, m *message)
 	}
 	c := sent.exchange.call
 	e.endExchange(sent.exchange)
-	e.openWindow(now, c.getLaneKey(peer))
 	c.statuses[peer] = m.messageType.getStatus()
 	e.events = append(e.events, Event{
 		Type: EventReply, Kind: c.Kind, Peer: peer, Body: m.body, Call: c.id, Owner: c.Owner, Status: c.statuses[peer], SentAt: sent.sentAt, HasQuorum: c.hasQuorum(),

@@ -37,8 +37,8 @@ type Endpoint struct {
 	queuedBytes [priorityCount]int
 
 	cache replyCache
-	// retriedUntil has, for a peer that has repeated a request, the end of the time in which replies to it set Packet.IsRetry.
-	retriedUntil map[fleet.StationID]time.Duration
+	// probeUntil has, for a peer whose request has asked for a probe, the end of the time in which replies to it set Packet.NeedsProbe.
+	probeUntil map[fleet.StationID]time.Duration
 }
 
 // New returns the Endpoint of station self. random must differ between its processes.
@@ -46,7 +46,7 @@ func New(self fleet.StationID, random *rand.Rand) *Endpoint {
 	return &Endpoint{
 		self: self, random: random, lastRequestID: requestID(random.Uint64()) & idMask,
 		calls: map[CallID]*call{}, transmissions: map[requestID]transmission{}, lanes: map[laneKey]*lane{},
-		cache: replyCache{replies: map[Request]*message{}}, retriedUntil: map[fleet.StationID]time.Duration{},
+		cache: replyCache{replies: map[Request]*message{}}, probeUntil: map[fleet.StationID]time.Duration{},
 	}
 }
 
@@ -74,6 +74,8 @@ func (e *Endpoint) receiveMessage(now clock.Now, packet *Packet, m *message) {
 	case m.messageType == typeNotification:
 		e.events = append(e.events, Event{Type: EventNotification, Kind: m.kind, Peer: packet.Peer, Body: m.body})
 	case m.messageType.isReply():
+		// The reply to a cancelled request also shows that the peer answers.
+		e.openWindow(now, laneKey{peer: packet.Peer, priority: packet.Priority, isDirect: packet.IsDirect, hasRequests: true})
 		e.receiveReply(now, packet.Peer, m)
 	default:
 		e.receiveRequest(now, packet, m)

@@ -143,7 +143,7 @@ func TestEveryCallGetsItsOwnRepliesUnderLoss(t *testing.T) {
 	for index := range callCount {
 		body := bytes.Repeat(fmt.Append(nil, index, " "), 1+random.IntN(8)*random.IntN(30))
 		f.startCall(rpc.Call{
-			Kind: rpc.Kind(index), Body: body, Owner: body, Priority: rpc.Priorities[index%3], Timeout: clock.Never,
+			Kind: rpc.Kind(index), Body: body, Owner: body, Priority: rpc.Priorities[index%len(rpc.Priorities)], Timeout: clock.Never,
 			IsTimed: random.IntN(2) == 0, IsAtMostOnce: random.IntN(2) == 0, IsDirect: random.IntN(2) == 0,
 		})
 		f.RunFor(time.Duration(random.IntN(20)) * time.Millisecond)
@@ -242,6 +242,52 @@ func TestAddedPeersAreAsked(t *testing.T) {
 	f.RunFor(time.Minute)
 	require.Len(t, f.listEvents(rpc.EventReply), 1)
 	require.Equal(t, stationIDs{1}, f.listEvents(rpc.EventDone)[0].Silent)
+}
+
+func TestRetransmissionCanBeChangedAndExpedited(t *testing.T) {
+	f := newFixture(t, "-")
+	id := f.startCall(rpc.Call{Body: []byte("old"), RetryInterval: time.Minute})
+	require.True(t, f.caller.IsQueued(id))
+	f.RunFor(time.Second)
+	require.False(t, f.caller.IsQueued(id))
+	f.behaviours[0] = 'r'
+	f.caller.SetBody(id, []byte("new"))
+	f.caller.Expedite(id, 2*time.Second)
+	f.RunFor(time.Minute)
+	require.Equal(t, "new", string(f.events[0].Body))
+	require.Equal(t, 2100*time.Millisecond, f.doneAt)
+}
+
+func TestDelayHoldsRequestsButNoReplies(t *testing.T) {
+	f := newFixture(t, "r")
+	f.caller.DelayRequests(f.Now, &rpc.Packet{Peer: 1}, time.Second)
+	f.startCall(rpc.Call{})
+	_, err := f.servers[1].Start(f.Now, rpc.Call{Peers: stationIDs{callerID}, Timeout: time.Minute})
+	require.NoError(t, err)
+	f.RunFor(time.Second / 2)
+	require.Equal(t, rpc.EventReply, f.requests[0].Type)
+	f.RunFor(time.Minute)
+	require.Equal(t, 1100*time.Millisecond, f.doneAt)
+}
+
+func TestLongRepliesShortenPackets(t *testing.T) {
+	f := newFixture(t, "r")
+	for range 9 {
+		f.startCall(rpc.Call{Priority: rpc.PriorityBulk, ReplyBytes: 100})
+	}
+	f.RunFor(time.Second)
+	require.Len(t, f.packets, 3)
+	require.Equal(t, 300, f.packets[0].ReplyBytes)
+}
+
+func TestReplyToACancelledRequestOpensTheWindow(t *testing.T) {
+	f := newFixture(t, "r")
+	id := f.startCall(rpc.Call{Priority: rpc.PriorityBulk})
+	f.RunFor(70 * time.Millisecond)
+	f.caller.Cancel(id)
+	f.startCall(rpc.Call{Priority: rpc.PriorityBulk})
+	f.RunFor(time.Minute)
+	require.Less(t, f.doneAt, 400*time.Millisecond)
 }
 
 func TestSilentPeerGetsOneBulkProbeAtATime(t *testing.T) {

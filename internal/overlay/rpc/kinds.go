@@ -13,6 +13,16 @@ const (
 	KindVetoNotice Kind = 3
 	// KindTime compares clocks and timers.
 	KindTime Kind = 4
+	// KindDecisionState exchanges what two nodes have saved of a decision that has ended.
+	KindDecisionState Kind = 5
+	// KindRecentPage lists the caller's recent decisions and those with an open alarm.
+	KindRecentPage Kind = 6
+	// KindHistoryPage lists the decisions that the caller's archive should hold.
+	KindHistoryPage Kind = 7
+	// KindReport carries a station's health and decisions to a centre.
+	KindReport Kind = 8
+	// KindCentreStart tells a station that a centre has started, so that it need not wait for its next heartbeat.
+	KindCentreStart Kind = 9
 	// KindSpec asks for the spec of a decision.
 	KindSpec Kind = 16
 )

@@ -13,12 +13,19 @@ type laneKey struct {
 	peer     fleet.StationID
 	priority Priority
 	isDirect bool
-	// isWindowed is set for bulk requests. Replies have another lane, so they never wait for the window.
-	isWindowed bool
+	// hasRequests separates requests from replies and notifications, which never wait for a window.
+	hasRequests bool
+}
+
+// isWindowed reports whether the lane waits for a reply, or backs off, after each packet.
+func (k laneKey) isWindowed() bool { return k.hasRequests && k.priority == PriorityBulk }
+
+func getBulkLaneKey(peer fleet.StationID) laneKey {
+	return laneKey{peer: peer, priority: PriorityBulk, hasRequests: true}
 }
 
 func (c *call) getLaneKey(peer fleet.StationID) laneKey {
-	return laneKey{peer: peer, priority: c.Priority, isDirect: c.IsDirect, isWindowed: c.Priority == PriorityBulk}
+	return laneKey{peer: peer, priority: c.Priority, isDirect: c.IsDirect, hasRequests: true}
 }
 
 // lane is the queue of one laneKey. It exists while it has a message or its window is closed.
@@ -38,8 +45,8 @@ type lane struct {
 
 type queuedMessage struct {
 	*message
-	expiresAt time.Duration
-	isRetry   bool
+	expiresAt  time.Duration
+	needsProbe bool
 }
 
 // getQueuedBytes includes the bookkeeping, so that empty bodies are bounded too.
@@ -50,8 +57,8 @@ func (e *Endpoint) ensureLane(now clock.Now, key laneKey) *lane {
 	if l == nil {
 		l = &lane{laneKey: key}
 		e.lanes[key] = l
-		if key.isWindowed {
-			l.windowTimer.Fire = func(clock.Now) { e.updateLane(l) }
+		l.windowTimer.Fire = func(clock.Now) { e.updateLane(l) }
+		if key.isWindowed() {
 			e.timers.Set(&l.windowTimer, now.Mono+e.drawJitter(batchingDelay))
 		}
 	}
@@ -73,7 +80,7 @@ func (e *Endpoint) updateLane(l *lane) {
 	}
 }
 
-func (e *Endpoint) sendMessage(now clock.Now, key laneKey, m *message, isRetry bool) {
+func (e *Endpoint) sendMessage(now clock.Now, key laneKey, m *message, needsProbe bool) {
 	switch {
 	case len(m.body) > MaxBodyBytes:
 	case key.peer == e.self:
@@ -86,7 +93,7 @@ func (e *Endpoint) sendMessage(now clock.Now, key laneKey, m *message, isRetry b
 				return
 			}
 		}
-		l.messages = append(l.messages, queuedMessage{m, now.Mono + messageLifetime, isRetry})
+		l.messages = append(l.messages, queuedMessage{m, now.Mono + messageLifetime, needsProbe})
 		e.queuedBytes[key.priority] += m.getQueuedBytes()
 		e.updateLane(l)
 	}
@@ -129,25 +136,25 @@ func (e *Endpoint) TakePacket(now clock.Now, priority Priority) (packet Packet, 
 
 // buildPacket returns false if l had only expired messages.
 func (e *Endpoint) buildPacket(now clock.Now, l *lane) (packet Packet, found bool) {
-	packet = Packet{Peer: l.peer, Priority: l.priority, IsDirect: l.isDirect}
+	packet = Packet{Peer: l.peer, Priority: l.priority, IsDirect: l.isDirect, HasRequests: l.hasRequests}
 	var writer packetWriter
 	for ; len(l.messages) > 0; l.messages = l.messages[1:] {
 		next := &l.messages[0]
 		if now.Mono < next.expiresAt {
-			if !writer.addMessage(next.message) {
+			if !writer.addMessage(next.message, 0) {
 				break
 			}
-			packet.IsRetry = packet.IsRetry || next.isRetry
+			packet.NeedsProbe = packet.NeedsProbe || next.needsProbe
 		}
 		e.queuedBytes[l.priority] -= next.getQueuedBytes()
 	}
 	for l.exchanges.Len() > 0 && (writer.messageCount == 0 || l.unansweredCount < probeAfterCount) {
 		x := l.exchanges.Front().Value.(*exchange)
 		request := e.buildRequest(x)
-		if !writer.addMessage(request) {
+		if !writer.addMessage(request, x.call.ReplyBytes) {
 			break
 		}
-		packet.IsRetry = packet.IsRetry || len(x.ids) > 0
+		packet.NeedsProbe = packet.NeedsProbe || x.needsProbe()
 		l.exchanges.Remove(x.element)
 		x.lane, x.element = nil, nil
 		e.recordTransmission(now, x, request.id)
@@ -155,11 +162,20 @@ func (e *Endpoint) buildPacket(now clock.Now, l *lane) (packet Packet, found boo
 	if writer.messageCount == 0 {
 		return Packet{}, false
 	}
-	if l.isWindowed {
+	if l.isWindowed() {
 		e.closeWindow(now, l)
 	}
 	writer.finishPacket(&packet)
 	return packet, true
+}
+
+// DelayRequests holds the requests that would follow packet, to the same peer and with the same priority, until the time at.
+func (e *Endpoint) DelayRequests(now clock.Now, packet *Packet, at time.Duration) {
+	l := e.ensureLane(now, laneKey{peer: packet.Peer, priority: packet.Priority, isDirect: packet.IsDirect, hasRequests: true})
+	if openAt := e.timers.GetTime(&l.windowTimer); openAt == clock.Never || openAt < at {
+		e.timers.Set(&l.windowTimer, at)
+	}
+	e.updateLane(l)
 }
 
 func (e *Endpoint) closeWindow(now clock.Now, l *lane) {
@@ -172,7 +188,7 @@ func (e *Endpoint) closeWindow(now clock.Now, l *lane) {
 
 // openWindow follows a reply with the next packet.
 func (e *Endpoint) openWindow(now clock.Now, key laneKey) {
-	if l := e.lanes[key]; l != nil && l.isWindowed {
+	if l := e.lanes[key]; l != nil && l.isWindowed() {
 		l.unansweredCount = 0
 		if l.turn == nil {
 			e.timers.Expedite(&l.windowTimer, now.Mono+e.drawJitter(batchingDelay))
@@ -182,7 +198,7 @@ func (e *Endpoint) openWindow(now clock.Now, key laneKey) {
 
 // IsResponsive is false for a peer that has left several packets of bulk requests in a row unanswered.
 func (e *Endpoint) IsResponsive(peer fleet.StationID) bool {
-	l := e.lanes[laneKey{peer: peer, priority: PriorityBulk, isWindowed: true}]
+	l := e.lanes[getBulkLaneKey(peer)]
 	return l == nil || l.unansweredCount <= probeAfterCount
 }
 
@@ -192,7 +208,7 @@ func (e *Endpoint) ResetBackoff(now clock.Now, peer fleet.StationID) {
 		return
 	}
 	// The next packet is still a probe, because the path may work in one direction only.
-	l := e.lanes[laneKey{peer: peer, priority: PriorityBulk, isWindowed: true}]
+	l := e.lanes[getBulkLaneKey(peer)]
 	if l.unansweredCount, l.silentSince = probeAfterCount, now.Mono; l.turn == nil {
 		e.timers.Expedite(&l.windowTimer, now.Mono+retryInterval/2+e.drawJitter(retryInterval))
 	}

@@ -22,12 +22,8 @@ const (
 const (
 	priorityMask byte = 0x03
 	flagDirect   byte = 0x04
-	flagRetry    byte = 0x08
-	flagPacket   byte = 0x80
+	flagProbe    byte = 0x08
 )
-
-// IsPacket reports whether a control message is a Packet.Payload.
-func IsPacket(payload []byte) bool { return len(payload) > 0 && payload[0]&flagPacket != 0 }
 
 type messageType uint8
 
@@ -98,14 +94,15 @@ type packetWriter struct {
 	lastType     messageType
 	ids          idCoders
 	messageCount int
+	replyBytes   int
 }
 
-// addMessage returns false if m would take a packet that is not empty beyond batchBytes.
-func (w *packetWriter) addMessage(m *message) (isAdded bool) {
+// addMessage returns false if m and its reply would take a packet that is not empty beyond batchBytes.
+func (w *packetWriter) addMessage(m *message, replyBytes int) (isAdded bool) {
 	const maxHeaderBytes = 2 + 1 + 6 + 3 // The previous length, the type, the ID and the kind.
 	if w.messageCount == 0 {
-		w.output = []byte{flagPacket}
-	} else if len(w.output)+len(w.last)+maxHeaderBytes+len(m.body) > batchBytes {
+		w.output = []byte{0}
+	} else if len(w.output)+len(w.last)+w.replyBytes+maxHeaderBytes+len(m.body)+replyBytes > batchBytes {
 		return false
 	} else {
 		w.output = append(binary.AppendUvarint(w.output, uint64(len(w.last))<<typeBits|uint64(w.lastType)), w.last...)
@@ -118,7 +115,7 @@ func (w *packetWriter) addMessage(m *message) (isAdded bool) {
 		w.last = binary.AppendUvarint(w.last, uint64(m.kind))
 	}
 	w.last = append(w.last, m.body...)
-	w.messageCount++
+	w.messageCount, w.replyBytes = w.messageCount+1, w.replyBytes+replyBytes
 	return true
 }
 
@@ -128,17 +125,17 @@ func (w *packetWriter) finishPacket(packet *Packet) {
 	if packet.IsDirect {
 		w.output[0] |= flagDirect
 	}
-	if packet.IsRetry {
-		w.output[0] |= flagRetry
+	if packet.NeedsProbe {
+		w.output[0] |= flagProbe
 	}
-	packet.Payload = append(append(w.output, byte(w.lastType)), w.last...)
+	packet.Payload, packet.ReplyBytes = append(append(w.output, byte(w.lastType)), w.last...), w.replyBytes
 }
 
 // decodePacket returns the flags and the messages of known types. Their bodies alias payload.
 func decodePacket(payload []byte) (packet Packet, messages []message, err error) {
 	reader := codec.NewReader(payload)
 	flags := reader.ReadUint8()
-	packet = Packet{Priority: min(Priority(flags&priorityMask), PriorityBulk), IsDirect: flags&flagDirect != 0, IsRetry: flags&flagRetry != 0}
+	packet = Packet{Priority: Priority(flags & priorityMask), IsDirect: flags&flagDirect != 0, NeedsProbe: flags&flagProbe != 0}
 	var ids idCoders
 	for reader.Len() > 0 {
 		header := reader.ReadUvarint(uint64(len(payload))<<typeBits | (1<<typeBits - 1))

@@ -47,7 +47,7 @@ func (e *Endpoint) sendReply(now clock.Now, request Request, replyType messageTy
 		e.cache.replies[request] = reply
 	}
 	key := request.getLaneKey()
-	e.sendMessage(now, key, reply, now.Mono < e.retriedUntil[key.peer])
+	e.sendMessage(now, key, reply, now.Mono < e.probeUntil[key.peer])
 }
 
 func (r Request) getLaneKey() laneKey {
@@ -58,14 +58,14 @@ func (e *Endpoint) receiveRequest(now clock.Now, packet *Packet, m *message) {
 	request := Request{
 		Peer: packet.Peer, Kind: m.kind, Priority: packet.Priority, IsAtMostOnce: m.messageType == typeRequestOnce, isDirect: packet.IsDirect, id: m.id,
 	}
-	if packet.IsRetry {
-		e.retriedUntil[packet.Peer] = now.Mono + urgentRetryInterval
+	if packet.NeedsProbe {
+		e.probeUntil[packet.Peer] = now.Mono + urgentRetryInterval
 	}
 	if cache := &e.cache; request.IsAtMostOnce {
 		cache.deleteExpired(now)
 		reply, isRepeat := cache.replies[request]
 		if reply != nil {
-			e.sendMessage(now, request.getLaneKey(), reply, packet.IsRetry)
+			e.sendMessage(now, request.getLaneKey(), reply, packet.NeedsProbe)
 		}
 		if isRepeat || len(cache.arrivals) == maxCachedReplies {
 			return

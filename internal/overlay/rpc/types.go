@@ -25,11 +25,13 @@ const (
 	// PriorityBulk is for background work. One packet of such requests is outstanding for each peer, and a
 	// silent peer gets one request at a time.
 	PriorityBulk
+	// PriorityCritical is for the few messages that an admitted decision needs in order to execute on time.
+	PriorityCritical
 	priorityCount
 )
 
 // Priorities lists the priorities from the highest to the lowest.
-var Priorities = [...]Priority{PriorityUrgent, PriorityNormal, PriorityBulk}
+var Priorities = [...]Priority{PriorityCritical, PriorityUrgent, PriorityNormal, PriorityBulk}
 
 // CallID identifies a call at its Endpoint. It is never zero.
 type CallID uint64
@@ -58,6 +60,11 @@ type Call struct {
 	IsTimed bool
 	// IsDirect makes the request and its reply bypass the relays.
 	IsDirect bool
+	// NeedsProbe sets Packet.NeedsProbe from the first transmission on.
+	NeedsProbe bool
+	// ReplyBytes, unless zero, is the expected length of a long reply. The request counts as that much longer in its
+	// packet and in the budget, which paces the replies.
+	ReplyBytes int
 	// Owner is returned in each event of the call.
 	Owner any
 }
@@ -165,6 +172,10 @@ type Packet struct {
 	Payload  []byte
 	Priority Priority
 	IsDirect bool
-	// IsRetry means that the packet holds a retransmission or the reply to one, so the usual path may be down.
-	IsRetry bool
+	// NeedsProbe means that the packet holds a request that has gone unanswered, or the reply to one, so the usual path may be down.
+	NeedsProbe bool
+	// HasRequests means that the messages are requests. Otherwise they are replies and notifications.
+	HasRequests bool
+	// ReplyBytes is the sum of Call.ReplyBytes.
+	ReplyBytes int
 }

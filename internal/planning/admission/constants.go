@@ -7,8 +7,9 @@ import (
 )
 
 const (
-	// maxShare of a bottleneck can be reserved. The rest carries keepalives and control messages.
-	maxShare = 0.95
+	// ControlShare of a bottleneck is never reserved for decisions. Control messages keep to it while the ledger has no capacity to spare.
+	ControlShare = 0.05
+	maxShare     = 1 - ControlShare
 	// MaxFrameShare is the part of it that levels may take, so that offers always move.
 	MaxFrameShare = 0.85
 	// Without a guarantee the levels keep at most maxLossyFrameShare from messages. Fewer decisions would barely speed

@@ -8,7 +8,7 @@ import (
 )
 
 // An acting secondary relay keeps each anomaly of its relay's last advert until it has evidence as good as the relay had. A busy
-// link gives few undisturbed samples, and relays of earlier versions send a secondary relay no advert.
+// link gives few undisturbed samples.
 
 // listInheritedAnomalies returns the current anomalies, without what the relay has measured of its own cell.
 func (s *Monitor) listInheritedAnomalies() []wire.Anomaly {

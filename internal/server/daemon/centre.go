@@ -15,7 +15,6 @@ import (
 	"github.com/pelham-grid/gonogo/internal/overlay/rpc"
 	"github.com/pelham-grid/gonogo/internal/server/api"
 	"github.com/pelham-grid/gonogo/internal/station/engine"
-	"github.com/pelham-grid/gonogo/internal/station/feed"
 )
 
 const (
@@ -103,14 +102,6 @@ func (d *driver) getBackend() api.Backend {
 		return d.centre
 	}
 	return d
-}
-
-// SendMessages is centre.Node.SendMessages.
-func (d *driver) SendMessages(messages []feed.Envelope) {
-	_ = d.callEngine(func(now clock.Now) error { // It fails only after stop.
-		d.engine.SendCentreMessages(now, messages)
-		return nil
-	})
 }
 
 // UseRPC is centre.Node.UseRPC.

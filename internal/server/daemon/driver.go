@@ -102,9 +102,6 @@ func (d *driver) callEngineAheadOfQueue(input func(now clock.Now) error) error {
 		d.unsavedAlarms.storeAlarms(*output.UnsavedAlarms)
 	}
 	d.PublishEvents(output.Events)
-	for _, message := range output.CentreMessages {
-		d.centre.Receive(message)
-	}
 	for _, event := range output.CentreEvents {
 		d.centre.HandleEvent(event)
 	}

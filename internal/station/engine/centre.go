@@ -23,8 +23,6 @@ type centreState struct {
 	// findSpec and loadActionState are nil at a station.
 	findSpec        func(decision.ID) (*decision.Spec, error)
 	loadActionState func(decision.ActionID) (action.State, error)
-	// received is the next Output.CentreMessages.
-	received []feed.Envelope
 	// events is the next Output.CentreEvents.
 	events []rpc.Event
 }
@@ -111,40 +109,16 @@ func (e *Engine) reportRecords(now clock.Now, records []decision.Record) {
 	}
 }
 
-func (e *Engine) receiveCentreMessage(peer fleet.StationID, message []byte) {
-	if c := &e.centre; c.station != nil {
-		c.station.Receive(peer, message)
-	} else if e.self.IsCentre {
-		c.received = append(c.received, feed.Envelope{Peer: peer, Payload: slices.Clone(message)})
-	}
-}
-
-// SendCentreMessages sends messages of the feed, once each and unreliably.
-func (e *Engine) SendCentreMessages(now clock.Now, messages []feed.Envelope) {
-	e.now = now
-	for _, message := range messages {
-		if message.NeedsProbe {
-			e.network.ProbePeer(now, message.Peer)
-		}
-		e.network.SendControl(now, message.Peer, message.Payload, message.IsUrgent)
-		if message.NeedsProbe && message.IsUrgent {
-			e.network.SendControlThroughRelay(now, message.Peer, message.Payload)
-		}
-	}
-}
-
 // advanceCentreFeed runs first in Advance, because a centre's call is an input like a controller's.
 func (e *Engine) advanceCentreFeed(now clock.Now) {
 	if station := e.centre.station; station != nil {
-		station.SetReportRate(now, e.network.GetReportRate())
-		e.SendCentreMessages(now, station.Advance(now))
+		station.Advance(now)
 	}
 }
 
 // completeCentreOutput runs last in Advance.
 func (e *Engine) completeCentreOutput(now clock.Now, output *Output) {
 	c := &e.centre
-	output.CentreMessages, c.received = c.received, nil
 	output.CentreEvents, c.events = c.events, nil
 	if c.station == nil {
 		return

@@ -134,7 +134,7 @@ func New(now clock.Now, config Config) (*Engine, error) {
 	e.reconciler = recovery.New(now, recovery.Config{
 		Self: self.ID, Archive: config.Archive, Recovered: config.Recovered, JoinAfter: e.joinAfter,
 		MaxClockError: config.MaxClockError, Retention: config.Retention, ConfirmTimeout: config.ConfirmTimeout, Random: jitter,
-		Neighbors: e.network.ListNeighbors(neighborCount), IsStartProvisional: e.isStartProvisional, ClockID: e.clockID,
+		Neighbors: e.network.ListNeighbors(neighborCount), IsStartProvisional: e.isStartProvisional, ClockID: e.clockID, RPC: e.RPC(),
 	}, (*host)(e))
 	e.actions, e.hasNewEvidence = actionsync.NewTable(self.ID, config.Fleet, e.RPC()), map[*actionsync.Action]bool{}
 	e.calls = callQueue{byKey: map[scopedKey][]*Call{}, drafts: map[decision.ID]bool{}, timer: clock.Timer{Fire: func(clock.Now) { e.calls.isDue = true }}}

@@ -13,6 +13,7 @@ import (
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
 	"github.com/pelham-grid/gonogo/internal/domain/fleet"
 	"github.com/pelham-grid/gonogo/internal/domain/protocol"
+	"github.com/pelham-grid/gonogo/internal/overlay/rpc"
 	"github.com/pelham-grid/gonogo/internal/station/engine"
 	"github.com/pelham-grid/gonogo/internal/testbed/scenario"
 	"github.com/pelham-grid/gonogo/internal/testbed/sim"
@@ -33,6 +34,7 @@ type testFleet struct {
 	votes        map[int]protocol.Vote
 	events       map[int][]decision.Event
 	answers      map[int][]engine.Answer
+	centreEvents map[int][]rpc.Event
 	executeTimes map[decision.ID][]time.Duration
 }
 
@@ -46,6 +48,7 @@ type recordingEngine struct {
 func (e recordingEngine) Advance(now clock.Now) engine.Output {
 	output := e.Engine.Advance(now)
 	e.fleet.answers[e.station] = append(e.fleet.answers[e.station], output.Answers...)
+	e.fleet.centreEvents[e.station] = append(e.fleet.centreEvents[e.station], output.CentreEvents...)
 	return output
 }
 
@@ -79,7 +82,7 @@ func startScenario(t *testing.T, text string, configure func(station int, config
 	require.NoError(t, err)
 	f := &testFleet{
 		t: t, world: parsed.Expand(), votes: map[int]protocol.Vote{}, events: map[int][]decision.Event{},
-		answers: map[int][]engine.Answer{}, executeTimes: map[decision.ID][]time.Duration{},
+		answers: map[int][]engine.Answer{}, centreEvents: map[int][]rpc.Event{}, executeTimes: map[decision.ID][]time.Duration{},
 	}
 	f.Simulation, err = sim.New(sim.Config{
 		World: f.world,

@@ -8,9 +8,6 @@ import (
 	"github.com/pelham-grid/gonogo/internal/domain/fleet"
 	"github.com/pelham-grid/gonogo/internal/domain/protocol"
 	"github.com/pelham-grid/gonogo/internal/link/transport"
-	"github.com/pelham-grid/gonogo/internal/overlay/network"
-	"github.com/pelham-grid/gonogo/internal/station/feed"
-	"github.com/pelham-grid/gonogo/internal/station/recovery"
 )
 
 // Datagram is one UDP payload to send.
@@ -39,29 +36,8 @@ func (e *Engine) addNetworkStatus(now clock.Now, status *Status) {
 	status.Peers, status.Counters.TrafficCounters = lower.Peers, lower.Counters
 }
 
-func (e *Engine) handleControl(now clock.Now, control network.Control) {
-	switch {
-	case control.Message == nil:
-		e.reconciler.ResetBackoff(now, control.Source)
-	case feed.IsMessage(control.Message), e.self.IsCentre && recovery.IsCentreRequest(control.Message):
-		e.receiveCentreMessage(control.Source, control.Message)
-	default:
-		e.reconciler.Receive(e.correctClock(now), control.Source, control.Message)
-	}
-}
-
 // host is the Engine as recovery.Host, which keeps its methods out of the API.
 type host Engine
-
-func (h *host) Send(peer fleet.StationID, message []byte) {
-	h.network.SendControl(h.now, peer, message, false)
-}
-
-func (h *host) GetRequestDelay() time.Duration { return h.network.GetPacingDelay(h.now) }
-
-func (h *host) SendRequests(peer fleet.StationID, message []byte, answerBytes int) {
-	h.network.SendPacedControl(h.now, peer, message, answerBytes)
-}
 
 func (h *host) Emit(event decision.Event) { h.events = append(h.events, event) }
 

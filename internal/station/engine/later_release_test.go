@@ -33,7 +33,7 @@ func TestStationSkipsWhatALaterReleaseAdds(t *testing.T) {
 	endpoint := rpc.New(peer.ID, rand.New(rand.NewPCG(1, 1)))
 	exchangeDatagram := func(datagram []byte) {
 		station.Receive(now, peer.Address, datagram)
-		for range 10 {
+		for range 50 {
 			now = clock.Now{Mono: now.Mono + 10*time.Millisecond, Wall: now.Wall.Add(10 * time.Millisecond)}
 			for _, sent := range station.Advance(now).Datagrams {
 				received, _ := sessions.Decrypt(now.Mono, self.Address, sent.Payload)
@@ -42,10 +42,9 @@ func TestStationSkipsWhatALaterReleaseAdds(t *testing.T) {
 					continue
 				}
 				for _, fragment := range frame.Fragments {
-					envelope, err := wire.DecodeEnvelope(fragment.Body)
-					if require.NoError(t, err); rpc.IsPacket(envelope.Body) {
-						require.NoError(t, endpoint.Receive(now, self.ID, envelope.Body))
-					}
+					envelope, err := wire.DecodeEnvelope(fragment.Body, self.ID, peer.ID)
+					require.NoError(t, err)
+					require.NoError(t, endpoint.Receive(now, self.ID, envelope.Body))
 				}
 			}
 		}
@@ -57,14 +56,17 @@ func TestStationSkipsWhatALaterReleaseAdds(t *testing.T) {
 	endpoint.Notify(now, self.ID, unknownKind, []byte("later"), rpc.PriorityUrgent)
 	_, err = endpoint.Start(now, rpc.Call{Kind: unknownKind, Peers: []fleet.StationID{self.ID}, Priority: rpc.PriorityUrgent, Timeout: time.Minute})
 	require.NoError(t, err)
-	packet, _ := endpoint.TakePacket(now, rpc.PriorityUrgent)
-	envelope := wire.Envelope{Source: peer.ID, Destination: self.ID, Extensions: extensions, Body: packet.Payload}
+	takeEnvelope := func() []byte {
+		packet, _ := endpoint.TakePacket(now, rpc.PriorityUrgent)
+		return (&wire.Envelope{Source: peer.ID, Destination: self.ID, Extensions: extensions, Body: packet.Payload}).Encode(peer.ID, self.ID)
+	}
 	frame := wire.Frame{
 		Extensions: extensions, Advert: (&wire.Advert{Extensions: extensions}).Append(nil),
 		Fragments: []wire.Fragment{
 			{Sequence: 1, IsFirst: true, IsLast: true, IsOpening: true, Body: []byte{unknownRole, 0xff}},
 			{Sequence: 2, IsFirst: true, IsLast: true, IsOpening: true, Body: (&wire.Opening{Role: wire.RolePeer, Extensions: extensions}).Encode()},
-			{Sequence: 3, IsFirst: true, IsLast: true, Body: envelope.Encode()},
+			{Sequence: 3, IsFirst: true, IsLast: true, Body: takeEnvelope()},
+			{Sequence: 4, IsFirst: true, IsLast: true, Body: takeEnvelope()},
 		},
 	}
 	// These bits are one entry for handle 0, of kind 29, with 3 bits of fields.

@@ -102,12 +102,9 @@ func (m *liveDecision) takeValue(now clock.Now, value wire.Value) {
 
 // pollNetwork handles what the network has for the engine, and what follows from that on this station.
 func (e *Engine) pollNetwork(now clock.Now) {
-	for inbox := e.network.Poll(now); inbox != nil; inbox = e.network.Poll(now) {
-		for index := range inbox.Notices {
-			e.handleNotice(now, &inbox.Notices[index])
-		}
-		for _, control := range inbox.Controls {
-			e.handleControl(now, control)
+	for notices, found := e.network.Poll(now); found; notices, found = e.network.Poll(now) {
+		for index := range notices {
+			e.handleNotice(now, &notices[index])
 		}
 	}
 	e.pollRPC(now)

@@ -3,6 +3,7 @@ package engine
 import (
 	"github.com/pelham-grid/gonogo/internal/base/clock"
 	"github.com/pelham-grid/gonogo/internal/overlay/rpc"
+	"github.com/pelham-grid/gonogo/internal/station/recovery"
 )
 
 // RPC returns the node's endpoint, for the calls and replies of a centre. Advance must follow each use.
@@ -23,6 +24,10 @@ func (e *Engine) pollRPC(now clock.Now) {
 		case event.Kind == rpc.KindTime:
 			e.timing.HandleEvent(now, &event)
 			e.applyTimingOutput(now)
+		case (event.Kind == rpc.KindReport || event.Kind == rpc.KindCentreStart) && e.centre.station != nil:
+			e.centre.station.HandleEvent(now, &event)
+		case recovery.IsKind(event.Kind) && (!e.self.IsCentre || event.Type != rpc.EventRequest):
+			e.reconciler.HandleEvent(e.correctClock(now), &event)
 		case e.self.IsCentre:
 			e.centre.events = append(e.centre.events, event)
 		case event.Type == rpc.EventRequest:

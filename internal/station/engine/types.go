@@ -8,7 +8,6 @@ import (
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
 	"github.com/pelham-grid/gonogo/internal/domain/fleet"
 	"github.com/pelham-grid/gonogo/internal/overlay/rpc"
-	"github.com/pelham-grid/gonogo/internal/station/feed"
 )
 
 // Settings are the operator's choices.
@@ -73,8 +72,6 @@ type Output struct {
 	Calls []*Call
 	// UnsavedAlarms, if not nil, must replace the stored ones before Events or any view reach a client.
 	UnsavedAlarms *[]UnsavedAlarm
-	// CentreMessages holds what stations have sent, if this node is a control centre. The caller may keep them.
-	CentreMessages []feed.Envelope
 	// CentreEvents holds the events of Engine.RPC whose kinds the engine does not handle, if this node is a control centre. The caller may keep them.
 	CentreEvents []rpc.Event
 	// Batch, if not nil, must be written and synced, and the result passed to CompleteSync. It is

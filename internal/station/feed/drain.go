@@ -26,7 +26,7 @@ func (s *Station) IsDelivering() bool {
 	return slices.ContainsFunc(s.senders, func(sender *sender) bool {
 		for _, held := range sender.items {
 			if held.priority < priorityBacklog {
-				return !sender.isUnreachable() && !sender.isThrottled
+				return !sender.isUnreachable && !sender.isThrottled
 			}
 		}
 		return false

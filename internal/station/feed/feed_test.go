@@ -2,6 +2,7 @@ package feed
 
 import (
 	"math"
+	"slices"
 	"testing"
 	"time"
 
@@ -43,7 +44,7 @@ func TestAcknowledgementCoversOnlyStoredReports(t *testing.T) {
 	}
 }
 
-func listSampleMessages() []Message {
+func newSampleReport() *Report {
 	resolution := &decision.Resolution{By: "a@c", At: testTime, Note: "note", Switched: 1, Failed: 2, KnownFailed: 4}
 	full := &Entry{
 		ID: testID, Spec: &testSpec,
@@ -54,28 +55,48 @@ func listSampleMessages() []Message {
 		GroupState: GroupState{protocol.GroupSplit, decision.ConfirmationFailed, 300, time.Second, resolution, Details{1, 2, 1 << 63, 4, "note", "a@c", "b@c", 1 << 2, 1 << 3, RaisedUnconfirmed}},
 	}
 	older := &Entry{ID: decision.NewID(testTime.Add(-time.Hour), fleet.MaxStationID, [6]byte{9}), Own: full.Own, GroupState: getUsualGroupState(&full.Own, time.Minute)}
-	return []Message{
-		&Report{Sequence: 1 << 31, Receipt: 7, ResumeFrom: testTime, Health: Health{true, true, true, 5, "v1", "why"}, HasTexts: true, Entries: []*Entry{full, older, {ID: testID}}},
-		&Acknowledgement{Sequence: 3, Receipt: 4, MustResume: true, ResumeFrom: testTime, ReportedAt: testTime.Add(time.Hour)},
-		&Acknowledgement{Sequence: 1, IsThrottling: true},
+	return &Report{
+		Sequence: 1 << 31, Receipt: 7, ResumeFrom: testTime, Health: Health{true, true, true, 5, "v1", "why"}, HasTexts: true, IsBehind: true, Name: "alder",
+		Entries: []*Entry{full, older, {ID: testID}},
 	}
 }
 
-func TestMessagesSurviveEncoding(t *testing.T) {
-	for _, message := range listSampleMessages() {
-		decoded, err := Decode(Encode(message))
+func TestReportsAndAcknowledgementsSurviveEncoding(t *testing.T) {
+	report, err := DecodeReport(newSampleReport().Encode())
+	require.NoError(t, err)
+	require.Equal(t, newSampleReport(), report)
+	for _, expected := range []*Acknowledgement{
+		{Sequence: 3, Receipt: 4, MustResume: true, ResumeFrom: testTime, ReportedAt: testTime.Add(time.Hour)}, {Sequence: 1, IsThrottling: true, NeedsName: true},
+	} {
+		// The last byte stands for a field of a later release.
+		decoded, err := DecodeAcknowledgement(append(expected.Encode(), 1), expected.Sequence)
 		require.NoError(t, err)
-		require.Equal(t, message, decoded, "message")
+		require.Equal(t, expected, decoded)
 	}
 }
 
-func FuzzDecode(f *testing.F) {
-	for _, message := range listSampleMessages() {
-		f.Add(Encode(message))
-	}
+func TestReportSkipsTheFieldsOfALaterRelease(t *testing.T) {
+	const flagsIndex, reportFlag, entryFlag = 6, 1 << 2, 1 << 4
+	expected := &Report{Entries: []*Entry{{ID: testID}}}
+	header, extension := (&Report{}).Encode(), []byte{2, 0xff, 0xff}
+	entry := expected.Encode()[len(header):]
+	header[flagsIndex] |= reportFlag
+	entry[0] |= entryFlag
+	decoded, err := DecodeReport(slices.Concat(header, extension, entry, extension))
+	require.NoError(t, err)
+	require.Equal(t, expected, decoded)
+}
+
+func FuzzDecodeReportAndAcknowledgement(f *testing.F) {
+	f.Add(newSampleReport().Encode())
+	f.Add((&Acknowledgement{MustResume: true, ResumeFrom: testTime}).Encode())
 	f.Fuzz(func(t *testing.T, encoded []byte) {
-		if message, err := Decode(encoded); err == nil {
-			_, err := Decode(Encode(message))
+		if report, err := DecodeReport(encoded); err == nil {
+			_, err := DecodeReport(report.Encode())
+			require.NoError(t, err)
+		}
+		if acknowledgement, err := DecodeAcknowledgement(encoded, 1); err == nil {
+			_, err := DecodeAcknowledgement(acknowledgement.Encode(), 1)
 			require.NoError(t, err)
 		}
 	})

@@ -216,8 +216,8 @@ func (e *entryCoder) codeEntry(c *codec.Coder, entry *Entry) {
 	// The fields are coded in a copy, because two centres' messages share an entry.
 	next := *entry
 	hasSpec, isUsual := next.Spec != nil, next.GroupState == getUsualGroupState(&next.Own, next.Lead)
-	hasLead := next.Lead != 0
-	c.Flags(&hasSpec, &isUsual, &hasLead, &next.IsReplay)
+	hasLead, hasExtension := next.Lead != 0, false
+	c.Flags(&hasSpec, &isUsual, &hasLead, &next.IsReplay, &hasExtension)
 
 	elapsed, initiator := next.ID.CreatedAt().UnixMilli()-e.createdAt, next.ID.Initiator()
 	random := [decision.IDRandomBytes]byte(next.ID[len(next.ID)-decision.IDRandomBytes:])
@@ -241,7 +241,7 @@ func (e *entryCoder) codeEntry(c *codec.Coder, entry *Entry) {
 	if hasSpec {
 		CodeSpec(c, next.Spec, next.ID)
 	}
-	if c.IsDecoding() {
+	if skipExtension(c, hasExtension); c.IsDecoding() {
 		*entry = next
 	}
 }

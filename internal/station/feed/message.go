@@ -2,7 +2,6 @@ package feed
 
 import (
 	"encoding/binary"
-	"fmt"
 	"math"
 	"time"
 
@@ -10,71 +9,11 @@ import (
 	"github.com/pelham-grid/gonogo/internal/domain/fleet"
 )
 
-// The first byte of a message. Lower values belong to other control messages.
-const (
-	kindReport byte = 0x40 + iota
-	kindAcknowledgement
-	kindStartupNotification
-	kindNameRequest
-)
-
 // Limits of the texts and lists that the decision package does not limit.
 const (
 	maxVersionBytes = 64
 	maxReasonBytes  = 160
 )
-
-// IsMessage reports whether a control message belongs to this package.
-func IsMessage(encoded []byte) bool { return len(encoded) > 0 && encoded[0] >= kindReport }
-
-// Envelope is an encoded message and the node at its other end.
-type Envelope struct {
-	Peer    fleet.StationID
-	Payload []byte
-	// IsUrgent marks alarms and operators' calls. Other messages use spare capacity only.
-	IsUrgent bool
-	// NeedsProbe means that messages to or from Peer have been lost repeatedly, so the path needs a test,
-	// and an urgent message a second path.
-	NeedsProbe bool
-}
-
-// Message is a *Report, *Acknowledgement, *StartupNotification or *NameRequest.
-type Message interface {
-	getKind() byte
-	codeFields(c *codec.Coder)
-}
-
-// Encode returns the bytes of message.
-func Encode(message Message) []byte {
-	c := codec.Coder{Output: []byte{message.getKind()}}
-	message.codeFields(&c)
-	return c.Output
-}
-
-// Decode returns a message that does not alias encoded.
-func Decode(encoded []byte) (message Message, err error) {
-	if len(encoded) == 0 {
-		return nil, codec.ErrTruncated
-	}
-	switch encoded[0] {
-	case kindReport:
-		message = new(Report)
-	case kindAcknowledgement:
-		message = new(Acknowledgement)
-	case kindStartupNotification:
-		message = new(StartupNotification)
-	case kindNameRequest:
-		message = new(NameRequest)
-	default:
-		return nil, fmt.Errorf("message kind %#x is unknown", encoded[0])
-	}
-	c := codec.NewDecoder(encoded[1:])
-	message.codeFields(c)
-	if err := c.Finish(); err != nil {
-		return nil, err
-	}
-	return message, nil
-}
 
 // Health is a station's own state.
 type Health struct {
@@ -113,27 +52,38 @@ type Report struct {
 	Health     Health
 	// HasTexts means that Health.Version and Health.NotReadyReason are included.
 	HasTexts bool
-	// NeedsProbe asks the centre to test the path of its acknowledgements.
-	NeedsProbe bool
 	// IsBehind means that the station has yet to deliver entries from before a start or an outage at either end.
 	// When that ends, a report follows at once.
 	IsBehind bool
-	// Name is the station's in the fleet file of Health.Revision. An earlier build rejects it, so only the report after a NameRequest has it.
+	// Name is the station's in the fleet file of Health.Revision. It is set after Acknowledgement.NeedsName.
 	Name    string
 	Entries []*Entry
 }
 
-func (*Report) getKind() byte { return kindReport }
+// Encode returns the body of the request.
+func (r *Report) Encode() []byte {
+	var c codec.Coder
+	r.codeFields(&c)
+	return c.Output
+}
+
+// DecodeReport returns a report that does not alias body.
+func DecodeReport(body []byte) (*Report, error) {
+	report, c := new(Report), codec.NewDecoder(body)
+	report.codeFields(c)
+	return report, c.Finish()
+}
 
 func (r *Report) codeFields(c *codec.Coder) {
 	codeUint32(c, &r.Sequence)
 	codec.Unsigned(c, &r.Receipt, math.MaxUint64)
 	c.Time(&r.ResumeFrom)
-	hasName := r.Name != ""
-	if c.Flags(&r.NeedsProbe, &hasName, &r.IsBehind); hasName {
+	hasName, hasExtension := r.Name != "", false
+	if c.Flags(&hasName, &r.IsBehind, &hasExtension); hasName {
 		c.Text(&r.Name, fleet.MaxNameBytes)
 	}
 	r.HasTexts = CodeHealth(c, &r.Health, r.HasTexts)
+	skipExtension(c, hasExtension)
 	var entries entryCoder
 	for _, entry := range r.Entries {
 		entries.codeEntry(c, entry)
@@ -144,8 +94,16 @@ func (r *Report) codeFields(c *codec.Coder) {
 	}
 }
 
+// skipExtension passes over the fields that a later release has added.
+func skipExtension(c *codec.Coder, isPresent bool) {
+	if isPresent {
+		c.Delimited(func(*codec.Coder) {})
+	}
+}
+
 // Acknowledgement says that a report is on the centre's disk.
 type Acknowledgement struct {
+	// Sequence is that of the report. It is not encoded.
 	Sequence uint32
 	// Earlier has bit N set if the report Sequence-1-N is on that disk too.
 	Earlier uint8
@@ -157,6 +115,8 @@ type Acknowledgement struct {
 	ReportedAt time.Time
 	// IsThrottling tells the station to keep all but its urgent entries, until an acknowledgement without it.
 	IsThrottling bool
+	// NeedsName asks for Report.Name, while the station has a fleet file that the centre has not had.
+	NeedsName bool
 }
 
 // earlierMask keeps Acknowledgement.Earlier in one byte.
@@ -174,21 +134,25 @@ func (a *Acknowledgement) AddEarlier(previous *Acknowledgement) {
 	}
 }
 
-func (*Acknowledgement) getKind() byte { return kindAcknowledgement }
+// Encode returns the body of the reply.
+func (a *Acknowledgement) Encode() []byte {
+	var c codec.Coder
+	a.codeFields(&c)
+	return c.Output
+}
+
+// DecodeAcknowledgement reads the reply to the report with the given sequence.
+func DecodeAcknowledgement(body []byte, sequence uint32) (*Acknowledgement, error) {
+	acknowledgement, c := &Acknowledgement{Sequence: sequence}, codec.NewDecoder(body)
+	acknowledgement.codeFields(c)
+	return acknowledgement, c.FinishPrefix()
+}
 
 func (a *Acknowledgement) codeFields(c *codec.Coder) {
-	codeUint32(c, &a.Sequence)
 	codec.Unsigned(c, &a.Earlier, earlierMask)
 	codec.Unsigned(c, &a.Receipt, math.MaxUint64)
-	if c.Flags(&a.MustResume, &a.IsThrottling); a.MustResume {
+	if c.Flags(&a.MustResume, &a.IsThrottling, &a.NeedsName); a.MustResume {
 		c.Time(&a.ResumeFrom)
 		c.Time(&a.ReportedAt)
 	}
 }
-
-// StartupNotification tells a station that a centre has started, so that it need not wait for its next heartbeat.
-type StartupNotification struct{}
-
-func (*StartupNotification) getKind() byte { return kindStartupNotification }
-
-func (*StartupNotification) codeFields(*codec.Coder) {}

@@ -9,6 +9,7 @@ import (
 	"github.com/pelham-grid/gonogo/internal/base/clock"
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
 	"github.com/pelham-grid/gonogo/internal/domain/protocol"
+	"github.com/pelham-grid/gonogo/internal/overlay/rpc"
 )
 
 type archiveHost struct {
@@ -22,7 +23,8 @@ func (h *archiveHost) LoadRecords(decision.ID, int) ([]decision.Record, error) {
 func TestSecondScanReplacesTheEntryOfTheFirst(t *testing.T) {
 	for _, isReportLost := range []bool{false, true} {
 		now, host := clock.Now{Wall: testTime}, &archiveHost{records: []decision.Record{{Spec: testSpec}}}
-		s := newSender(now, &Station{host: host, config: Config{Self: 1, Random: rand.New(rand.NewPCG(1, 1))}}, operatingCentre)
+		random := rand.New(rand.NewPCG(1, 1))
+		s := newSender(now, &Station{host: host, config: Config{Self: 1, Random: random, RPC: rpc.New(1, random)}}, operatingCentre)
 		s.requestScan(decision.ID{})
 		s.scanArchive(now, scanFull)
 		if isReportLost {

@@ -8,15 +8,19 @@ import (
 	"github.com/pelham-grid/gonogo/internal/base/codec"
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
 	"github.com/pelham-grid/gonogo/internal/domain/fleet"
+	"github.com/pelham-grid/gonogo/internal/overlay/rpc"
 )
 
-// sentReport is a report with no acknowledgement.
+// sentReport is the rpc.Call.Owner of a report with no acknowledgement.
 type sentReport struct {
 	*Report
-	// timeoutAt is clock.Never once it has timed out. A late acknowledgement still counts.
-	timeoutAt time.Duration
+	sender *sender
+	call   rpc.CallID
+	sentAt time.Duration
 	// lostAt is the earliest time at which another report's acknowledgement shows that this one was lost.
 	lostAt time.Duration
+	// isRepeated means that the report is retransmitted, so that its timeout shows an outage.
+	isUrgent, isRepeated bool
 }
 
 // sender delivers a station's reports to one centre.
@@ -26,21 +30,20 @@ type sender struct {
 	centre  fleet.StationID
 	timer   clock.Timer
 
-	urgentTimeout time.Duration
-	sequence      uint32
-	receipt       Receipt
-	sent          []sentReport
-	// timeoutCount is the number of timeouts since the last acknowledgement.
-	timeoutCount int
-	// isRetryDue means that a report has timed out since the last one was sent.
-	isRetryDue bool
-	// isNameRequested means that a NameRequest has arrived since the last report.
+	urgentRetryInterval time.Duration
+	sequence            uint32
+	receipt             Receipt
+	sent                []*sentReport
+	isUnreachable       bool
+	// isReportDue means that the next report must not wait for more entries.
+	isReportDue bool
+	// isNameRequested means that an acknowledgement has had NeedsName since the last report.
 	isNameRequested bool
 	// isCatchingUp means that the centre awaits a report without IsBehind.
 	isCatchingUp bool
 	// isThrottled is the last Acknowledgement.IsThrottling.
 	isThrottled bool
-	// sentHealth is in the newest report that has not timed out, and deliveredHealth in the last
+	// sentHealth is in the newest report that has not been withdrawn, and deliveredHealth in the last
 	// acknowledged one that had the texts.
 	sentHealth, deliveredHealth Health
 
@@ -48,7 +51,6 @@ type sender struct {
 	// partialsPaidAt is when the whole burst of partial reports is available again.
 	partialsPaidAt time.Duration
 	arrivalBytes   clock.Rate
-	limit          reportLimit
 }
 
 func newSender(now clock.Now, station *Station, centre fleet.StationID) *sender {
@@ -69,27 +71,67 @@ func (s *sender) offerEntry(now clock.Now, entry *Entry, requested priority) {
 
 func (s *sender) wake(now clock.Now) { s.station.timers.Expedite(&s.timer, now.Mono) }
 
-func (s *sender) receiveAcknowledgement(now clock.Now, acknowledgement *Acknowledgement) {
-	index := slices.IndexFunc(s.sent, func(report sentReport) bool { return report.Sequence == acknowledgement.Sequence })
-	if index < 0 {
+func (s *sender) handleEvent(now clock.Now, report *sentReport, event *rpc.Event) {
+	if !slices.Contains(s.sent, report) {
 		return
 	}
-	report := s.sent[index]
+	if event.Type == rpc.EventDone {
+		s.handleTimeout(report)
+	} else if acknowledgement, err := DecodeAcknowledgement(event.Body, report.Sequence); err == nil {
+		s.receiveAcknowledgement(now, report, acknowledgement)
+	}
+	s.wake(now)
+}
+
+func (s *sender) handleTimeout(report *sentReport) {
+	if report.isRepeated && s.acknowledgedAt <= report.sentAt {
+		s.isUnreachable = true
+		s.withdrawReports()
+	} else {
+		s.endReports(func(other *sentReport) bool { return other == report }, s.requeueEntries)
+	}
+	s.isReportDue, s.sentHealth = true, s.deliveredHealth
+}
+
+func (s *sender) handleCentreStart(now clock.Now) {
+	s.withdrawReports()
+	s.endOutage()
+	s.isReportDue = true
+	s.wake(now)
+}
+
+// endReports cancels the selected reports, and passes their entries to takeEntries.
+func (s *sender) endReports(isSelected func(*sentReport) bool, takeEntries func([]*Entry)) {
+	s.sent = slices.DeleteFunc(s.sent, func(report *sentReport) bool {
+		isEnded := isSelected(report)
+		if isEnded {
+			s.station.config.RPC.Cancel(report.call)
+			takeEntries(report.Entries)
+		}
+		return isEnded
+	})
+}
+
+// withdrawReports leaves the entries of all outstanding reports to later ones.
+func (s *sender) withdrawReports() {
+	s.endReports(func(*sentReport) bool { return true }, s.requeueEntries)
+}
+
+func (s *sender) receiveAcknowledgement(now clock.Now, report *sentReport, acknowledgement *Acknowledgement) {
 	isNewSeries := acknowledgement.Receipt.getSeries() != s.receipt.getSeries()
 	if isNewSeries && !acknowledgement.MustResume && report.Receipt != s.receipt {
-		return // The centre has checked an outdated receipt.
+		report.isRepeated = false
+		return // The centre has checked an outdated receipt. The end of the call requeues the entries.
 	}
-	s.sent = slices.DeleteFunc(s.sent, func(other sentReport) bool {
-		isStored := acknowledgement.covers(other.Sequence)
-		if isStored {
-			s.removeEntries(other.Entries)
+	s.endReports(func(other *sentReport) bool { return acknowledgement.covers(other.Sequence) }, s.removeEntries)
+	for _, other := range s.sent {
+		if int32(report.Sequence-other.Sequence) > 0 {
+			s.station.config.RPC.Expedite(other.call, other.lostAt)
+			other.lostAt = clock.Never
 		}
-		return isStored
-	})
-	for earlier := range s.sent {
-		if other := &s.sent[earlier]; other.timeoutAt != clock.Never && int32(report.Sequence-other.Sequence) > 0 {
-			other.timeoutAt = other.lostAt
-		}
+	}
+	if acknowledgement.NeedsName {
+		s.isNameRequested, s.isReportDue = true, true
 	}
 	s.acknowledgedAt = now.Mono
 	s.endOutage()
@@ -102,93 +144,76 @@ func (s *sender) receiveAcknowledgement(now clock.Now, acknowledgement *Acknowle
 	}
 	if acknowledgement.MustResume || isNewSeries {
 		// The other reports carry a receipt that the centre has rejected, or may still be acknowledged from its previous disk.
-		for _, other := range s.sent {
-			s.requeueEntries(other.Entries)
-		}
-		s.sent, s.receipt, s.deliveredHealth = nil, acknowledgement.Receipt, Health{}
+		s.withdrawReports()
+		s.receipt, s.deliveredHealth = acknowledgement.Receipt, Health{}
 		s.markOverdue()
 		s.isCatchingUp = true
 	}
 	if acknowledgement.MustResume {
 		s.resumeScans(now, acknowledgement)
 	}
-	s.wake(now)
 }
 
 func (s *sender) advance(now clock.Now) {
-	s.expireReports(now)
 	if kind := s.selectScan(); kind != scanKindCount && now.Mono >= s.scanAt {
 		s.scanArchive(now, kind)
 	}
 	if s.isCatchingUp && !s.isBehind() {
-		s.isCatchingUp, s.isRetryDue = false, true
+		s.isCatchingUp, s.isReportDue = false, true
 	}
 	if now.Mono >= s.getSendAt(now) {
 		s.sendReport(now)
 	}
 	wakeAt := s.getSendAt(now)
-	for _, report := range s.sent {
-		wakeAt = min(wakeAt, report.timeoutAt)
-	}
 	if s.selectScan() != scanKindCount {
 		wakeAt = min(wakeAt, s.scanAt)
 	}
 	s.station.timers.Set(&s.timer, max(wakeAt, now.Mono+time.Millisecond))
 }
 
-func (s *sender) expireReports(now clock.Now) {
-	for index := range s.sent {
-		if report := &s.sent[index]; now.Mono >= report.timeoutAt {
-			report.timeoutAt = clock.Never
-			s.requeueEntries(report.Entries)
-			s.timeoutCount++
-			s.isRetryDue, s.sentHealth = true, s.deliveredHealth
-		}
-	}
-}
-
-func (s *sender) isUnreachable() bool { return s.timeoutCount >= maxTimeoutCount }
-
-func (s *sender) isBehind() bool { return s.isUnreachable() || s.hasOverdueEntries() }
+func (s *sender) isBehind() bool { return s.isUnreachable || s.hasOverdueEntries() }
 
 // endOutage takes note of any sign that the centre is reachable.
 func (s *sender) endOutage() {
-	if s.isUnreachable() {
+	if s.isUnreachable {
 		s.demoteQueued()
-		s.limit.debtBytes = 0
 	}
-	s.timeoutCount = 0
+	s.isUnreachable = false
 }
 
-// hasUrgentNews ignores NotReadyReason, which may hold a changing number.
-func (s *sender) hasUrgentNews() bool {
+// hasNewHealth ignores NotReadyReason, which may hold a changing number.
+func (s *sender) hasNewHealth() bool {
 	health := s.station.health
 	health.NotReadyReason = s.sentHealth.NotReadyReason
+	return health != s.sentHealth
+}
+
+func (s *sender) hasUrgentNews() bool {
 	isFlushing := s.station.isDraining && !s.isThrottled && s.countQueuedBytes(priorityBulk) > 0
-	return s.queuedBytes[priorityUrgent] > 0 || health != s.sentHealth || isFlushing
+	return s.queuedBytes[priorityUrgent] > 0 || s.hasNewHealth() || isFlushing
 }
 
 // getSendAt returns when the next report is due.
 func (s *sender) getSendAt(now clock.Now) time.Duration {
-	outstandingCount := 0
-	for _, report := range s.sent {
-		if report.timeoutAt != clock.Never {
-			outstandingCount++
-		}
-	}
+	hasAlarm := s.queuedBytes[priorityUrgent] > 0
 	switch {
-	case outstandingCount == maxOutstandingReports:
+	case len(s.sent) >= maxOutstandingReports, s.isUnreachable && slices.ContainsFunc(s.sent, func(report *sentReport) bool { return report.isUrgent && len(report.Entries) > 0 }):
 		return clock.Never
-	case s.isUnreachable() && s.queuedBytes[priorityUrgent] > 0:
+	case slices.ContainsFunc(s.sent, func(report *sentReport) bool {
+		return (report.isUrgent || !hasAlarm) && s.station.config.RPC.IsQueued(report.call)
+	}):
+		// Until the budget lets the last report leave, the entries wait here, where later ones can replace or overtake them.
+		return now.Mono + urgentInterval
+	case s.isUnreachable && hasAlarm:
 		return s.lastSentAt + unreachableAlarmInterval
-	case s.isUnreachable():
+	case s.isUnreachable:
 		return s.heartbeatAt
 	}
 	const burstTime = partialBurst * partialInterval
 	sendAt := clock.Never
 	switch {
-	case s.isThrottled && !s.isRetryDue:
-	case s.isRetryDue || s.countQueuedBytes(priorityBacklog) >= fullReportBytes:
+	case s.isThrottled && !s.isReportDue:
+	case s.isReportDue || s.countQueuedBytes(priorityBacklog) >= fullReportBytes:
 		sendAt = now.Mono
 	case s.queuedBytes[priorityPrompt] > 0:
 		sendAt = s.partialsPaidAt - burstTime + partialInterval
@@ -198,21 +223,24 @@ func (s *sender) getSendAt(now clock.Now) time.Duration {
 	bytesPerSecond := catchUpBytesPerSecond + 2*s.arrivalBytes.Get(now.Mono)
 	sendAt = max(sendAt, s.lastSentAt+clock.Scale(time.Second, targetReportBytes/bytesPerSecond))
 	if s.hasUrgentNews() {
-		sendAt = max(min(sendAt, s.lastSentAt+urgentInterval), s.limit.getAllowedAt())
+		sendAt = min(sendAt, s.lastSentAt+urgentInterval)
 	}
 	return min(sendAt, s.heartbeatAt)
 }
 
 func (s *sender) sendReport(now clock.Now) {
 	station := s.station
+	if s.hasNewHealth() {
+		s.withdrawReports() // A retransmission would restore the previous health at the centre.
+	}
 	isUrgent, lowest := s.hasUrgentNews(), priorityBacklog
-	if s.isUnreachable() || s.isThrottled {
+	if s.isUnreachable || s.isThrottled {
 		lowest = priorityUrgent
 	}
 	isFull := s.countQueuedBytes(lowest) >= fullReportBytes
 	s.sequence++
 	report := &Report{
-		Sequence: s.sequence, Receipt: s.receipt, Health: station.health, NeedsProbe: s.timeoutCount >= probeTimeoutCount, IsBehind: s.isBehind(),
+		Sequence: s.sequence, Receipt: s.receipt, Health: station.health, IsBehind: s.isBehind(),
 		ResumeFrom: s.findOldest(station.findOldestUnfinished(now, now.Wall.Add(-ResumeMargin))),
 		// A heartbeat repeats the texts, which repairs the effect of reordered reports.
 		HasTexts: station.health != s.deliveredHealth || s.findFirst(lowest) == nil,
@@ -221,7 +249,7 @@ func (s *sender) sendReport(now clock.Now) {
 	if s.isNameRequested {
 		report.Name, s.isNameRequested = station.fleet.FindByID(station.config.Self).Name, false
 	}
-	c := codec.Coder{Output: Encode(report)}
+	c := codec.Coder{Output: report.Encode()}
 	var entries entryCoder
 	for next := s.findFirst(lowest); next != nil; next = s.findFirst(lowest) {
 		length := len(c.Output)
@@ -232,32 +260,43 @@ func (s *sender) sendReport(now clock.Now) {
 		s.markDequeued(next)
 		report.Entries = append(report.Entries, next.entry)
 	}
-	// A link with no spare capacity drops the other reports, and the centre would take the station for silent.
-	isOverdue := now.Mono > s.acknowledgedAt+HeartbeatInterval
-	station.output = append(station.output, Envelope{Peer: s.centre, Payload: c.Output, IsUrgent: isUrgent || isOverdue, NeedsProbe: report.NeedsProbe})
-
-	if isUrgent && !s.isUnreachable() {
-		s.limit.chargeReport(now.Mono, len(c.Output))
-	}
-	lostAt := now.Mono + s.urgentTimeout
-	if !isUrgent {
-		lostAt += bulkExtraTimeout
-	}
-	timeoutAt := lostAt
-	// Half of the timeouts are lost acknowledgements. After a full report another follows soon, whose
-	// acknowledgement shows which of the two was lost, with no further message.
-	if !isUrgent && !s.isRetryDue && isFull {
-		timeoutAt = max(lostAt, now.Mono+partialInterval)
-	}
-	if len(s.sent) >= maxOutstandingReports {
-		index := slices.IndexFunc(s.sent, func(other sentReport) bool { return other.timeoutAt == clock.Never })
-		s.sent = slices.Delete(s.sent, index, index+1)
-	}
-	s.sent = append(s.sent, sentReport{report, timeoutAt, lostAt})
-	if !isUrgent && !s.isRetryDue {
+	s.startCall(now, report, c.Output, isUrgent, isFull && !s.isReportDue)
+	if !isUrgent && !s.isReportDue {
 		s.partialsPaidAt = min(max(s.partialsPaidAt, now.Mono)+partialInterval, now.Mono+partialBurst*partialInterval)
 	}
 	// The jitter spreads the heartbeats of stations that started together.
 	s.heartbeatAt = now.Mono + clock.Scale(HeartbeatInterval, 1-station.config.Random.Float64()/8)
-	s.isRetryDue, s.sentHealth, s.lastSentAt = false, report.Health, now.Mono
+	s.isReportDue, s.sentHealth, s.lastSentAt = false, report.Health, now.Mono
+}
+
+// startCall sends report. isFollowed means that another report will follow soon.
+func (s *sender) startCall(now clock.Now, report *Report, body []byte, isUrgent, isFollowed bool) {
+	sent := &sentReport{Report: report, sender: s, sentAt: now.Mono, isUrgent: isUrgent}
+	call := rpc.Call{Kind: rpc.KindReport, Peers: []fleet.StationID{s.centre}, Body: body, RetryInterval: s.urgentRetryInterval, NeedsProbe: s.isUnreachable, Owner: sent}
+	// A relay with no spare capacity drops the other reports, and the centre would take the station for silent.
+	if isUrgent || now.Mono > s.acknowledgedAt+HeartbeatInterval {
+		call.Priority = rpc.PriorityUrgent
+	}
+	if !isUrgent {
+		call.RetryInterval += extraRetryInterval
+	}
+	sent.lostAt = now.Mono + call.RetryInterval
+	switch {
+	case s.isUnreachable && isUrgent && len(report.Entries) > 0:
+		// These repeats must not use up the burst that the alarms for other centres need.
+		call.Priority, call.RetryInterval, call.Timeout = rpc.PriorityNormal, unreachableAlarmInterval, HeartbeatInterval
+	case s.isUnreachable:
+		call.RetryInterval, call.Timeout = HeartbeatInterval, HeartbeatInterval
+	case isFollowed && !isUrgent:
+		// Half of the timeouts are lost acknowledgements. The next one shows which of the two was lost, with no further message.
+		call.RetryInterval, call.Timeout = partialInterval, partialInterval
+	default:
+		call.Timeout, sent.isRepeated = timeoutIntervalCount*call.RetryInterval, true
+	}
+	var err error
+	if sent.call, err = s.station.config.RPC.Start(now, call); err != nil {
+		s.requeueEntries(report.Entries)
+		return
+	}
+	s.sent = append(s.sent, sent)
 }

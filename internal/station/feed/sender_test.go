@@ -7,14 +7,17 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pelham-grid/gonogo/internal/base/clock"
+	"github.com/pelham-grid/gonogo/internal/overlay/rpc"
 )
 
 func TestOverdueHeartbeatNeedsNoSpareCapacity(t *testing.T) {
-	now, station := clock.Now{Wall: testTime}, &Station{config: Config{Self: 1, Random: rand.New(rand.NewPCG(1, 1))}}
-	s := newSender(now, station, operatingCentre)
-	for _, expected := range []bool{false, true} {
+	random := rand.New(rand.NewPCG(1, 1))
+	now, station := clock.Now{Wall: testTime}, &Station{config: Config{Self: 1, Random: random, RPC: rpc.New(1, random)}}
+	s := newSender(now, station, 2)
+	for _, expected := range []rpc.Priority{rpc.PriorityNormal, rpc.PriorityUrgent} {
 		now.Mono += HeartbeatInterval * 3 / 4
 		s.sendReport(now)
-		require.Equal(t, expected, station.output[len(station.output)-1].IsUrgent, "IsUrgent")
+		_, found := station.config.RPC.TakePacket(now, expected)
+		require.True(t, found, "a packet of priority %d", expected)
 	}
 }

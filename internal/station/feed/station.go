@@ -66,8 +66,6 @@ type Station struct {
 	// isHealthStale means that health is from before the current fleet, or has never been read.
 	isHealthStale bool
 	isDraining    bool
-	unread        []Envelope
-	output        []Envelope
 }
 
 // NewStation returns a Station that reports to the centres of stations.
@@ -84,7 +82,9 @@ func (s *Station) SetFleet(now clock.Now, stations *fleet.Fleet) {
 	previous := s.senders
 	s.fleet, s.senders = stations, nil
 	for _, removed := range previous {
-		s.timers.Set(&removed.timer, clock.Never)
+		if s.timers.Set(&removed.timer, clock.Never); stations.FindByID(removed.centre) == nil || !stations.FindByID(removed.centre).IsCentre {
+			removed.withdrawReports()
+		}
 	}
 	for _, centre := range stations.ListCentres() {
 		var added *sender
@@ -93,7 +93,7 @@ func (s *Station) SetFleet(now clock.Now, stations *fleet.Fleet) {
 		} else {
 			added = newSender(now, s, centre.ID)
 		}
-		added.urgentTimeout = minUrgentTimeout + 4*(stations.FindByID(s.config.Self).Link.Delay+centre.Link.Delay)
+		added.urgentRetryInterval = minUrgentRetryInterval + 4*(stations.FindByID(s.config.Self).Link.Delay+centre.Link.Delay)
 		s.senders = append(s.senders, added)
 	}
 	// The poll wakes the senders.
@@ -117,10 +117,13 @@ func TruncateText(text string, limit int) string {
 	return strings.ToValidUTF8(text[:min(len(text), limit)], "")
 }
 
-// Receive takes a message from an authenticated peer. It does not retain payload.
-func (s *Station) Receive(from fleet.StationID, payload []byte) {
-	if s.findSender(from) != nil && len(s.unread) < maxUnreadMessages {
-		s.unread = append(s.unread, Envelope{Peer: from, Payload: slices.Clone(payload)})
+// HandleEvent takes each event of rpc.KindReport and rpc.KindCentreStart.
+func (s *Station) HandleEvent(now clock.Now, event *rpc.Event) {
+	if report, isOwn := event.Owner.(*sentReport); isOwn {
+		report.sender.handleEvent(now, report, event)
+	} else if sender := s.findSender(event.Peer); sender != nil && event.Kind == rpc.KindCentreStart && event.Type == rpc.EventRequest {
+		s.config.RPC.Reply(now, event.Request, nil)
+		sender.handleCentreStart(now)
 	}
 }
 
@@ -131,39 +134,18 @@ func (s *Station) findSender(centre fleet.StationID) *sender {
 	return nil
 }
 
-// Advance does the pending work, and returns the messages to send, which are valid until its next call.
-func (s *Station) Advance(now clock.Now) []Envelope {
-	s.output = s.output[:0]
+// Advance does the pending work.
+func (s *Station) Advance(now clock.Now) {
 	if s.isHealthStale {
 		s.pollHealth(now)
 	}
-	for _, received := range s.unread {
-		sender := s.findSender(received.Peer)
-		if sender == nil {
-			continue
-		}
-		// A malformed message decodes to nil.
-		switch message, _ := Decode(received.Payload); message := message.(type) {
-		case *Acknowledgement:
-			sender.receiveAcknowledgement(now, message)
-		case *StartupNotification:
-			sender.endOutage()
-			sender.isRetryDue = true
-			sender.wake(now)
-		case *NameRequest:
-			sender.isNameRequested, sender.isRetryDue = true, true
-			sender.wake(now)
-		}
-	}
-	s.unread = nil
 	s.advanceCalls(now)
 	s.timers.FireDue(now)
-	return s.output
 }
 
 // GetWakeAt returns when Advance has to be called next.
 func (s *Station) GetWakeAt(now clock.Now) time.Duration {
-	if len(s.unread)+len(s.calls.unread)+len(s.calls.finished) > 0 {
+	if len(s.calls.unread)+len(s.calls.finished) > 0 {
 		return now.Mono
 	}
 	return s.timers.GetNext()

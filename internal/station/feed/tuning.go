@@ -41,9 +41,6 @@ const (
 	arrivalWindow         = 10 * time.Second
 	// urgentInterval keeps a flood of alarms under 15% of a 256 kbit/s link.
 	urgentInterval = 100 * time.Millisecond
-	// Under Station.SetReportRate, reportBurstBytes go to each centre at once, so that a few alarms never wait. A datagram adds reportOverheadBytes to a report.
-	reportBurstBytes    = 8 * (targetReportBytes + reportOverheadBytes)
-	reportOverheadBytes = 64
 	// scanInterval spaces the reads of the disk, also after an error.
 	scanInterval = 100 * time.Millisecond
 	// holdTime after the deadline, an entry is sent although its decision is unfinished.
@@ -52,16 +49,14 @@ const (
 
 // Retries.
 const (
-	// minUrgentTimeout covers queues and the centre's sync, and gives an alarm 6 attempts within 5 s.
+	// minUrgentRetryInterval covers queues and the centre's sync, and gives an alarm 6 attempts within 5 s.
 	// Twice the nominal round trip is added to it.
-	minUrgentTimeout = 500 * time.Millisecond
-	// bulkExtraTimeout allows for the wait for spare capacity.
-	bulkExtraTimeout = 1500 * time.Millisecond
-	// probeTimeoutCount timeouts in a row follow 4% of the reports at 20% loss.
-	probeTimeoutCount = 2
-	// After maxTimeoutCount timeouts in a row the centre counts as unreachable. It then gets only
+	minUrgentRetryInterval = 500 * time.Millisecond
+	// extraRetryInterval is added for the other reports, which may wait for the budget at either end.
+	extraRetryInterval = 1500 * time.Millisecond
+	// A centre that acknowledges nothing in timeoutIntervalCount retry intervals counts as unreachable. It then gets only
 	// heartbeats, or alarms at unreachableAlarmInterval.
-	maxTimeoutCount          = 6
+	timeoutIntervalCount     = 7
 	unreachableAlarmInterval = 3 * time.Second
 )
 

@@ -32,13 +32,13 @@ func (r *Reconciler) askCentresForLostWrites(now clock.Now, e *entry) {
 // abstainDelay only if the members were late too, as after an outage.
 func (r *Reconciler) isAwaitingCentres(now clock.Now, e *entry) bool {
 	isUnanswered := slices.ContainsFunc(r.config.Centres, func(centre fleet.StationID) bool {
-		return r.peers[centre] != nil && r.peers[centre].elements[e.getID()] != nil
+		return r.hasRequest(centre, e.getID())
 	})
 	if isUnanswered && e.centreTimeoutAt == 0 {
 		if e.centreTimeoutAt = e.getAbstainAt(); now.Mono > e.dueAt+reportTimeout {
 			e.centreTimeoutAt = now.Mono + abstainDelay
 			for _, centre := range r.config.Centres {
-				r.ResetBackoff(now, centre)
+				r.config.RPC.ResetBackoff(now, centre)
 			}
 		}
 	}

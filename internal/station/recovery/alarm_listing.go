@@ -10,7 +10,6 @@ import (
 
 // A station that has lost its disk also needs each older decision with an open alarm, since its controller takes interlocks from them.
 // The last page of the recent decisions therefore points back to the oldest such decision, and the pages from there list only alarms.
-// An earlier build takes a page that points back for the end.
 
 // getRecentStart returns the lowest ID that can have a deadline within catchUpWindow of lostBefore.
 func getRecentStart(lostBefore time.Time) decision.ID {

@@ -8,6 +8,7 @@ import (
 	"github.com/pelham-grid/gonogo/internal/base/clock"
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
 	"github.com/pelham-grid/gonogo/internal/domain/fleet"
+	"github.com/pelham-grid/gonogo/internal/overlay/rpc"
 )
 
 // catchUp lists the recent decisions of this station from other stations' disks, and starts a lookup
@@ -38,7 +39,9 @@ type listCursor struct {
 	// isLate means that the station may be asked long after the start, with no evidence of a loss.
 	isLate bool
 	// isAtAlarms means that the recent decisions are listed, and the older ones with an alarm follow.
-	isAtAlarms         bool
+	isAtAlarms bool
+	// call is the outstanding request, or zero. Without one, the next starts at askAt.
+	call               rpc.CallID
 	askAt, silentSince time.Duration
 }
 
@@ -54,6 +57,9 @@ func (r *Reconciler) IsCaughtUp() bool {
 
 func (r *Reconciler) startCatchUp(now clock.Now) {
 	c := &r.catchUp
+	for _, cursor := range c.cursors {
+		r.config.RPC.Cancel(cursor.call)
+	}
 	c.hasFoundAny, c.startedAt, c.cursors, c.neighborCount, c.unswept = false, now.Mono, nil, 0, nil
 	c.sweptCount = 0
 	r.addNeighborSources(now, firstListCount, false)
@@ -95,11 +101,12 @@ func (r *Reconciler) advanceCatchUp(now clock.Now) {
 		if cursor.isDone = cursor.isDone || now.Mono >= cursor.silentSince+catchUpTimeout; cursor.isDone {
 			continue
 		}
-		if now.Mono >= cursor.askAt {
-			r.host.Send(cursor.station, encodeListRequest(listing{from: cursor.from, createdUntil: r.lostBefore}))
-			cursor.askAt = now.Mono + r.drawRetryDelay(now.Mono-cursor.silentSince, maxProbeDelay)
+		if cursor.call == 0 && now.Mono >= cursor.askAt {
+			r.requestListPage(now, cursor)
 		}
-		wakeAt = min(wakeAt, cursor.askAt)
+		if wakeAt = min(wakeAt, now.FindNextTime(cursor.silentSince+neighborTimeout, cursor.silentSince+catchUpTimeout)); cursor.call == 0 {
+			wakeAt = min(wakeAt, cursor.askAt)
+		}
 	}
 	unblockAt := c.startedAt + emptyBlockTimeout
 	if c.hasFoundAny {
@@ -110,6 +117,29 @@ func (r *Reconciler) advanceCatchUp(now clock.Now) {
 	}
 	r.timers.Set(&c.timer, wakeAt)
 	r.scheduleSweep(now)
+}
+
+func (r *Reconciler) requestListPage(now clock.Now, cursor *listCursor) {
+	call := newPageCall(rpc.KindRecentPage, cursor.station, listing{from: cursor.from, createdUntil: r.lostBefore}, cursor.silentSince+catchUpTimeout-now.Mono)
+	if cursor.isLate {
+		call.Priority = rpc.PriorityBulk
+	}
+	// askAt applies if the endpoint is full, or if the page cannot be used yet.
+	cursor.call, _ = r.config.RPC.Start(now, call)
+	cursor.askAt = now.Mono + r.drawRetryDelay(now.Mono-cursor.silentSince, maxPageRetryDelay)
+}
+
+// newPageCall returns the request for a page of station. The request is the call's owner.
+func newPageCall(kind rpc.Kind, station fleet.StationID, request listing, timeout time.Duration) rpc.Call {
+	return rpc.Call{Kind: kind, Peers: []fleet.StationID{station}, Body: encodePageRequest(request), Timeout: timeout, Owner: &request}
+}
+
+// endListRequest takes the end of a call of requestListPage.
+func (r *Reconciler) endListRequest(now clock.Now, call rpc.CallID) {
+	if index := slices.IndexFunc(r.catchUp.cursors, func(cursor listCursor) bool { return cursor.call == call }); index >= 0 {
+		r.catchUp.cursors[index].call = 0
+		r.timers.Set(&r.catchUp.timer, now.Mono)
+	}
 }
 
 func (r *Reconciler) receiveListPage(now clock.Now, from fleet.StationID, page listing) {
@@ -141,7 +171,8 @@ func (r *Reconciler) receiveListPage(now clock.Now, from fleet.StationID, page l
 	default:
 		cursor.isDone = order <= 0
 	}
-	cursor.from, cursor.silentSince, cursor.askAt = page.next, now.Mono, now.Mono+r.drawJitter(batchingDelay)
+	r.config.RPC.Cancel(cursor.call)
+	cursor.from, cursor.call, cursor.silentSince, cursor.askAt = page.next, 0, now.Mono, now.Mono
 	r.timers.Set(&c.timer, now.Mono)
 }
 
@@ -162,11 +193,11 @@ func (r *Reconciler) loadListPage(from fleet.StationID, request listing) (idPage
 	return page, err
 }
 
-func (r *Reconciler) answerListRequest(from fleet.StationID, request listing) error {
+func (r *Reconciler) answerListRequest(from fleet.StationID, request listing) (body []byte, err error) {
 	deadlineAfter := request.createdUntil.Add(-catchUpWindow)
 	page, err := r.loadListPage(from, request)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	firstLoss, found := r.peerLosses[from]
 	if !found {
@@ -174,6 +205,5 @@ func (r *Reconciler) answerListRequest(from fleet.StationID, request listing) er
 	}
 	// A fleet that was running well before the loss, or has restarted, makes a replaced disk likelier than a new station.
 	hasEarlierDisk := len(page.ids) > 0 || !firstLoss.Equal(request.createdUntil) || r.lostBefore.Before(deadlineAfter) || !r.isLostSinceStart
-	r.host.Send(from, encodeListPage(listing{from: request.from, idPage: page, hasEarlierDisk: hasEarlierDisk}))
-	return nil
+	return encodePage(listing{idPage: page, hasEarlierDisk: hasEarlierDisk}), nil
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
 	"github.com/pelham-grid/gonogo/internal/domain/fleet"
 	"github.com/pelham-grid/gonogo/internal/domain/protocol"
+	"github.com/pelham-grid/gonogo/internal/overlay/rpc"
 )
 
 // A centre may hold the only copy of what a station has lost with its disk. It answers that station's requests as a member
@@ -31,44 +32,35 @@ type CentreHistory interface {
 	HasAlarmCause(id decision.ID) bool
 }
 
-// IsCentreRequest reports whether a centre passes a control message to AnswerAtCentre.
-func IsCentreRequest(encoded []byte) bool {
-	return len(encoded) > 0 && slices.Contains([]messageKind{messageRequests, messageListRequest, messageHistoryRequest}, messageKind(encoded[0]))
-}
-
-// AnswerAtCentre returns the answers to a message of station. The station repeats what gets none.
-func AnswerAtCentre(history CentreHistory, station fleet.StationID, encoded []byte) (answers [][]byte) {
-	request, err := decodeMessage(encoded)
+// AnswerAtCentre returns the reply to a station's request, or nil after an error. The station repeats what gets none.
+func AnswerAtCentre(history CentreHistory, event *rpc.Event) (body []byte) {
+	request, err := decodeMessage(event)
+	switch {
+	case err != nil:
+		return nil
+	case request.kind == rpc.KindRecentPage:
+		return listAtCentre(history, request.from, request.list)
+	case request.kind == rpc.KindHistoryPage:
+		return answerHistoryRequestAtCentre(history, request.from, request.list)
+	}
+	view, threshold, err := history.FindClosedDecision(request.item.id)
+	answer := item{kind: itemForgotten}
 	if err != nil {
 		return nil
+	} else if view != nil && getMember(&view.Spec, request.from) != 0 {
+		answer.kind, answer.state = itemState, buildCentreState(view, threshold, request.from)
 	}
-	if request.kind == messageListRequest {
-		return listAtCentre(history, station, request.list)
-	}
-	if request.kind == messageHistoryRequest {
-		return answerHistoryRequestAtCentre(history, station, request.list)
-	}
-	for _, asked := range request.items {
-		view, threshold, err := history.FindClosedDecision(asked.id)
-		answer := item{id: asked.id, kind: itemForgotten}
-		if err != nil {
-			continue
-		} else if view != nil && getMember(&view.Spec, station) != 0 {
-			answer.kind, answer.state = itemState, buildCentreState(view, threshold, station)
-		}
-		answers = append(answers, appendItem([]byte{byte(messageAnswers)}, &answer))
-	}
-	return answers
+	return appendItem(nil, &answer)
 }
 
-func listAtCentre(history CentreHistory, station fleet.StationID, request listing) [][]byte {
+func listAtCentre(history CentreHistory, station fleet.StationID, request listing) []byte {
 	raisedAt := request.createdUntil.Add(-alarmLifetime) // A member keeps an alarm open for as long.
 	if request.isForAlarms() {
 		alarmed, err := history.ListAlarmedSpecs(raisedAt, request.from, maxScannedRecords+1)
 		if err != nil {
 			return nil
 		}
-		return [][]byte{encodeListPage(listing{from: request.from, idPage: buildAlarmPage(&request, station, alarmed)})}
+		return encodePage(listing{idPage: buildAlarmPage(&request, station, alarmed)})
 	}
 	specs, err := history.ListMemberSpecs(station, request.from, maxScannedRecords+1)
 	if err != nil {
@@ -78,7 +70,7 @@ func listAtCentre(history CentreHistory, station fleet.StationID, request listin
 	if err != nil {
 		return nil
 	}
-	page := listing{from: request.from, hasEarlierDisk: len(oldest) > 0 && !oldest[0].ID.CreatedAt().After(request.createdUntil)}
+	page := listing{hasEarlierDisk: len(oldest) > 0 && !oldest[0].ID.CreatedAt().After(request.createdUntil)}
 	for index, spec := range specs {
 		if spec.ID.CreatedAt().After(request.createdUntil) {
 			break
@@ -94,7 +86,7 @@ func listAtCentre(history CentreHistory, station fleet.StationID, request listin
 		alarmed, _ := history.ListAlarmedSpecs(raisedAt, decision.ID{}, 1) // An error must not hold back the recent decisions.
 		page.next = findOlderAlarm(&request, alarmed)
 	}
-	return [][]byte{encodeListPage(page)}
+	return encodePage(page)
 }
 
 func buildCentreState(view *decision.View, threshold protocol.Level, station fleet.StationID) memberState {
@@ -174,8 +166,8 @@ func (r *Reconciler) askCentres(now clock.Now, e *entry) {
 
 func (r *Reconciler) queueCentreRequests(now clock.Now, id decision.ID) {
 	for _, centre := range r.config.Centres {
-		if p := r.peers[centre]; p == nil || p.requests.Len() < maxEntries {
-			r.queueRequest(now, centre, id)
+		if len(r.requests) < maxCentreRequests || r.config.RPC.IsResponsive(centre) {
+			r.requestSpec(now, centre, id, specAnswerBytes)
 		}
 	}
 }

@@ -173,6 +173,7 @@ func (r *Reconciler) advanceEntry(now clock.Now, e *entry) {
 		return
 	}
 	r.advanceRounds(now, e)
+	r.updateRequests(now, e)
 	r.publishRecord(now, e)
 	if r.isUnsaved(now, e) && !e.latest.WasUnsaved {
 		e.latest.WasUnsaved, e.isDirty = true, true

@@ -9,22 +9,19 @@ import (
 	"github.com/pelham-grid/gonogo/internal/domain/protocol"
 )
 
-// buildRequest returns what to ask member about id, or false if nothing is needed from it any more.
-func (r *Reconciler) buildRequest(now clock.Now, member fleet.StationID, id decision.ID) (item, bool) {
-	e := r.entries[id]
-	if e == nil && r.lookups[id] != nil || r.isCentre(member) {
-		return item{id: id, kind: itemForgotten, needsSpec: true}, true
+// updateRequests makes the outstanding requests of e those to e.targets, with the saved state.
+func (r *Reconciler) updateRequests(now clock.Now, e *entry) {
+	spec := &e.latest.Spec
+	for _, member := range spec.ListMembers(e.requested &^ e.targets) {
+		r.cancelRequest(member, spec.ID)
 	}
-	if e == nil {
-		return r.buildLiveRequest(now, member, id)
+	e.requested = e.targets
+	for _, member := range spec.ListMembers(e.targets) {
+		request := r.buildStateItem(now, e, member, &item{})
+		lacksFirstCutoff := isSpecFromCentre(spec) && spec.CutoffSpan > 0 && e.latest.FirstCutoff == 0
+		request.needsSpec, request.needsTimes = e.latest.Threshold == 0 || lacksFirstCutoff, now.Mono < e.inspectUntil
+		r.sendRequest(now, member, request, clock.Never, encodeFlag(request.needsSpec, specAnswerBytes))
 	}
-	if e.targets&getMember(&e.latest.Spec, member) == 0 {
-		return item{}, false
-	}
-	request := r.buildStateItem(now, e, member, &item{})
-	lacksFirstCutoff := isSpecFromCentre(&e.latest.Spec) && e.latest.Spec.CutoffSpan > 0 && e.latest.FirstCutoff == 0
-	request.needsSpec, request.needsTimes = e.latest.Threshold == 0 || lacksFirstCutoff, now.Mono < e.inspectUntil
-	return request, true
 }
 
 // buildStateItem describes e.saved, with the optional parts that request asks for.
@@ -54,29 +51,6 @@ func (r *Reconciler) buildStateItem(now clock.Now, e *entry, receiver fleet.Stat
 		state.firstCutoff = 0
 	}
 	return item{id: id, kind: itemState, state: state}
-}
-
-func (r *Reconciler) answerRequests(now clock.Now, from fleet.StationID, requests []item) {
-	out := []byte{byte(messageAnswers)}
-	for i := range requests {
-		e := r.findLiveEntry(now, requests[i].id)
-		if e == nil {
-			var err error
-			if e, err = r.findEntry(now, requests[i].id); err != nil {
-				continue
-			}
-		}
-		answer := r.answerRequest(now, from, &requests[i], e)
-		encoded := appendItem(nil, &answer)
-		if len(out) > 1 && len(out)+len(encoded) > batchBytes {
-			r.host.Send(from, out)
-			out = out[:1]
-		}
-		out = append(out, encoded...)
-	}
-	if len(out) > 1 {
-		r.host.Send(from, out)
-	}
 }
 
 // answerRequest answers from saved state only. What the request adds shows in the answer to a later
@@ -120,24 +94,19 @@ func (r *Reconciler) answerRequest(now clock.Now, from fleet.StationID, request 
 	return r.buildStateItem(now, e, from, request)
 }
 
-func (r *Reconciler) receiveAnswers(now clock.Now, from fleet.StationID, answers []item) {
-	for i := range answers {
-		answer := &answers[i]
-		r.cancelRequest(from, answer.id)
-		if l := r.lookups[answer.id]; l != nil {
-			r.receiveLookupAnswer(now, l, from, answer)
-		}
-		if r.isCentre(from) {
-			r.receiveCentreAnswer(now, answer)
-		} else if e := r.entries[answer.id]; e != nil {
-			r.receiveEntryAnswer(now, e, from, answer)
-		} else if answer.kind == itemState && r.host.IsLive(answer.id) {
-			if e := r.findLiveEntry(now, answer.id); e != nil && getMember(&e.latest.Spec, from) != 0 {
-				r.passToEngine(answer.id, &answer.state)
-			}
+func (r *Reconciler) receiveAnswer(now clock.Now, from fleet.StationID, answer *item) {
+	if l := r.lookups[answer.id]; l != nil {
+		r.receiveLookupAnswer(now, l, from, answer)
+	}
+	if r.isCentre(from) {
+		r.receiveCentreAnswer(now, answer)
+	} else if e := r.entries[answer.id]; e != nil {
+		r.receiveEntryAnswer(now, e, from, answer)
+	} else if answer.kind == itemState && r.host.IsLive(answer.id) {
+		if e := r.findLiveEntry(now, answer.id); e != nil && getMember(&e.latest.Spec, from) != 0 {
+			r.passToEngine(answer.id, &answer.state)
 		}
 	}
-	r.continueRequests(now, from)
 }
 
 func (r *Reconciler) receiveEntryAnswer(now clock.Now, e *entry, from fleet.StationID, answer *item) {

@@ -44,7 +44,7 @@ func (r *Reconciler) advanceSweep(now clock.Now) {
 		activeCount += encodeFlag(!cursor.isDone && now.Mono < cursor.silentSince+neighborTimeout, 1)
 	}
 	// Requests for the decisions that have been found go first.
-	if len(c.unswept) > 0 && !c.isBlocking && activeCount < sweepConcurrency && r.host.GetRequestDelay() == 0 {
+	if len(c.unswept) > 0 && !c.isBlocking && activeCount < sweepConcurrency && !r.isBudgetSpent() {
 		r.addCursor(now, c.unswept[0], true)
 		c.unswept, c.sweptCount = c.unswept[1:], c.sweptCount+1
 	}

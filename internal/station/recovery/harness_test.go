@@ -10,11 +10,14 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/pelham-grid/gonogo/internal/base/clock"
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
 	"github.com/pelham-grid/gonogo/internal/domain/fleet"
 	"github.com/pelham-grid/gonogo/internal/domain/protocol"
 	"github.com/pelham-grid/gonogo/internal/link/scheduler"
+	"github.com/pelham-grid/gonogo/internal/overlay/rpc"
 	"github.com/pelham-grid/gonogo/internal/storage/store"
 )
 
@@ -92,6 +95,7 @@ type testStation struct {
 	id            fleet.StationID
 	disk          *testDisk
 	reconciler    *Reconciler
+	endpoint      checkedEndpoint
 	budget        scheduler.ControlBudget
 	live          map[decision.ID]bool
 	events        []decision.Event
@@ -119,7 +123,8 @@ type testCluster struct {
 	loss       float64
 	timers     clock.Timers
 	stations   []*testStation
-	sent       []sentMessage
+	// sent has the packets, and stateRequests the calls of rpc.KindDecisionState.
+	sent, stateRequests []sentMessage
 }
 
 func newTestCluster(t *testing.T, stationCount int, seed uint64) *testCluster {
@@ -227,6 +232,8 @@ func (s *testStation) start() {
 		JoinAfter: c.getNow().Wall.Add(2 * testClockError), MaxClockError: testClockError, Retention: testRetention,
 		Random: rand.New(rand.NewPCG(c.random.Uint64(), 2)),
 	}
+	s.endpoint = checkedEndpoint{rpc.New(s.id, config.Random), s, map[rpc.CallID]fleet.StationID{}, map[rpc.Request]decision.ID{}}
+	config.RPC = s.endpoint
 	for _, other := range others {
 		config.Neighbors = append(config.Neighbors, other.id)
 	}
@@ -255,6 +262,8 @@ func (s *testStation) advance() {
 	if reconciler == nil {
 		return
 	}
+	s.endpoint.Advance(c.getNow())
+	s.handleEvents()
 	reconciler.Advance(c.getNow())
 	if read := reconciler.TakeRead(c.getNow()); read != nil {
 		// The result is fixed first, so that later writes can make it stale.
@@ -265,11 +274,11 @@ func (s *testStation) advance() {
 	if reconciler.TakeRetrySignal() {
 		s.retryCount++
 	}
-	wakeAt := reconciler.GetWakeTime()
+	wakeAt := min(s.sendPackets(c.getNow()), reconciler.GetWakeTime())
 	if wakeAt <= c.mono {
 		c.t.Fatalf("station %d: Advance at %v returned wakeAt %v", s.id, c.mono, wakeAt)
 	}
-	c.timers.Set(&s.wakeTimer, wakeAt)
+	c.timers.Set(&s.wakeTimer, min(wakeAt, s.endpoint.GetWakeTime()))
 	if s.isSyncing {
 		return
 	}
@@ -351,27 +360,85 @@ func (s *testStation) applyBatch(batch *decision.Batch) {
 	s.disk.WriteBatch(batch)
 }
 
-func (s *testStation) Send(peer fleet.StationID, message []byte) {
-	if s.budget.Spend(s.cluster.getNow(), len(message)) {
-		s.transmitMessage(peer, message)
+// checkedEndpoint compares each state that the Reconciler hands over with the disk.
+type checkedEndpoint struct {
+	*rpc.Endpoint
+	station *testStation
+	// peers has the peer of each call, and requested the decision of each request that has arrived.
+	peers     map[rpc.CallID]fleet.StationID
+	requested map[rpc.Request]decision.ID
+}
+
+func (e checkedEndpoint) Start(now clock.Now, call rpc.Call) (rpc.CallID, error) {
+	id, err := e.Endpoint.Start(now, call)
+	if call.Kind == rpc.KindDecisionState {
+		e.station.cluster.stateRequests = append(e.station.cluster.stateRequests, sentMessage{at: now.Mono, from: e.station.id, to: call.Peers[0]})
+		e.peers[id] = call.Peers[0]
+		e.SetBody(id, call.Body)
+	}
+	return id, err
+}
+
+func (e checkedEndpoint) SetBody(id rpc.CallID, body []byte) {
+	e.station.checkStateIsSaved(&rpc.Event{Type: rpc.EventRequest, Kind: rpc.KindDecisionState, Peer: e.peers[id], Body: body})
+	e.Endpoint.SetBody(id, body)
+}
+
+func (e checkedEndpoint) Reply(now clock.Now, request rpc.Request, body []byte) {
+	if request.Kind == rpc.KindDecisionState {
+		e.station.checkStateIsSaved(&rpc.Event{Type: rpc.EventReply, Kind: request.Kind, Peer: request.Peer, Body: body, Owner: stateRequest{id: e.requested[request]}})
+	}
+	e.Endpoint.Reply(now, request, body)
+}
+
+func (s *testStation) handleEvents() {
+	for event, found := s.endpoint.TakeEvent(); found; event, found = s.endpoint.TakeEvent() {
+		if event.Type == rpc.EventRequest && len(event.Body) >= idBytes {
+			s.endpoint.requested[event.Request] = decision.ID(event.Body)
+		}
+		s.reconciler.HandleEvent(s.cluster.getNow(), &event)
 	}
 }
 
-func (s *testStation) GetRequestDelay() time.Duration {
-	return s.budget.GetPacingDelay(s.cluster.getNow())
+// receiveRequest delivers request as if the station from had sent it.
+func (s *testStation) receiveRequest(from fleet.StationID, request item) {
+	s.receiveBody(from, rpc.KindDecisionState, encodeStateRequest(&request))
 }
 
-func (s *testStation) SendRequests(peer fleet.StationID, message []byte, answerBytes int) {
-	s.budget.SpendPaced(s.cluster.getNow(), len(message)+answerBytes)
-	s.transmitMessage(peer, message)
+func (s *testStation) receiveBody(from fleet.StationID, kind rpc.Kind, body []byte) {
+	c := s.cluster
+	sender := rpc.New(from, c.random)
+	_, _ = sender.Start(c.getNow(), rpc.Call{Kind: kind, Peers: []fleet.StationID{s.id}, Body: body})
+	if packet, found := sender.TakePacket(c.getNow(), rpc.PriorityNormal); found {
+		require.NoError(c.t, s.endpoint.Receive(c.getNow(), from, packet.Payload))
+	}
+	s.advance()
+}
+
+// sendPackets returns when the budget allows the next packet.
+func (s *testStation) sendPackets(now clock.Now) time.Duration {
+	wakeAt := clock.Never
+	for _, priority := range rpc.Priorities {
+		getDelay, spend := s.budget.GetPacingDelay, s.budget.SpendPaced
+		if priority != rpc.PriorityBulk {
+			getDelay, spend = s.budget.GetDelay, func(now clock.Now, cost int) { s.budget.Spend(now, cost) }
+		}
+		for s.endpoint.HasPacket(priority) {
+			if delay := getDelay(now); delay > 0 {
+				wakeAt = min(wakeAt, now.Mono+delay)
+				break
+			}
+			if packet, found := s.endpoint.TakePacket(now, priority); found {
+				spend(now, len(packet.Payload)+packet.ReplyBytes)
+				s.transmitMessage(packet.Peer, packet.Payload)
+			}
+		}
+	}
+	return wakeAt
 }
 
 func (s *testStation) transmitMessage(peer fleet.StationID, message []byte) {
 	c := s.cluster
-	if len(message) > MaxMessageBytes {
-		c.t.Fatalf("station %d sent %d bytes, limit %d", s.id, len(message), MaxMessageBytes)
-	}
-	s.checkStateIsSaved(peer, message)
 	payload := string(message)
 	c.sent = append(c.sent, sentMessage{c.mono, s.id, peer, payload})
 	if int(peer) > len(c.stations) {
@@ -384,40 +451,39 @@ func (s *testStation) transmitMessage(peer fleet.StationID, message []byte) {
 		}
 		c.schedule(40*time.Millisecond+time.Duration(c.random.Int64N(int64(90*time.Millisecond))), func() {
 			if receiver.reconciler != nil && !receiver.isDark {
-				receiver.reconciler.Receive(c.getNow(), s.id, []byte(payload))
+				require.NoError(c.t, receiver.endpoint.Receive(c.getNow(), s.id, []byte(payload)))
 				receiver.advance()
 			}
 		})
 	}
 }
 
-// checkStateIsSaved compares each report and echo in message with the disk.
-func (s *testStation) checkStateIsSaved(peer fleet.StationID, message []byte) {
-	decoded, err := decodeMessage(message)
+// checkStateIsSaved compares the report and the echo in event, whose Peer is the receiver, with the disk.
+func (s *testStation) checkStateIsSaved(event *rpc.Event) {
+	decoded, err := decodeMessage(event)
 	if err != nil {
 		s.cluster.t.Fatalf("station %d sent a malformed message: %v", s.id, err)
 	}
-	for _, it := range decoded.items {
-		record := s.disk.records[it.id]
-		if it.kind != itemState {
-			continue
-		}
-		saved := buildOwnReport(&record, 0)
-		if !it.state.hasTimes {
-			saved.VotedAt, saved.ResultAt = time.Time{}, time.Time{}
-		}
-		savedMemberStateSets := buildMemberStateSets(&record, s.id)
-		if s.live[it.id] {
-			// The request that this answers may have added results.
-			savedMemberStateSets.savedGo, savedMemberStateSets.switched = savedMemberStateSets.savedGo&it.state.memberStateSets.savedGo, savedMemberStateSets.switched&it.state.memberStateSets.switched
-		}
-		if savedMemberStateSets.progress = it.state.memberStateSets.progress; it.state.report != saved || it.state.memberStateSets != savedMemberStateSets {
-			s.cluster.t.Errorf("station %d sent %+v, but the disk has %+v", s.id, it.state.report, record)
-		}
-		if echo := it.state.echo; echo != nil {
-			if stored := findReport(&record, peer); stored == nil || stored.Durable != echo.Durable || stored.Execution != echo.Execution {
-				s.cluster.t.Errorf("station %d echoed %+v, but the disk has %+v", s.id, *echo, record.Reports)
-			}
+	it, peer := decoded.item, event.Peer
+	record := s.disk.records[it.id]
+	if it.kind != itemState {
+		return
+	}
+	saved := buildOwnReport(&record, 0)
+	if !it.state.hasTimes {
+		saved.VotedAt, saved.ResultAt = time.Time{}, time.Time{}
+	}
+	savedMemberStateSets := buildMemberStateSets(&record, s.id)
+	if s.live[it.id] {
+		// The request that this answers may have added results.
+		savedMemberStateSets.savedGo, savedMemberStateSets.switched = savedMemberStateSets.savedGo&it.state.memberStateSets.savedGo, savedMemberStateSets.switched&it.state.memberStateSets.switched
+	}
+	if savedMemberStateSets.progress = it.state.memberStateSets.progress; it.state.report != saved || it.state.memberStateSets != savedMemberStateSets {
+		s.cluster.t.Errorf("station %d sent %+v, but the disk has %+v", s.id, it.state.report, record)
+	}
+	if echo := it.state.echo; echo != nil {
+		if stored := findReport(&record, peer); stored == nil || stored.Durable != echo.Durable || stored.Execution != echo.Execution {
+			s.cluster.t.Errorf("station %d echoed %+v, but the disk has %+v", s.id, *echo, record.Reports)
 		}
 	}
 }
@@ -527,9 +593,9 @@ func (c *testCluster) assertIdle() {
 	}
 	for _, s := range c.stations {
 		r := s.reconciler
-		if len(r.entries)+len(r.lookups)+len(r.peers)+r.timers.Len() != 0 || r.CountUnresolved() != 0 || r.confirmedLookupCount != 0 {
-			c.t.Errorf("station %d is not idle: %d entries (%d unresolved), %d lookups, %d peers, %d timers",
-				s.id, len(r.entries), r.CountUnresolved(), len(r.lookups), len(r.peers), r.timers.Len())
+		if len(r.entries)+len(r.lookups)+len(r.requests)+r.timers.Len() != 0 || s.endpoint.GetWakeTime() != clock.Never || r.CountUnresolved() != 0 || r.confirmedLookupCount != 0 {
+			c.t.Errorf("station %d is not idle: %d entries (%d unresolved), %d lookups, %d requests, %d timers",
+				s.id, len(r.entries), r.CountUnresolved(), len(r.lookups), len(r.requests), r.timers.Len())
 		}
 		for id, record := range s.disk.records {
 			if !record.Finished {

@@ -11,6 +11,7 @@ import (
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
 	"github.com/pelham-grid/gonogo/internal/domain/fleet"
 	"github.com/pelham-grid/gonogo/internal/domain/protocol"
+	"github.com/pelham-grid/gonogo/internal/overlay/rpc"
 )
 
 // The catch-up fetches only recent decisions and open alarms, and gives up on a silent station. So that no list or export
@@ -228,8 +229,8 @@ func (r *Reconciler) closeHistoryGap() {
 // requestHistoryPage sends at most one request, and returns when to call it again.
 func (r *Reconciler) requestHistoryPage(now clock.Now) (wakeAt time.Duration) {
 	h := r.history
-	if delay := r.host.GetRequestDelay(); delay > 0 {
-		return now.Mono + max(delay, sweepInterval) // Requests for decisions go first.
+	if r.isBudgetSpent() {
+		return now.Mono + sweepInterval // Requests for decisions go first.
 	}
 	isUrgent := r.isHistoryLossSuspected() || now.Mono < h.refreshUntil
 	// A station that is new in an old fleet makes the others scan their whole archives. That is not urgent once a centre has answered.
@@ -256,7 +257,10 @@ func (r *Reconciler) requestHistoryPage(now clock.Now) (wakeAt time.Duration) {
 		if oldest := decision.GetLowestID(now.Wall.Add(-r.config.Retention)); !cursor.isAsked && h.isClockConfirmed && decision.CompareIDs(cursor.from, oldest) < 0 {
 			cursor.from = oldest
 		}
-		r.host.SendRequests(cursor.station, encodeHistoryRequest(listing{from: cursor.from, createdUntil: h.gap.Until}), encodeFlag(cursor.hasAnswered, batchBytes))
+		// The request is sent once, since the repeats to all silent nodes share the pace of the sweep.
+		call := newPageCall(rpc.KindHistoryPage, cursor.station, listing{from: cursor.from, createdUntil: h.gap.Until}, historyRetryPeriod)
+		call.RetryInterval, call.ReplyBytes = historyRetryPeriod, encodeFlag(cursor.hasAnswered, pageBytes)
+		_, _ = r.config.RPC.Start(now, call) // A full endpoint equals a loss.
 		if !cursor.isAsked {
 			cursor.isAsked, cursor.wasEverAsked, cursor.firstAskedAt = true, true, now.Mono
 		}

@@ -10,16 +10,6 @@ import (
 // maxHistoryScanRecords is above maxScannedRecords, since a station with no shared decision scans its whole archive.
 const maxHistoryScanRecords = 4 * maxScannedRecords
 
-// A history message has the layout of a listing. An earlier build drops it.
-
-func encodeHistoryRequest(request listing) []byte {
-	return append([]byte{byte(messageHistoryRequest)}, encodeListRequest(request)[1:]...)
-}
-
-func encodeHistoryPage(page listing) []byte {
-	return append([]byte{byte(messageHistoryPage)}, encodeListPage(page)[1:]...)
-}
-
 // mayHaveBeenStoredBy is false of a decision that ended for want of the vote of station, which was usually down or not yet
 // installed. Such a decision has no level, so the result reveals no threshold. self holds record.
 func mayHaveBeenStoredBy(record *decision.Record, station, self fleet.StationID) bool {
@@ -30,23 +20,20 @@ func mayHaveBeenStoredBy(record *decision.Record, station, self fleet.StationID)
 	return member != 0 && (!wasVoteMissing && !isUninformed || initiator == station)
 }
 
-func (r *Reconciler) answerHistoryRequest(from fleet.StationID, request listing) error {
+func (r *Reconciler) answerHistoryRequest(from fleet.StationID, request listing) (body []byte, err error) {
 	scan := idScan{from: request.from, createdUntil: request.createdUntil, maxScanned: maxHistoryScanRecords, maxIDs: maxListedIDs}
 	self := r.config.Self
 	scan.isSelected = func(record *decision.Record) bool { return mayHaveBeenStoredBy(record, from, self) }
 	page, err := loadResult(r, query{kind: queryListPage, id: request.from, text: fmt.Sprint("history ", from, request.createdUntil.UnixMilli())}, scan.fetchPage)
-	if err == nil {
-		r.host.Send(from, encodeHistoryPage(listing{from: request.from, idPage: page}))
-	}
-	return err
+	return encodePage(listing{idPage: page}), err
 }
 
-func answerHistoryRequestAtCentre(history CentreHistory, station fleet.StationID, request listing) [][]byte {
+func answerHistoryRequestAtCentre(history CentreHistory, station fleet.StationID, request listing) []byte {
 	ids, next, err := history.ListStoredIDs(station, request.from, maxListedIDs)
 	if err != nil {
 		return nil
 	}
-	page, requested := listing{from: request.from}, decision.HistoryGap{Until: request.createdUntil}
+	page, requested := listing{}, decision.HistoryGap{Until: request.createdUntil}
 	for _, id := range ids {
 		if requested.ContainsID(id) {
 			page.ids = append(page.ids, id)
@@ -55,5 +42,5 @@ func answerHistoryRequestAtCentre(history CentreHistory, station fleet.StationID
 	if requested.ContainsID(next) {
 		page.next = next
 	}
-	return [][]byte{encodeHistoryPage(page)}
+	return encodePage(page)
 }

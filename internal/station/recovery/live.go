@@ -3,7 +3,6 @@ package recovery
 import (
 	"github.com/pelham-grid/gonogo/internal/base/clock"
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
-	"github.com/pelham-grid/gonogo/internal/domain/fleet"
 	"github.com/pelham-grid/gonogo/internal/domain/protocol"
 )
 
@@ -31,16 +30,8 @@ func (r *Reconciler) AskLiveResults(now clock.Now, id decision.ID) {
 		targets = initiator | r.drawMembers(missing, 1)
 	}
 	for _, station := range spec.ListMembers(targets) {
-		r.queueRequest(now, station, id)
+		r.sendRequest(now, station, r.buildStateItem(now, e, station, &item{}), liveRequestTimeout, 0)
 	}
-}
-
-func (r *Reconciler) buildLiveRequest(now clock.Now, member fleet.StationID, id decision.ID) (item, bool) {
-	e := r.findLiveEntry(now, id)
-	if e == nil || e.latest.GetUnreported()&e.others == 0 {
-		return item{}, false
-	}
-	return r.buildStateItem(now, e, member, &item{}), true
 }
 
 // passToEngine gives a live decision the results in a member's state. Other alarms are for the

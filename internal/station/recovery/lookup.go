@@ -56,8 +56,13 @@ func (r *Reconciler) isExhausted(l *lookup) bool { return r.isSearched(l) && len
 func (r *Reconciler) addSource(now clock.Now, l *lookup, station fleet.StationID) {
 	if station != r.config.Self && r.host.HasStation(station) && !slices.Contains(l.sources, station) && len(l.sources) < maxLookupSources {
 		l.sources = append(l.sources, station)
-		r.queueRequest(now, station, l.id)
+		r.askSource(now, l, station)
 	}
+}
+
+// askSource expects no spec in a wider search, in which most stations have no record.
+func (r *Reconciler) askSource(now clock.Now, l *lookup, station fleet.StationID) {
+	r.requestSpec(now, station, l.id, encodeFlag(!l.isWidened, specAnswerBytes))
 }
 
 func (r *Reconciler) newLookup(now clock.Now, id decision.ID) *lookup {
@@ -122,7 +127,7 @@ func (r *Reconciler) addLookupSource(now clock.Now, id decision.ID, source fleet
 
 func (r *Reconciler) countResponsiveSources(l *lookup) (count int) {
 	for _, station := range l.sources {
-		if p := r.peers[station]; p == nil || p.isResponsive() {
+		if r.config.RPC.IsResponsive(station) {
 			count++
 		}
 	}
@@ -133,8 +138,7 @@ func (r *Reconciler) countResponsiveSources(l *lookup) (count int) {
 // lengthen that backlog.
 func (r *Reconciler) isQueuedAtResponsiveSource(l *lookup) bool {
 	return slices.ContainsFunc(l.sources, func(station fleet.StationID) bool {
-		p := r.peers[station]
-		return p != nil && p.isResponsive() && p.elements[l.id] != nil
+		return r.config.RPC.IsResponsive(station) && r.hasRequest(station, l.id)
 	})
 }
 
@@ -168,7 +172,7 @@ func (r *Reconciler) advanceLookup(now clock.Now, l *lookup) {
 	}
 	if now.Mono >= l.askAt {
 		for _, station := range l.sources {
-			r.queueRequest(now, station, l.id)
+			r.askSource(now, l, station)
 		}
 		l.askAt = now.Mono + r.drawRetryDelay(now.Mono-l.askedSince, maxRoundDelay)
 	}
@@ -225,7 +229,7 @@ func (r *Reconciler) receiveLookupAnswer(now clock.Now, l *lookup, from fleet.St
 	case answer.kind == itemLater:
 		l.silentSince = now.Mono + answer.retryAfter
 		if answer.retryAfter > 0 {
-			l.askAt, l.askedSince = l.silentSince+r.drawJitter(batchingDelay), l.silentSince
+			l.askAt, l.askedSince = l.silentSince+r.drawJitter(pollJitter), l.silentSince
 		}
 	case answer.kind == itemNotMember, answer.kind == itemNoRecord && isFromInitiator:
 		// The initiator saves a decision before it proposes it.

@@ -11,26 +11,18 @@ import (
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
 	"github.com/pelham-grid/gonogo/internal/domain/fleet"
 	"github.com/pelham-grid/gonogo/internal/domain/protocol"
+	"github.com/pelham-grid/gonogo/internal/overlay/rpc"
 )
 
-// A message is a messageKind byte, then items or one listing, up to its end.
-type messageKind uint8
-
-const (
-	messageRequests messageKind = iota + 1
-	messageAnswers
-	messageListRequest
-	messageListPage
-	messageHistoryRequest
-	messageHistoryPage
-)
-
+// message is a decoded request or reply. It has an item for rpc.KindDecisionState, and otherwise a list. A decoder
+// ignores the bytes after the fields that it knows.
 type message struct {
-	kind  messageKind
-	items []item
-	list  listing
-	// from is implied by the session.
-	from fleet.StationID
+	kind      rpc.Kind
+	from      fleet.StationID
+	isRequest bool
+	request   rpc.Request
+	item      item
+	list      listing
 }
 
 // itemKind says what the sender holds of a decision.
@@ -84,7 +76,7 @@ type memberState struct {
 
 // listing is a request for, or a page of, the IDs of recent decisions that include the requester.
 type listing struct {
-	// from is the cursor. A page repeats that of its request.
+	// from is the cursor. A page takes it from its request.
 	from decision.ID
 	// createdUntil is set in a request.
 	createdUntil time.Time
@@ -95,10 +87,9 @@ type listing struct {
 
 // The first byte of an item holds its itemKind and these flags.
 const (
-	itemKindMask   byte = 1<<3 - 1
-	flagNeedsSpec  byte = 1 << 3
-	flagNeedsTimes byte = 1 << 4
-	// Earlier versions ignore flagStartedBeforeClose.
+	itemKindMask           byte = 1<<3 - 1
+	flagNeedsSpec          byte = 1 << 3
+	flagNeedsTimes         byte = 1 << 4
 	flagStartedBeforeClose byte = 1 << 5
 )
 
@@ -119,7 +110,7 @@ const rareSetCount = 2
 
 const (
 	idBytes       = len(decision.ID{})
-	maxListedIDs  = (batchBytes-2)/idBytes - 2
+	maxListedIDs  = pageBytes/idBytes - 3
 	maxUnixMillis = 1<<48 - 1
 )
 
@@ -132,7 +123,7 @@ var (
 	executionCodes = []decision.Execution{decision.ExecutionNone, decision.ExecutionExecuted, decision.ExecutionMissed, decision.ExecutionUnknown}
 )
 
-var errMessageTooLong = errors.New("message exceeds MaxMessageBytes")
+var errNoMessage = errors.New("the event has no request and no answer")
 
 func encodeFlag[T ~uint8 | ~uint64 | ~int](isSet bool, flag T) T {
 	if isSet {
@@ -141,10 +132,14 @@ func encodeFlag[T ~uint8 | ~uint64 | ~int](isSet bool, flag T) T {
 	return 0
 }
 
+func encodeStateRequest(request *item) []byte {
+	return appendItem(slices.Clone(request.id[:]), request)
+}
+
+// appendItem leaves out the ID, which a reply shares with its request.
 func appendItem(out []byte, it *item) []byte {
 	out = append(out, byte(it.kind)|encodeFlag(it.needsSpec, flagNeedsSpec)|encodeFlag(it.needsTimes, flagNeedsTimes)|
 		encodeFlag(it.state.hasStartedBeforeClose, flagStartedBeforeClose))
-	out = append(out, it.id[:]...)
 	switch it.kind {
 	case itemLater:
 		return appendDuration(out, it.retryAfter)
@@ -202,53 +197,45 @@ func encodeValue[T comparable](codes []T, value T) byte {
 	return byte(max(slices.Index(codes, value), 0))
 }
 
-func encodeListRequest(list listing) []byte {
-	out := append([]byte{byte(messageListRequest)}, list.from[:]...)
-	return appendTime(out, list.createdUntil)
+func encodePageRequest(request listing) []byte {
+	return appendTime(slices.Clone(request.from[:]), request.createdUntil)
 }
 
-func encodeListPage(list listing) []byte {
-	out := slices.Concat([]byte{byte(messageListPage), encodeFlag(list.hasEarlierDisk, byte(1))}, list.from[:], list.next[:])
-	for _, id := range list.ids {
+func encodePage(page listing) []byte {
+	out := append([]byte{byte(len(page.ids)<<1) | encodeFlag(page.hasEarlierDisk, byte(1))}, page.next[:]...)
+	for _, id := range page.ids {
 		out = append(out, id[:]...)
 	}
 	return out
 }
 
-func decodeMessage(encoded []byte) (message, error) {
-	if len(encoded) > MaxMessageBytes {
-		return message{}, errMessageTooLong
-	}
-	reader := codec.NewReader(encoded)
-	decoded := message{kind: messageKind(reader.ReadUint8())}
-	switch decoded.kind {
-	case messageRequests, messageAnswers:
-		for reader.Len() > 0 {
-			decoded.items = append(decoded.items, readItem(&reader))
-		}
-	case messageListRequest, messageHistoryRequest:
-		decoded.list.from = readID(&reader)
-		decoded.list.createdUntil = readTime(&reader)
-	case messageListPage, messageHistoryPage:
-		decoded.list.hasEarlierDisk = reader.ReadUvarint(1) == 1
-		decoded.list.from, decoded.list.next = readID(&reader), readID(&reader)
-		for reader.Len() > 0 {
-			decoded.list.ids = append(decoded.list.ids, readID(&reader))
-		}
+func decodeMessage(event *rpc.Event) (message, error) {
+	m := message{kind: event.Kind, from: event.Peer, isRequest: event.Type == rpc.EventRequest, request: event.Request}
+	reader := codec.NewReader(event.Body)
+	switch {
+	case m.isRequest && m.kind == rpc.KindDecisionState:
+		m.item = readItem(&reader, readID(&reader))
+	case m.isRequest:
+		m.list = listing{from: readID(&reader), createdUntil: readTime(&reader)}
+	case event.Type != rpc.EventReply:
+		return m, errNoMessage
+	case m.kind == rpc.KindDecisionState:
+		m.item = readItem(&reader, event.Owner.(stateRequest).id)
 	default:
-		reader.Fail(codec.ErrOutOfRange)
+		header := reader.ReadUint8()
+		m.list.from, m.list.hasEarlierDisk, m.list.next = event.Owner.(*listing).from, header&1 != 0, readID(&reader)
+		for range header >> 1 {
+			m.list.ids = append(m.list.ids, readID(&reader))
+		}
 	}
-	if reader.Len() > 0 {
-		reader.Fail(codec.ErrOutOfRange)
-	}
-	return decoded, reader.Err()
+	return m, reader.Err()
 }
 
 func readID(reader *codec.Reader) decision.ID { return decision.ID(reader.ReadFixed(idBytes)) }
 
-func readItem(reader *codec.Reader) item {
+func readItem(reader *codec.Reader, id decision.ID) item {
 	header := reader.ReadUint8()
-	it := item{id: readID(reader), kind: itemKind(header & itemKindMask), needsSpec: header&flagNeedsSpec != 0, needsTimes: header&flagNeedsTimes != 0}
+	it := item{id: id, kind: itemKind(header & itemKindMask), needsSpec: header&flagNeedsSpec != 0, needsTimes: header&flagNeedsTimes != 0}
 	switch it.kind {
 	case itemState:
 		it.state = readState(reader, it.id)

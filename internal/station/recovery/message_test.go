@@ -1,29 +1,33 @@
 package recovery
 
 import (
-	"reflect"
 	"slices"
 	"strings"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
 	"github.com/pelham-grid/gonogo/internal/domain/fleet"
 	"github.com/pelham-grid/gonogo/internal/domain/protocol"
+	"github.com/pelham-grid/gonogo/internal/overlay/rpc"
 )
 
-func encodeMessage(m message) []byte {
-	switch m.kind {
-	case messageListRequest:
-		return encodeListRequest(m.list)
-	case messageListPage:
-		return encodeListPage(m.list)
+// buildEvent returns the event that decodes to m.
+func buildEvent(m message) *rpc.Event {
+	event := &rpc.Event{Type: rpc.EventReply, Kind: m.kind}
+	switch {
+	case m.isRequest && m.kind == rpc.KindDecisionState:
+		event.Type, event.Body = rpc.EventRequest, encodeStateRequest(&m.item)
+	case m.isRequest:
+		event.Type, event.Body = rpc.EventRequest, encodePageRequest(m.list)
+	case m.kind == rpc.KindDecisionState:
+		event.Owner, event.Body = stateRequest{2, m.item.id}, appendItem(nil, &m.item)
+	default:
+		event.Owner, event.Body = &listing{from: m.list.from}, encodePage(m.list)
 	}
-	out := []byte{byte(m.kind)}
-	for i := range m.items {
-		out = appendItem(out, &m.items[i])
-	}
-	return out
+	return event
 }
 
 // buildSampleMessages includes the largest item and the largest page.
@@ -45,40 +49,47 @@ func buildSampleMessages(id decision.ID) []message {
 	for index, set := range fullest.memberStateSets.listSets() {
 		*set = ^protocol.OnlyMember(index)
 	}
+	const state = rpc.KindDecisionState
 	return []message{
-		{kind: messageRequests, items: []item{{id: id, kind: itemForgotten, needsSpec: true}, {id: id, state: memberState{report: report, isLost: true}}}},
-		{kind: messageAnswers, items: []item{{id: id, kind: itemLater, retryAfter: time.Hour}, {id: id, kind: itemNotMember}}},
-		{kind: messageAnswers, items: []item{{id: id, needsTimes: true, state: fullest}}},
-		{kind: messageListRequest, list: listing{from: id, createdUntil: testEpoch}},
-		{kind: messageListPage, list: listing{from: id, idPage: idPage{next: id, ids: slices.Repeat([]decision.ID{id}, maxListedIDs)}, hasEarlierDisk: true}},
+		{kind: state, isRequest: true, item: item{id: id, kind: itemForgotten, needsSpec: true}},
+		{kind: state, isRequest: true, item: item{id: id, state: memberState{report: report, isLost: true}}},
+		{kind: state, item: item{id: id, kind: itemLater, retryAfter: time.Hour}},
+		{kind: state, item: item{id: id, kind: itemNotMember}},
+		{kind: state, item: item{id: id, needsTimes: true, state: fullest}},
+		{kind: rpc.KindRecentPage, isRequest: true, list: listing{from: id, createdUntil: testEpoch}},
+		{kind: rpc.KindRecentPage, list: listing{from: id, idPage: idPage{next: id, ids: slices.Repeat([]decision.ID{id}, maxListedIDs)}, hasEarlierDisk: true}},
 	}
 }
 
 var sampleID = decision.NewID(testEpoch, 2, [decision.IDRandomBytes]byte{})
 
-func TestMessagesRoundTripAndRejectTruncation(t *testing.T) {
+func TestMessagesSkipLaterFieldsAndRejectTruncation(t *testing.T) {
 	for _, expected := range buildSampleMessages(sampleID) {
-		encoded := encodeMessage(expected)
-		if actual, err := decodeMessage(encoded); err != nil || !reflect.DeepEqual(actual, expected) {
-			t.Errorf("decoded %+v with error %v, expected %+v", actual, err, expected)
-		}
-		if _, err := decodeMessage(encoded[:len(encoded)-1]); err == nil {
-			t.Errorf("truncated message of kind %d was accepted", expected.kind)
-		}
+		event := buildEvent(expected)
+		event.Body = append(event.Body, 0xff)
+		actual, err := decodeMessage(event)
+		require.NoError(t, err)
+		require.Equal(t, expected, actual)
+		event.Body = event.Body[:len(event.Body)-2]
+		_, err = decodeMessage(event)
+		require.Error(t, err, "a truncated %+v", expected)
 	}
 }
 
-// FuzzReceive checks the decoder, then delivers the input to a station that is recovering sampleID.
-func FuzzReceive(f *testing.F) {
-	for _, sample := range buildSampleMessages(sampleID) {
-		f.Add(encodeMessage(sample), false)
-		f.Add(encodeMessage(sample), true)
+// FuzzHandleEvent checks the decoder, then delivers the input to a station that is recovering sampleID. The input replaces the body of a sample.
+func FuzzHandleEvent(f *testing.F) {
+	samples := buildSampleMessages(sampleID)
+	for index, sample := range samples {
+		f.Add(uint8(index), buildEvent(sample).Body, false)
+		f.Add(uint8(index), buildEvent(sample).Body, true)
 	}
-	f.Fuzz(func(t *testing.T, encoded []byte, hasRecord bool) {
-		if decoded, err := decodeMessage(encoded); err == nil {
-			if again, err := decodeMessage(encodeMessage(decoded)); err != nil || !reflect.DeepEqual(again, decoded) {
-				t.Fatalf("%+v was re-encoded as %+v with error %v", decoded, again, err)
-			}
+	f.Fuzz(func(t *testing.T, index uint8, body []byte, hasRecord bool) {
+		event := buildEvent(samples[int(index)%len(samples)])
+		event.Body = body
+		if decoded, err := decodeMessage(event); err == nil {
+			again, err := decodeMessage(buildEvent(decoded))
+			require.NoError(t, err)
+			require.Equal(t, decoded, again)
 		}
 		c := newTestCluster(t, 2, 1)
 		s, spec := c.stations[0], c.newSpec(c.stations...)
@@ -90,7 +101,8 @@ func FuzzReceive(f *testing.F) {
 			s.startOnLostDisk()
 		}
 		s.formatAnswer(sampleID)
-		s.reconciler.Receive(c.getNow(), 2, encoded)
+		event.Peer, event.Request.Peer = 2, 2
+		s.reconciler.HandleEvent(c.getNow(), event)
 		s.advance()
 		c.runFor(5 * time.Second)
 	})

@@ -363,11 +363,10 @@ func TestNonMemberLearnsNothingAndChangesNothing(t *testing.T) {
 	id := c.decide(k+1, k+1)
 	c.runFor(time.Second)
 	request := item{id: id, needsSpec: true, state: memberState{isFinal: true, report: decision.MemberReport{Group: protocol.GroupSplit}}}
-	c.stations[0].reconciler.Receive(c.getNow(), 3, appendItem([]byte{byte(messageRequests)}, &request))
-	c.stations[0].advance()
+	c.stations[0].receiveRequest(3, request)
 	c.runFor(time.Second)
-	expected := appendItem([]byte{byte(messageAnswers)}, &item{id: id, kind: itemNotMember})
-	if len(c.sent) != 1 || c.sent[0].payload != string(expected) {
+	const replyHeaderBytes = 7
+	if len(c.sent) != 1 || c.sent[0].payload[replyHeaderBytes:] != string(appendItem(nil, &item{kind: itemNotMember})) {
 		t.Errorf("messages = %v, expected one itemNotMember", c.sent)
 	}
 	c.stations[0].assertAnswer(id, "go/all_go/executed")
@@ -460,8 +459,8 @@ func TestQueuedLookupsAreNotWidened(t *testing.T) {
 	if len(s.disk.records) != maxClientLookups {
 		t.Errorf("fetched %d records, expected %d", len(s.disk.records), maxClientLookups)
 	}
-	for _, sent := range c.sent {
-		if sent.payload[0] == byte(messageRequests) && sent.from == s.id && sent.to != initiator.id {
+	for _, sent := range c.stateRequests {
+		if sent.from == s.id && sent.to != initiator.id {
 			t.Fatalf("station %d was asked at %v, expected requests only to the initiator", sent.to, sent.at)
 		}
 	}
@@ -543,8 +542,7 @@ func TestLookupsAreBounded(t *testing.T) {
 		ids = append(ids, c.newSpec(sender).ID)
 	}
 	for _, id := range ids[maxClientLookups+1:] {
-		s.reconciler.Receive(c.getNow(), sender.id, appendItem([]byte{byte(messageRequests)}, &item{id: id}))
-		s.advance()
+		s.receiveRequest(sender.id, item{id: id})
 		c.runFor(time.Millisecond)
 	}
 	for _, id := range ids[:maxClientLookups] {

@@ -7,7 +7,6 @@ package recovery
 
 import (
 	"container/list"
-	"errors"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -16,20 +15,11 @@ import (
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
 	"github.com/pelham-grid/gonogo/internal/domain/fleet"
 	"github.com/pelham-grid/gonogo/internal/domain/protocol"
+	"github.com/pelham-grid/gonogo/internal/overlay/rpc"
 )
-
-// MaxMessageBytes is the length of the largest message passed to Host.Send.
-const MaxMessageBytes = 900
 
 // Host is the engine, as the Reconciler sees it. Its methods must not call the Reconciler.
 type Host interface {
-	// Send copies message and sends it authenticated and encrypted. It may be lost, duplicated or reordered.
-	// It is dropped if the station's budget for control messages is used up.
-	Send(peer fleet.StationID, message []byte)
-	// GetRequestDelay returns the time until that budget allows the next SendRequests.
-	GetRequestDelay() time.Duration
-	// SendRequests is Send without the drop. The budget is also charged answerBytes, which paces long answers.
-	SendRequests(peer fleet.StationID, message []byte, answerBytes int)
 	Emit(event decision.Event)
 	// EstimateCreationTime returns the monotonic creation time of a decision from before the start. Until peers
 	// have confirmed the clock, that is the latest possible one.
@@ -72,6 +62,7 @@ type Config struct {
 	Neighbors []fleet.StationID
 	Centres   []fleet.StationID
 	Random    *rand.Rand
+	RPC       Endpoint
 }
 
 // Reconciler is the recovery and reconciliation state of one station.
@@ -111,7 +102,7 @@ type Reconciler struct {
 	// heldMessages wait for a read.
 	heldMessages []message
 
-	peers map[fleet.StationID]*peer
+	requests map[stateRequest]rpc.CallID
 }
 
 // New starts a Reconciler. It does not call host.
@@ -119,7 +110,7 @@ func New(now clock.Now, config Config, host Host) *Reconciler {
 	r := &Reconciler{
 		config: config, host: host, startedAt: now.Mono, lostBefore: config.Recovered.LostBefore, peerLosses: map[fleet.StationID]time.Time{},
 		entries: map[decision.ID]*entry{}, evicted: map[decision.ID]*evictedAlarm{}, lookups: map[decision.ID]*lookup{},
-		reads: readQueue{jobs: map[query]*readJob{}}, peers: map[fleet.StationID]*peer{},
+		reads: readQueue{jobs: map[query]*readJob{}}, requests: map[stateRequest]rpc.CallID{},
 	}
 	r.config.Recovered.Unfinished = nil
 	r.catchUp.timer.Fire, r.overflow.timer.Fire = r.advanceCatchUp, r.scanOverflow
@@ -149,61 +140,6 @@ func (r *Reconciler) Advance(now clock.Now) {
 
 // GetWakeTime returns the monotonic time of the next Advance, or clock.Never.
 func (r *Reconciler) GetWakeTime() time.Duration { return r.timers.GetNext() }
-
-// Receive takes one message from an authenticated peer. A malformed message changes nothing.
-func (r *Reconciler) Receive(now clock.Now, from fleet.StationID, encoded []byte) {
-	received, err := decodeMessage(encoded)
-	if err != nil || from == r.config.Self {
-		return
-	}
-	received.from = from
-	r.ResetBackoff(now, from)
-	r.handleMessage(now, &received)
-}
-
-// handleMessage holds m back, with no effect so far, if it needs a read.
-func (r *Reconciler) handleMessage(now clock.Now, m *message) {
-	err := r.prefetchRecords(m)
-	switch {
-	case err != nil:
-	case m.kind == messageRequests:
-		r.answerRequests(now, m.from, m.items)
-	case m.kind == messageAnswers:
-		r.receiveAnswers(now, m.from, m.items)
-	case m.kind == messageListRequest:
-		err = r.answerListRequest(m.from, m.list)
-	case m.kind == messageListPage:
-		r.receiveListPage(now, m.from, m.list)
-	case m.kind == messageHistoryRequest:
-		err = r.answerHistoryRequest(m.from, m.list)
-	case m.kind == messageHistoryPage:
-		err = r.receiveHistoryPage(now, m.from, m.list)
-	}
-	if errors.Is(err, decision.ErrPending) && len(r.heldMessages) < maxHeldMessages {
-		r.heldMessages = append(r.heldMessages, *m)
-	}
-}
-
-// prefetchRecords starts all the reads of records that m needs, and returns decision.ErrPending until they are done.
-func (r *Reconciler) prefetchRecords(m *message) (pending error) {
-	prefetchRecord := func(id decision.ID) {
-		if r.entries[id] != nil || r.config.Archive != nil {
-			return
-		}
-		if _, err := r.loadRecord(id); errors.Is(err, decision.ErrPending) {
-			pending = err
-		}
-	}
-	for i := range m.items {
-		if m.kind == messageRequests || m.items[i].state.spec != nil {
-			prefetchRecord(m.items[i].id)
-		}
-	}
-	for _, id := range m.list.ids {
-		prefetchRecord(id)
-	}
-	return pending
-}
 
 // SetNeighbors replaces Config.Neighbors after any change of the fleet. A catch-up that is still
 // listing starts over with them.

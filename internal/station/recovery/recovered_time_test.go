@@ -27,8 +27,7 @@ func TestRecoveredGoAlwaysShowsItsTimeOfExecution(t *testing.T) {
 		c.runFor(100 * time.Millisecond)
 	}
 	request := member.reconciler.buildStateItem(c.getNow(), member.reconciler.newEntry(c.getNow(), closeRecord(record)), s.id, &item{})
-	s.reconciler.Receive(c.getNow(), member.id, appendItem([]byte{byte(messageRequests)}, &request))
-	s.advance()
+	s.receiveRequest(member.id, request)
 	c.runFor(time.Second)
 	member.isDark = false
 	c.runFor(time.Minute)

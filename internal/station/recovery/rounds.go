@@ -14,6 +14,8 @@ import (
 type rounds struct {
 	// targets are the members with an unanswered request. answered members have replied to any request.
 	targets, answered protocol.MemberSet
+	// requested is targets at the last updateRequests.
+	requested protocol.MemberSet
 	// askAt is the time of the next round, or clock.Never while nothing is needed. askedSince is the
 	// origin of its backoff.
 	askAt, askedSince time.Duration
@@ -131,7 +133,7 @@ func (e *entry) restartRounds(now clock.Now, delay time.Duration) {
 	}
 }
 
-// advanceRounds cancels the requests that have become needless, and starts a round if one is due.
+// advanceRounds drops the targets that have become needless, and starts a round if one is due.
 func (r *Reconciler) advanceRounds(now clock.Now, e *entry) {
 	missing, direct := r.getMissingMembers(now, e), e.getUnnotifiedMembers(now)|e.getUnwarnedMembers(now)|e.getUninspectedMembers(now)
 	direct |= r.getUnheardAbstainers(now, e)
@@ -154,9 +156,6 @@ func (r *Reconciler) advanceRounds(now clock.Now, e *entry) {
 		return
 	}
 	e.targets = direct | r.chooseTargets(now, e, missing)
-	for _, station := range e.latest.Spec.ListMembers(e.targets) {
-		r.queueRequest(now, station, e.getID())
-	}
 	e.askAt = now.Mono + r.addJitter(min(max(now.Mono-e.askedSince, e.getRoundDelay()), maxRoundDelay))
 }
 

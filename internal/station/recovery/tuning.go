@@ -41,18 +41,18 @@ const (
 	exchangeTimeout = 24 * time.Hour
 )
 
-// Messages to one peer, and to all together.
+// Requests.
 const (
-	// batchBytes keeps a message in one small datagram. Only a single item can exceed it.
-	batchBytes = 400
-	// batchingDelay is the upper limit of the random delay that gathers requests into one message.
-	batchingDelay = 60 * time.Millisecond
+	// pageBytes keeps a page of IDs in one small datagram.
+	pageBytes = 400
+	// pollJitter spreads the requests of the members that were told to ask again at the same time.
+	pollJitter = 60 * time.Millisecond
 	// minRetryDelay exceeds the round trip between two radio links through their relays.
 	minRetryDelay = 500 * time.Millisecond
-	// A peer that leaves probeAfterCount messages in a row unanswered gets one request at a time, up
-	// to maxProbeDelay apart.
-	probeAfterCount = 2
-	maxProbeDelay   = 30 * time.Second
+	// maxPageRetryDelay limits the backoff while the lookups have no room for the IDs of a page.
+	maxPageRetryDelay = 30 * time.Second
+	// liveRequestTimeout spans the time between two calls of AskLiveResults and one round trip on slow links.
+	liveRequestTimeout = 3 * time.Second
 	// specAnswerBytes is charged for a request that will be answered with a spec, which paces those answers.
 	specAnswerBytes = 100
 )
@@ -105,7 +105,10 @@ const (
 	maxLookupSources = 128
 	maxListCursors   = 4 * maxNeighbors
 	maxReadJobs      = 4096
-	maxHeldMessages  = 256
+	// maxHeldMessages covers 256 packets of requests that wait for a read.
+	maxHeldMessages = 4096
+	// From maxCentreRequests outstanding requests on, a silent centre gets no further one.
+	maxCentreRequests = 2 * maxEntries
 	// maxRecentIDs covers MaxDeadline at 18 decisions a second, five times a storm's mean for one station.
 	maxRecentIDs = 1 << 16
 	// maxBatchRecords keeps a backlog from delaying the levels that share its sync.

@@ -17,7 +17,7 @@ type urgency uint8
 
 const (
 	urgencyNormal urgency = iota
-	// urgencyHigh bypasses the budgets. If they delayed the call, a member would execute late by the length of a pause.
+	// urgencyHigh has a budget of its own. If other messages delayed the call, a member would execute late by the length of a pause.
 	urgencyHigh
 	// urgencyDirect bypasses a silent relay. It needs a handshake, and the own link may be the one that is down, so it is sent once.
 	urgencyDirect
@@ -141,7 +141,7 @@ func (m *Monitor) startCall(now clock.Now, peer fleet.StationID, n *need) {
 	}
 	switch n.urgency {
 	case urgencyHigh:
-		parameters.Priority, parameters.Timeout = rpc.PriorityUrgent, urgentCallTimeout
+		parameters.Priority, parameters.Timeout = rpc.PriorityCritical, urgentCallTimeout
 	case urgencyDirect:
 		parameters.IsDirect, parameters.Timeout, parameters.RetryInterval = true, directCallTimeout, directCallTimeout
 	}
@@ -161,7 +161,7 @@ func (t *Timers) hasNeeds() bool {
 }
 
 func (t *Timers) getUrgency(now clock.Now) urgency {
-	// A probe that is merely unanswered is common under loss, and no reason to bypass the budgets.
+	// A probe that is merely unanswered is common under loss, and no reason to use the critical budget.
 	isFreshDoubt := (t.state == stateDoubted || t.state == stateMoved) && t.audit.scope == scopeAll && now.Mono < t.since+urgentTime
 	if isFreshDoubt || t.lacksUsableTime() && now.Mono >= t.getDueAt()-urgentTime && now.Mono <= t.getDueAt()+decision.ExecuteWindow {
 		return urgencyHigh

@@ -12,9 +12,9 @@ const (
 	// has doubled from widenInterval. Two make it unlikely that one silent member uses up the window.
 	initialPeerCount = 2
 	widenInterval    = 500 * time.Millisecond
-	// urgentTime is how long after a doubt, or before the execution of a rebooted member, calls bypass the budgets.
+	// urgentTime is how long after a doubt, or before the execution of a rebooted member, calls are critical.
 	urgentTime = 2 * time.Second
-	// urgentCallTimeout and directCallTimeout end the calls that no budget paces, or that need a handshake.
+	// urgentCallTimeout and directCallTimeout end the calls that are critical, or that need a handshake.
 	urgentCallTimeout, directCallTimeout = 4 * time.Second, 3 * time.Second
 	// retryInterval exceeds the usual round trip between two radio links through their relays.
 	retryInterval = 600 * time.Millisecond

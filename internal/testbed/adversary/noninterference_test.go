@@ -11,6 +11,7 @@ import (
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
 	"github.com/pelham-grid/gonogo/internal/domain/protocol"
 	"github.com/pelham-grid/gonogo/internal/link/wire"
+	"github.com/pelham-grid/gonogo/internal/overlay/rpc"
 	"github.com/pelham-grid/gonogo/internal/station/action"
 	"github.com/pelham-grid/gonogo/internal/station/engine"
 	"github.com/pelham-grid/gonogo/internal/station/feed"
@@ -221,10 +222,9 @@ func (tr *trace) addOutput(r *run, station int, output *engine.Output) {
 	for _, call := range output.Calls {
 		tr.addLine(r.Now(), "call at %d: %v %v %v %v", station, call.View, call.Cancellation, call.Action, call.Err)
 	}
-	for _, received := range output.CentreMessages {
-		tr.addLine(r.Now(), "feed from %d: %x", received.Peer, received.Payload)
-		message, _ := feed.Decode(received.Payload)
-		if report, isReport := message.(*feed.Report); isReport && slices.ContainsFunc(report.Entries, func(entry *feed.Entry) bool { return entry.ID == r.spec.ID }) {
+	for _, received := range output.CentreEvents {
+		tr.addLine(r.Now(), "feed from %d: %x", received.Peer, received.Body)
+		if report, err := feed.DecodeReport(received.Body); received.Kind == rpc.KindReport && err == nil && slices.ContainsFunc(report.Entries, func(entry *feed.Entry) bool { return entry.ID == r.spec.ID }) {
 			tr.reportCount++
 		}
 	}
@@ -233,7 +233,7 @@ func (tr *trace) addOutput(r *run, station int, output *engine.Output) {
 // fullEngine is the production engine, or a wrapper of it.
 type fullEngine interface {
 	sim.Engine
-	SendCentreMessages(clock.Now, []feed.Envelope)
+	RPC() *rpc.Endpoint
 	ReadAction(clock.Now, engine.Subject) *engine.Call
 	Plan(clock.Now, decision.Request) (decision.PlanTable, error)
 	Inspect(clock.Now, decision.ID) (decision.Inspection, error)

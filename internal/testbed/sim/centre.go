@@ -6,11 +6,11 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/pelham-grid/gonogo/client"
-	"github.com/pelham-grid/gonogo/internal/base/clock"
 	"github.com/pelham-grid/gonogo/internal/centre"
 	"github.com/pelham-grid/gonogo/internal/centre/database"
+	"github.com/pelham-grid/gonogo/internal/overlay/rpc"
 	"github.com/pelham-grid/gonogo/internal/server/api"
-	"github.com/pelham-grid/gonogo/internal/station/feed"
+	"github.com/pelham-grid/gonogo/internal/station/recovery"
 	"github.com/pelham-grid/gonogo/internal/testbed/audit"
 	"github.com/pelham-grid/gonogo/internal/testbed/history"
 )
@@ -25,7 +25,7 @@ type centreState struct {
 
 // centreEngine is an Engine that can be a control centre.
 type centreEngine interface {
-	SendCentreMessages(now clock.Now, messages []feed.Envelope)
+	RPC() *rpc.Endpoint
 }
 
 func (s *Simulation) addCentres() {
@@ -45,26 +45,27 @@ func (c *centreState) discardDatabase() {
 	}
 }
 
-// saveReports reports whether it has called the engine.
-func (st *station) saveReports(messages []feed.Envelope) bool {
+// serveRequests reports whether it has used the engine's endpoint.
+func (st *station) serveRequests(events []rpc.Event) (hasReplied bool) {
 	var reports []centre.ReceivedReport
-	var answers []feed.Envelope
-	for _, received := range messages {
-		if st.centre.db != nil {
-			answers = append(answers, centre.AnswerRecoveryRequest(st.centre.db, received)...)
-		}
-		if message, _ := feed.Decode(received.Payload); message != nil {
-			if report, isReport := message.(*feed.Report); isReport {
-				reports = append(reports, centre.ReceivedReport{From: received.Peer, Report: report})
+	for index := range events {
+		switch event := &events[index]; {
+		case event.Kind == rpc.KindReport:
+			if report, err := centre.DecodeReport(event); err == nil {
+				reports = append(reports, report)
+			}
+		case recovery.IsKind(event.Kind) && st.centre.db != nil:
+			if body := centre.AnswerRecoveryRequest(st.centre.db, event); body != nil {
+				st.engine.(centreEngine).RPC().Reply(st.readClock(), event.Request, body)
+				hasReplied = true
 			}
 		}
 	}
-	if len(answers) > 0 {
-		st.engine.(centreEngine).SendCentreMessages(st.readClock(), answers)
-	}
-	if len(reports) == 0 {
-		return len(answers) > 0
-	}
+	return len(reports) > 0 && st.saveReports(reports) || hasReplied
+}
+
+// saveReports reports whether it has acknowledged reports.
+func (st *station) saveReports(reports []centre.ReceivedReport) bool {
 	var err error
 	if st.centre.db == nil {
 		if st.centre.db, err = database.Open(database.Options{Directory: "centre", FS: vfs.NewMem()}); err != nil {
@@ -83,7 +84,7 @@ func (st *station) saveReports(messages []feed.Envelope) bool {
 		}
 	}
 	// Only the product's engine passes reports on.
-	st.engine.(centreEngine).SendCentreMessages(st.readClock(), acknowledgements)
+	centre.SendAcknowledgements(st.readClock(), st.engine.(centreEngine).RPC(), reports, acknowledgements)
 	return true
 }
 

@@ -276,7 +276,7 @@ func (st *station) advance() {
 		}
 		// The controller's calls invalidate output.
 		st.engineEvents = append(st.engineEvents[:0], output.Events...)
-		hasInput = st.saveReports(output.CentreMessages)
+		hasInput = st.serveRequests(output.CentreEvents)
 		for index := range st.engineEvents {
 			if hook := st.sim.config.Hooks.OnEvent; hook != nil {
 				hook(st.now, st.index, &st.engineEvents[index])

@@ -1,5 +1,7 @@
 # A flood of alarms on narrow links gave NO-GO without loss
 
+The limit of the feed that this entry describes was replaced by [one budget for all control messages](../../decisions/rpc-layer.md#budgets).
+
 **Found by.** An independent model's test of ca74da5, on real processes. It was [a lead](../../untraced-leads.md) before.
 
 **Symptom.** 12 stations had 128 kbit/s links and two centres. 300 scheduled orders executed together, and failed at every member. Of the admitted decisions that followed, with the shortest deadline, 14 of 97 in four runs ended NO-GO with no loss;

@@ -1,5 +1,7 @@
 # The pace of alarms delayed a few alarms, and those after an outage
 
+The limit of the feed that this entry describes was replaced by [one budget for all control messages](../../decisions/rpc-layer.md#budgets).
+
 **Found by.** An independent model's test of 50909fe, on real processes. Both are regressions of the [fix for floods](alarm-flood-gives-no-go.md).
 
 **Symptom.** On 32 kbit/s links with one scheduled order pending, five alarms took 12 to 18 s to reach a centre. After a centre had been down for two minutes, two new ones took 22 and 35 s. Before, all took under a second.

@@ -1,0 +1,195 @@
+package network
+
+import (
+	"time"
+
+	"github.com/pelham-grid/gonogo/internal/base/clock"
+	"github.com/pelham-grid/gonogo/internal/domain/fleet"
+	"github.com/pelham-grid/gonogo/internal/link/scheduler"
+	"github.com/pelham-grid/gonogo/internal/link/wire"
+	"github.com/pelham-grid/gonogo/internal/overlay/rpc"
+	"github.com/pelham-grid/gonogo/internal/planning/admission"
+	"github.com/pelham-grid/gonogo/internal/planning/placement"
+)
+
+// No control message is exempt from a budget. Each station has a part of its tower, and sends control messages in the
+// share of that part which its relay's ledger leaves free. A relay forwards them in the same share of its own rate, and
+// a centre asks a station at no higher rate. Urgent messages go first, and have half of each burst to themselves.
+// Critical messages may take the whole part: they keep an admitted decision from switching late, which is worse than a NO-GO.
+
+// controlBudgets is the state of those limits.
+type controlBudgets struct {
+	// own limits all that the station sends. relayed also limits what is not urgent, to what its relay will forward.
+	own, relayed scheduler.ControlBudget
+	// critical replaces them for rpc.PriorityCritical.
+	critical scheduler.ControlBudget
+	// peak spreads the burst of own, since all stations of a tower may spend theirs at once.
+	peak scheduler.ControlBudget
+	// A relay forwards any message within forwarded or spare, and one of a higher class also within the budget of that.
+	forwarded, spare, forwardedUrgent, forwardedCritical scheduler.ControlBudget
+	// normalCount is the number of normal packets since the last bulk one.
+	normalCount int
+	// loadRequestAt is the earliest time at which the relay is next asked for its load.
+	loadRequestAt time.Duration
+}
+
+// getControlShare returns the share of a bottleneck behind the ledger of relay that control messages may take now.
+func (n *Network) getControlShare(now clock.Now, relay *fleet.Station) float64 {
+	hasGuarantee := n.node.HasGuaranteedMember() || n.scheduler.HasGuarantee()
+	switch {
+	case !hasGuarantee && n.linkState.GetConditions().Loss >= maxGuaranteeLoss:
+		return spareControlShare
+	case !n.hasSpareCapacity(now, relay):
+		return admission.ControlShare
+	case hasGuarantee:
+		return controlShare // The shortest deadlines have no time for a queue, even on a link with capacity to spare.
+	default:
+		return spareControlShare
+	}
+}
+
+// hasSpareCapacity reads a station's interval scale, which rises with its utilization and its guaranteed
+// reservations. It is false without a recent report, as for a tower that returns from an outage.
+func (n *Network) hasSpareCapacity(now clock.Now, station *fleet.Station) bool {
+	if station.ID == n.config.Self.ID {
+		return n.scheduler.GetIntervalScale() <= maxSpareIntervalScale
+	}
+	load, age := n.transport.EnsureLink(station.ID).GetLoad(now.Mono)
+	return load.IntervalScale > 0 && load.IntervalScale <= maxSpareIntervalScale && age < loadLifetime
+}
+
+// requestLoad keeps the relay's load recent while a packet waits, since an idle link carries none.
+func (n *Network) requestLoad(now clock.Now) {
+	if n.home == nil || n.isAreaRelay() || now.Mono < n.budgets.loadRequestAt {
+		return
+	}
+	l := n.transport.EnsureLink(n.home.Relay.ID)
+	if _, age := l.GetLoad(now.Mono); age > loadLifetime/2 && l.IsReachable() {
+		n.budgets.loadRequestAt = now.Mono + loadLifetime/2
+		l.Announce(now)
+	}
+}
+
+// getStationRate returns the bytes per second of a station's link, or towerShare of its part of the tower if that is less.
+func (n *Network) getStationRate(station *fleet.Station, towerShare float64) float64 {
+	rate := scheduler.GetUsableRate(station.Link.Rate)
+	if cell := n.placement.FindAreaCell(station.ID); cell != nil && cell.Capacity.TowerShare > 0 {
+		return min(rate, towerShare*cell.Capacity.TowerShare/float64(len(cell.Members)))
+	}
+	return rate
+}
+
+// getCellRate returns the bytes per second that the station's cell has been measured to carry.
+func (n *Network) getCellRate() float64 {
+	return n.home.Capacity.GetCellRate() * n.linkState.GetConditions().GetCapacityShare(n.config.Self.ID)
+}
+
+// getControlOverbooking returns how many times the members' budgets exceed that of their relay. On a slow
+// relay, whose queue holds few frames, they do not. On a fast one they may, since few stations reconcile at once.
+func getControlOverbooking(cell *placement.Cell) float64 {
+	return min(max(cell.Capacity.GetCellRate()/controlOverbookingRate, 1), maxControlOverbooking)
+}
+
+// updateOwnBudgets sets the rates that the relay's load allows. After an outage all stations of a cell do
+// reconcile at once, so the overbooking ends while their relay is short of capacity.
+func (n *Network) updateOwnBudgets(now clock.Now) {
+	b, linkRate := &n.budgets, scheduler.GetUsableRate(n.config.Self.Link.Rate)
+	b.critical.SetRate(now, n.getStationRate(n.config.Self, 1), urgentBurstBytes)
+	b.peak.SetRate(now, n.getStationRate(n.config.Self, spareControlShare), peakBurstBytes)
+	if n.home == nil {
+		b.own.SetRate(now, linkRate, max(linkRate*controlBurst.Seconds(), urgentBurstBytes))
+		b.relayed.SetRate(now, linkRate/2, linkRate/2*controlBurst.Seconds())
+		return
+	}
+	b.own.SetRate(now, n.getControlShare(now, n.home.Relay)*n.getStationRate(n.config.Self, 1), urgentBurstBytes)
+	overbooking := getControlOverbooking(n.home)
+	memberRate := overbooking * n.getCellRate() / float64(len(n.home.Members))
+	reservedRate, spareRate := min(controlShare*memberRate, linkRate/4), 0.0
+	switch {
+	case n.node.IsCongested(now, n.transport.EnsureLink(n.home.Relay.ID)):
+		reservedRate /= overbooking
+	case n.hasSpareCapacity(now, n.home.Relay):
+		spareRate = min(spareControlShare*memberRate, linkRate/4-reservedRate)
+	}
+	// spareRate does not add to the burst, which could outlast the spare capacity.
+	b.relayed.SetRate(now, reservedRate+spareRate, reservedRate*controlBurst.Seconds())
+}
+
+// listPriorities returns the order in which the priorities get the budget.
+func (b *controlBudgets) listPriorities() [len(rpc.Priorities)]rpc.Priority {
+	if b.normalCount >= normalPacketsPerBulk {
+		return [...]rpc.Priority{rpc.PriorityCritical, rpc.PriorityUrgent, rpc.PriorityBulk, rpc.PriorityNormal}
+	}
+	return rpc.Priorities
+}
+
+// getDelay returns the time until a packet of priority may be sent.
+func (b *controlBudgets) getDelay(now clock.Now, priority rpc.Priority) time.Duration {
+	switch priority {
+	case rpc.PriorityCritical:
+		return b.critical.GetDelay(now)
+	case rpc.PriorityUrgent:
+		return max(b.peak.GetDelay(now), b.own.GetDelay(now))
+	case rpc.PriorityNormal:
+		return max(b.peak.GetDelay(now), b.own.GetPacingDelay(now), b.relayed.GetDelay(now))
+	default:
+		return max(b.peak.GetDelay(now), b.own.GetPacingDelay(now), b.relayed.GetPacingDelay(now))
+	}
+}
+
+// chargePacket takes a packet that has waited for getDelay.
+func (b *controlBudgets) chargePacket(now clock.Now, packet *rpc.Packet) {
+	b.peak.Spend(now, len(packet.Payload))
+	switch cost := len(packet.Payload) + packet.ReplyBytes; packet.Priority {
+	case rpc.PriorityCritical:
+		b.critical.Spend(now, cost)
+	case rpc.PriorityUrgent:
+		b.own.Spend(now, cost)
+	case rpc.PriorityNormal:
+		b.own.SpendPaced(now, cost)
+		b.relayed.Spend(now, cost)
+		b.normalCount++
+	default:
+		b.own.SpendPaced(now, cost)
+		b.relayed.SpendPaced(now, cost)
+		b.normalCount = 0
+	}
+}
+
+// paceCentreRequests charges a centre's packet to the link and tower of destination, whose load the centre does not know.
+// Its replies need no limit of their own, since the station has paced their requests.
+func (n *Network) paceCentreRequests(now clock.Now, destination *fleet.Station, packet *rpc.Packet) {
+	path := n.ensureControlPath(destination.ID)
+	budget, share := &path.otherRequests, admission.ControlShare
+	if packet.Priority == rpc.PriorityUrgent {
+		budget, share = &path.urgentRequests, controlShare
+	}
+	budget.SetRate(now, share*n.getStationRate(destination, 1), urgentBurstBytes/2)
+	if budget.Spend(now, len(packet.Payload)); budget.GetDelay(now) > 0 {
+		n.rpc.DelayRequests(now, packet, now.Mono+budget.GetDelay(now))
+	}
+}
+
+// allowForwarding charges a relay's budgets for another station's message. Beyond the ledger's share,
+// the relay and the next hop must both have spare capacity.
+func (n *Network) allowForwarding(now clock.Now, envelope *wire.Envelope, messageBytes int) bool {
+	b, relayRate := &n.budgets, scheduler.GetUsableRate(n.config.Self.Link.Rate)
+	if n.isAreaRelay() {
+		relayRate = n.getCellRate()
+	}
+	share := n.getControlShare(now, n.config.Self)
+	reservedRate, spareRate := min(share, controlShare)*relayRate, spareControlShare*relayRate
+	b.forwarded.SetRate(now, reservedRate, reservedRate*controlBurst.Seconds())
+	b.spare.SetRate(now, spareRate, spareRate*spareControlBurst.Seconds())
+	b.forwardedUrgent.SetRate(now, share*relayRate, max(share*relayRate*controlBurst.Seconds(), 2*urgentBurstBytes))
+	b.forwardedCritical.SetRate(now, relayRate, max(relayRate*controlBurst.Seconds(), 2*urgentBurstBytes))
+	// A message of a higher class uses up two budgets, so that their rates do not add.
+	isAllowed := envelope.Class == wire.ClassUrgent && b.forwardedUrgent.Spend(now, messageBytes) ||
+		envelope.Class == wire.ClassCritical && b.forwardedCritical.Spend(now, messageBytes)
+	if b.forwarded.Spend(now, messageBytes) || isAllowed {
+		return true
+	}
+	source, destination := n.config.Fleet.FindByID(envelope.Source), n.config.Fleet.FindByID(envelope.Destination)
+	return source != nil && destination != nil && n.hasSpareCapacity(now, n.config.Self) &&
+		n.hasSpareCapacity(now, n.listHops(source, destination)[0]) && b.spare.Spend(now, messageBytes)
+}
