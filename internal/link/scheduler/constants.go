@@ -58,6 +58,8 @@ const (
 	congestionMemory                = 30 * time.Second
 	// A rise starts with a measurement whose round trips differ by at most maxRiseStartChange of their excess.
 	maxRiseStartChange = 0.5
+	// One measurement has at most maxRiseStepShare of a rise. More is the onset of jitter, followed by chance.
+	maxRiseStepShare = 2.0 / 3
 	// A burst would add burstQueue to the queue of a bottleneck that the traffic fills, and has at least minBurstFrames.
 	burstQueue     = 80 * time.Millisecond
 	minBurstFrames = 16

@@ -7,9 +7,9 @@ import "time"
 type queueShape struct {
 	// smoothCount measurements in a row were smooth.
 	smoothCount int
-	// In the last riseCount measurements the delay has risen from startDelay to lastDelay.
-	riseCount             int
-	startDelay, lastDelay time.Duration
+	// In the last riseCount measurements the delay has risen from startDelay to lastDelay, by at most largestStep in one.
+	riseCount                          int
+	startDelay, lastDelay, largestStep time.Duration
 }
 
 // addMeasurement takes the excess of some round trips, in order of arrival.
@@ -23,8 +23,8 @@ func (s *queueShape) addMeasurement(delays []time.Duration, tolerance time.Durat
 	if float64(changeSum) > maxSmoothChange*float64(sum) {
 		s.smoothCount = 0
 	}
-	if mean <= s.lastDelay || s.lastDelay <= tolerance {
-		s.riseCount, s.startDelay = 0, mean
+	if s.largestStep = max(s.largestStep, mean-s.lastDelay); mean <= s.lastDelay || s.lastDelay <= tolerance {
+		s.riseCount, s.startDelay, s.largestStep = 0, mean, 0
 	}
 	s.lastDelay = mean
 	if s.riseCount == 0 && float64(changeSum) > maxRiseStartChange*float64(sum) {
@@ -33,5 +33,6 @@ func (s *queueShape) addMeasurement(delays []time.Duration, tolerance time.Durat
 }
 
 func (s *queueShape) isQueue() bool {
-	return s.smoothCount >= minSmoothCount || s.riseCount >= minRiseCount && s.lastDelay >= minRiseRatio*s.startDelay
+	isGradual := float64(s.largestStep) <= maxRiseStepShare*float64(s.lastDelay-s.startDelay)
+	return s.smoothCount >= minSmoothCount || s.riseCount >= minRiseCount && s.lastDelay >= minRiseRatio*s.startDelay && isGradual
 }

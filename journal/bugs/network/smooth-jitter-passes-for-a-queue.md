@@ -29,3 +29,7 @@ A measurement whose round trips differ by over half of their excess no longer st
 **Fix to try.** Keep the prompt first decrease, and undo it if the delay does not follow the relay's own rate. Requiring only that the delay varies spares a constant delay, and gave no `infeasible` and 144 to 165 GO in three real runs.
 
 **Test.** `TestKnownIssueSmoothJitterPassesForAQueue`.
+
+**The onset of jitter, again.** About 1 simulated run in 200 with 120 ms of jitter still lost admitted decisions. In the one that was traced, a first measurement of 71 ms passed the test above, and the delay
+reached 301 ms in three rising ones. A rise now counts only if no single measurement has over two thirds of it. That run passes, and so do 200 other seeds, of which one had failed (`TestOnlyAGradualRiseIsAQueue`).
+The burst test had not undone the false decrease in 35 s, which was not traced.
