@@ -58,3 +58,13 @@ The answer was right, and the tests were wrong to take it as final. Tests that e
 
 `TestReloadMovesEveryStationToItsNewPort` asked for a plan, and then opened a decision with twice its deadline. The stations were still measuring their new paths, and with 30 copies of the test on one core
 the plan more than doubled between the two calls in 2 of 60 runs. That refusal is right. The test now leaves the deadline to the station, and still requires every member to execute.
+
+## Means of too few seeds
+
+Any change in the size of the first datagrams changes a run's first measurements, and so all of its plans. Three tests failed by that alone when control messages moved to the RPC layer.
+
+| Test | Its seeds, before and after | More seeds, before and after | Change |
+|---|---|---|---|
+| Bytes of `lossless/earliest` | 41,324 and 42,578, limit 42,500 | 43,440 and 43,408 on 8 | 8 seeds, with the same margin of 2.8% over the earlier code: 44,650 |
+| GO rate behind a queue that does not overflow | 0.41 and 0.36, limit 0.4 | 0.434 and 0.459 on 24, each from 0.11 to 0.74 | 24 seeds, and the same limit |
+| GO rate with a backup hub | 0.26 and 0.23, limit 0.25 | 0.274 and 0.278 on 16 | 8 seeds, and the same limit |

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"fmt"
 	"testing"
 
 	"github.com/pelham-grid/gonogo/internal/testbed/report"
@@ -22,9 +23,18 @@ func TestGoRateOnDegradedLinks(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			r := report.New(checkRun(t, Config{World: expandScenario(t, test.scenario), Workers: 1}))
-			if *r.GoRate < test.minGoRate || r.Violations > 0 {
-				t.Errorf("the GO rate is %.3f with %d violations, expected at least %g with none", *r.GoRate, r.Violations, test.minGoRate)
+			scenarios := []string{test.scenario}
+			for seed := 2; name == "a queue that does not overflow" && seed <= 24; seed++ {
+				// Its GO rate is 0.1 to 0.7, depending on the seed.
+				scenarios = append(scenarios, fmt.Sprintf("{seed: %d, %s", seed, test.scenario[1:]))
+			}
+			goRate, violationCount := 0.0, 0
+			for _, text := range scenarios {
+				r := report.New(checkRun(t, Config{World: expandScenario(t, text), Workers: 1}))
+				goRate, violationCount = goRate+*r.GoRate/float64(len(scenarios)), violationCount+r.Violations
+			}
+			if goRate < test.minGoRate || violationCount > 0 {
+				t.Errorf("the GO rate is %.3f with %d violations, expected at least %g with none", goRate, violationCount, test.minGoRate)
 			}
 		})
 	}

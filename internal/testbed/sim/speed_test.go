@@ -31,10 +31,10 @@ func TestGoRateFloors(t *testing.T) {
 	}
 }
 
-// One seed gives 0.22 to 0.35 with a backup hub, and 0.12 to 0.16 without.
+// One seed gives 0.19 to 0.35 with a backup hub, and 0.12 to 0.16 without.
 func TestBackupHubRaisesMeanGoRate(t *testing.T) {
 	t.Parallel()
-	const minGoRate, seedCount = 0.25, 4
+	const minGoRate, seedCount = 0.25, 8
 	var meanGoRate float64
 	for seed := 1; seed <= seedCount; seed++ {
 		r := report.New(checkRun(t, Config{World: expandScenario(t, fmt.Sprintf(`{seed: %d, duration: 40s,
