@@ -68,3 +68,6 @@ Any change in the size of the first datagrams changes a run's first measurements
 | Bytes of `lossless/earliest` | 41,324 and 42,578, limit 42,500 | 43,440 and 43,408 on 8 | 8 seeds, with the same margin of 2.8% over the earlier code: 44,650 |
 | GO rate behind a queue that does not overflow | 0.41 and 0.36, limit 0.4 | 0.434 and 0.459 on 24, each from 0.11 to 0.74 | 24 seeds, and the same limit |
 | GO rate with a backup hub | 0.26 and 0.23, limit 0.25 | 0.274 and 0.278 on 16 | 8 seeds, and the same limit |
+
+**Round trips that a waking modem has held** counted as the delay of the link. The relay then refused an offer, since its initiator had not heard of that delay. Of 360 simulated first decisions, 3 failed.
+The transport now leaves those round trips out, and the one after them shows whether the path is slow. One of the 360 still fails (2 s of wake-up, seed 50), and was not traced.

@@ -199,6 +199,9 @@ func (l *Link) sampleRoundTrip(now clock.Now, frame *wire.Frame, largest, next u
 	sample := RoundTrip{Elapsed: roundTrip, Nominal: nominal, IsUndisturbed: isAlone && sent.isQuiet && largest >= l.ackedEnd, IsQuiet: sent.isQuiet}
 	sample.HostDelay = min(clock.FromSeconds(float64(sent.hostDelaySeconds))+frame.Ack.HostDelay+t.receiveDelay, roundTrip)
 	l.recordBurstSample(&frame.Ack, sent.sentAt, sample)
+	if l.wakeup.trial.mayHaveHeld(sent.sentAt, roundTrip) {
+		return true
+	}
 	if sample.IsUndisturbed {
 		l.path.undisturbedCount++
 	}

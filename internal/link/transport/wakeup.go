@@ -75,6 +75,11 @@ func (l *Link) recordIdleEnd(now time.Duration) {
 	}
 }
 
+// mayHaveHeld reports whether a waking modem explains the round trip of a frame. The trial's next round trip shows a slow path.
+func (t *wakeupTrial) mayHaveHeld(sentAt, roundTrip time.Duration) bool {
+	return t.idleTime > 0 && sentAt >= t.sentAt && (t.answerTime == 0 || sentAt < t.sentAt+t.answerTime) && sentAt+roundTrip >= t.sentAt+t.timeout+minWakeupTime
+}
+
 // recordWakeupAck takes an acknowledgement. Bit i of arrived is set if frame largest-i arrived.
 func (l *Link) recordWakeupAck(now, hostDelay time.Duration, largest, arrived uint64) {
 	trial := &l.wakeup.trial
