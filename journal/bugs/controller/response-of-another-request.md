@@ -1,5 +1,7 @@
 # A response was taken for that of another request
 
+The rule of two silences below is replaced by the [spare barrier](#no-silence-closes-a-request).
+
 **Found by.** An independent model's test of 4e98aa9.
 
 **Symptoms.** After one late read behind a serial gateway, a close coil stayed set or a command was sent twice, with `completed`. A wrong, short or slow echo caused endless writes, and a veto for good.
@@ -59,9 +61,37 @@ The rehearsal supplies one for most units, by reading the commands' points, so t
 |---|---|
 | Function 8, or a quantity of 0, as the barrier | Not tried. Both need a test of each device, and a fallback for those that do not answer |
 | Longer or more silences | Not tried. They cost more commands, and are still no proof |
-| **The silences as before** | Kept, as a known issue |
+| **The silences as before** | Kept at first, as a known issue |
 
-**Tests.** `TestBarrierSeparatesAReadFromTheLateResponseToAnother`, `TestUnevenResponseTimesSwapNoValuesOfAUnitWithABarrier`, `TestKnownIssueUnevenResponseTimesSwapValuesOfAUnitWithOneShapeOfRead`.
+**Tests.** `TestBarrierSeparatesAReadFromTheLateResponseToAnother`, `TestUnevenResponseTimesSwapNoValues`.
+
+### No silence closes a request
+
+The silences are gone. Only a response that follows it in order, or 5 s with no request to its unit, closes a request. With no barrier, a read is repeated until all open requests are identical, which is right but slow:
+each lost request adds a repeat to every later read. So a unit with several reads of one shape gets a spare barrier, which the rehearsal tries. The status reads are barriers from the start, or a unit that was dead at the start would have none.
+
+| Spare barrier | Verdict |
+|---|---|
+| A quantity of 0 | Rejected. It reads no point, but libmodbus sleeps for its response timeout before exception 03, and a gateway that validates requests could answer it out of order |
+| Function 8 | Rejected. A gateway may answer it itself too |
+| One more register | Rejected. Some clear when read, and its exception has the function of the open reads |
+| A bit at address 65535 | Rejected. It seldom exists, but address plus quantity overflows 16 bits in careless firmware |
+| **A bit at address 0, by another function** | Chosen. It is an ordinary request, and exceptions 01 to 04 serve as well as a value |
+| The same, tried only after a timeout | Rejected. A unit that ignores it would cost a second timeout inside a window, and could not be told from a dead one |
+
+Only the chosen one was built. In `TestUnevenResponseTimesSwapNoValues`, a unit with no barrier had a wrong value in 144 of 2,000 simulated runs before, and in none after.
+On real processes, twelve devices shared one unit's holding registers behind a serial gateway, with faults in 3% of the requests, in three runs of 150 s on a loaded host.
+With the silences, 3, 0 and 1 of 32, 24 and 27 GOs for sound devices lost their command. With the spare barrier, which the unit refused with exception 01, none of 39, 25 and 32 did. Neither version sent a forbidden command.
+
+The review found a second way to the same swap. A gateway's exception 06 for a barrier of the same function, or its late 0B for an earlier request, closed the oldest open request with that function.
+Now only a value or exceptions 01 to 04 close an earlier request, since gateways also have codes of their own, such as 4B for a truncated frame.
+
+**Cost.** A unit that ignores the spare barrier costs two timeouts at the start, and no longer recovers under steady polling. `TestResponseCountsOnlyForItsOwnRequest` demanded that recovery, which was the fault.
+It now demands it of a unit with a barrier, and of any other after 5 s.
+
+**Framing.** The header, the coil's value, the order of bits, the limit of 125 registers, and the checks of a response's length, byte count and exception agree with libmodbus at a9b025d. The driver differs on purpose in accepting a wrong echo.
+
+**Tests.** `TestUnitWithOneShapeOfReadRecoversFromALostRequest`, `TestExceptionOfAGatewayClosesNoEarlierRequest`, `TestRefusalOfAnEarlierWriteDoesNotCountForACommand`.
 
 ## Echoes
 

@@ -51,6 +51,10 @@ type unitState struct {
 	isSilent      atomic.Bool
 	// wasBehindHeldBus means that its last request may have got no response only because a gateway was busy with an abandoned one.
 	wasBehindHeldBus atomic.Bool
+	// configuredReads has the reads of all of the unit's devices, and is constant after AddDevices.
+	configuredReads []message
+	// isSpareBarrierTested means that the unit has answered the read of findSpareBarrier, or has ignored it while it answered others.
+	isSpareBarrierTested atomic.Bool
 	// openRequests belongs to the active request of the connection.
 	openRequests openRequests
 }
@@ -216,9 +220,9 @@ func (c *connection) sendRequest(ctx context.Context, request request) (frame, e
 		request.message, request.isBarrier, request.recordTime = barrier, true, func(time.Duration) {}
 	}
 	response, err := c.sendInTurn(ctx, request, queued)
-	if isAnswered, next := err == nil || isIllegalRequest(err), request.successor; isAnswered && request.isBarrier {
+	if next := request.successor; request.isBarrier && isResponseOfUnit(err) {
 		response, err = frame{}, errAmbiguousResponse
-	} else if isAnswered && next != nil {
+	} else if next != nil && (err == nil || isIllegalRequest(err)) {
 		_, next.err = c.sendInTurn(ctx, next.request, queued)
 		next.actualGap = c.startedAt.Sub(response.receivedAt)
 	}
@@ -255,7 +259,10 @@ func (c *connection) sendInTurn(ctx context.Context, request request, queued *qu
 	}
 	isReused := c.socket != nil
 	// Only a command's check must not rest on an older reading, and a wait in every read would starve a busy connection.
-	wait := responseWait{quietTime: silenceTime, acceptsRepeat: request.isBarrier || request.priority.Urgency != equipment.UrgencyCheck, onStart: func() { timeout.Stop() }}
+	wait := responseWait{
+		quietTime: silenceTime, acceptsRepeat: request.isBarrier || request.priority.Urgency != equipment.UrgencyCheck,
+		onStart: func() { timeout.Stop() }, isCommand: isCommand,
+	}
 	if !isCommand {
 		preemption := c.allowPreemption(ctx, cancel, queued, silenceTime, isReused)
 		defer preemption.Stop()

@@ -52,6 +52,7 @@ func AddDevices(devices map[string]equipment.Device, builder *equipment.Builder,
 		}
 		d := &driver{settings: settings, connection: connections[settings.Address]}
 		d.unit, d.times = &d.connection.units[*settings.Unit], d.connection.times.NewDevice(d.formatUnit()+" "+name)
+		d.registerReads()
 		commands := map[string]equipment.Command{}
 		for positionName, position := range settings.Positions {
 			if command := position.Command; command != nil {

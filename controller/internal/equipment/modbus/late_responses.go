@@ -13,13 +13,11 @@ import (
 // A serial frame has no transaction ID, so a simple gateway gives a late response the ID of the latest request, on the latest connection.
 // A read's response has no address either. So a frame counts for a request only if no unanswered, different request can have caused it.
 // A unit is assumed to answer in order, so the response to a barrier, which is a read of another shape, closes all earlier requests.
-// For a unit that has no such read, silence stands in for it, which a unit with very uneven response times can defeat.
+// Without a barrier, a read is repeated until all open requests are identical. No silence shorter than maxResponseDelay closes a request.
 
 const (
 	// maxResponseDelay is how long after the last unanswered request to a unit a response to any of them is expected.
 	maxResponseDelay = 5 * time.Second
-	// minSilenceCount exceeds 1, since a unit that is slow every time can give one prompt frame by chance.
-	minSilenceCount = 2
 	// maxOpenRequestCount bounds the requests that are remembered for a dead unit.
 	maxOpenRequestCount = 32
 )
@@ -40,20 +38,16 @@ type openRequests struct {
 	expiresAt time.Time
 	// wasUnanswered means that the last request got no frame that fitted it.
 	wasUnanswered bool
-	// silenceCount is how often a request has got one prompt frame, and none has been sent or received for the quietTime after it,
-	// as if they were lost. quietUntil, unless zero, is the end of such a time that has yet to be counted.
-	silenceCount int
-	quietUntil   time.Time
-	// answeredReads has the last read of each shape that the unit has answered.
-	answeredReads []message
+	// barriers has the configured reads of the unit's status, followed by the last read of each shape that it has answered.
+	barriers []message
 }
 
 // findBarrier returns a read whose response closes every open request that has the shape of next, if there are any.
 func (o *openRequests) findBarrier(next message) (barrier message, isFound bool) {
-	o.countSilence()
+	o.discardIfExpired()
 	for index, open := range slices.Backward(o.messages) {
 		if open.hasSameShape(next) {
-			for _, read := range o.answeredReads {
+			for _, read := range slices.Backward(o.barriers) {
 				if !slices.ContainsFunc(o.messages[:index+1], read.hasSameShape) {
 					return read, true
 				}
@@ -64,25 +58,22 @@ func (o *openRequests) findBarrier(next message) (barrier message, isFound bool)
 	return message{}, false
 }
 
-// countSilence forgets the open requests, and reports that, once they have expired or shown minSilenceCount silences.
-func (o *openRequests) countSilence() (areLost bool) {
-	if !o.quietUntil.IsZero() && !time.Now().Before(o.quietUntil) {
-		o.silenceCount++
+func (o *openRequests) discardIfExpired() {
+	if time.Now().After(o.expiresAt) {
+		o.messages = nil
 	}
-	if o.quietUntil, areLost = (time.Time{}), o.silenceCount >= minSilenceCount || time.Now().After(o.expiresAt); areLost {
-		o.messages, o.silenceCount = nil, 0
-	}
-	return areLost
 }
 
-// responseWait says how long to wait for a further frame, after one that fits both the present request and an earlier one.
+// responseWait says what follows a frame that fits both the present request and an earlier one.
 type responseWait struct {
+	// quietTime is the wait for a further frame, which applies only right after an unanswered request.
 	quietTime time.Duration
 	// acceptsRepeat skips the wait if those requests are identical, so that the frame has the right meaning and is at worst older.
-	// Without it, such a frame is waited out only right after an unanswered request, when it may be much older.
 	acceptsRepeat bool
 	// onStart precedes the wait.
 	onStart func()
+	// isCommand rejects such a refusal as ambiguous, since the repeat of a command that was not refused would execute it twice.
+	isCommand bool
 }
 
 // listSources returns the indexes of the requests that can have caused f.
@@ -102,10 +93,10 @@ func (o *openRequests) listSources(f frame) (indexes []int) {
 
 // readResponse returns the response to sent, which has just been written with the ID transaction.
 func (o *openRequests) readResponse(socket net.Conn, sent message, transaction uint16, wait responseWait) (frame, error) {
-	o.countSilence()
-	sentAt, silenceCount, acceptsRepeat := time.Now(), o.silenceCount, wait.acceptsRepeat || !o.wasUnanswered
+	o.discardIfExpired()
+	followsUnanswered := o.wasUnanswered
 	o.wasUnanswered = true
-	o.messages, o.silenceCount = append(o.messages[max(len(o.messages)+1-maxOpenRequestCount, 0):], sent), 0
+	o.messages = append(o.messages[max(len(o.messages)+1-maxOpenRequestCount, 0):], sent)
 	defer func() { o.expiresAt = time.Now().Add(maxResponseDelay) }()
 	// candidate is the last frame that fitted both sent and an earlier request.
 	var candidate, ignored frame
@@ -113,9 +104,6 @@ func (o *openRequests) readResponse(socket net.Conn, sent message, transaction u
 	for {
 		received, err := readFrame(socket)
 		if candidate.function != 0 && (errors.Is(err, os.ErrDeadlineExceeded) || isClosedByServer(err)) {
-			if o.expiresAt = time.Now().Add(maxResponseDelay); o.countSilence() {
-				candidateErr = nil
-			}
 			return candidate, cmp.Or(socket.SetReadDeadline(time.Time{}), candidateErr)
 		}
 		if err != nil && ignored.function != 0 {
@@ -128,34 +116,31 @@ func (o *openRequests) readResponse(socket net.Conn, sent message, transaction u
 			ignored = received
 			continue
 		}
-		// A gateway sends these exceptions by itself, so they close no request that has reached the unit.
-		switch code := getException(received.getError()); {
-		case code == exceptionTargetSilent && slices.Contains(sources, ownIndex):
-			return received, socket.SetReadDeadline(time.Time{})
-		case (code == exceptionBusy || code == exceptionPathUnavailable) && sources[0] == ownIndex:
-			o.messages = o.messages[:ownIndex]
-			return received, socket.SetReadDeadline(time.Time{})
-		}
-		isRepeat := !slices.ContainsFunc(sources, func(index int) bool { return o.messages[index] != sent })
-		o.messages, o.silenceCount, o.quietUntil = o.messages[sources[0]+1:], 0, time.Time{}
-		if !slices.Contains(sources, ownIndex) {
-			silenceCount = 0
-			continue
-		}
-		if o.wasUnanswered = false; sources[0] == ownIndex {
-			if !sent.isWrite() {
-				o.answeredReads = append(slices.DeleteFunc(o.answeredReads, sent.hasSameShape), sent)
+		isOwnPossible, isOwn := slices.Contains(sources, ownIndex), sources[0] == ownIndex
+		// Only the unit's own responses are in order, so a gateway's exception closes no request that has reached the unit.
+		if refusal := received.getError(); !isResponseOfUnit(refusal) {
+			switch code := getException(refusal); {
+			case !isOwnPossible:
+				continue
+			case !isOwn && wait.isCommand:
+				return received, cmp.Or(socket.SetReadDeadline(time.Time{}), errAmbiguousResponse)
+			case isOwn && (code == exceptionBusy || code == exceptionPathUnavailable):
+				o.messages = o.messages[:ownIndex]
 			}
 			return received, socket.SetReadDeadline(time.Time{})
 		}
-		if candidate.function == 0 && received.receivedAt.Sub(sentAt) <= wait.quietTime {
-			o.silenceCount, o.quietUntil = silenceCount, received.receivedAt.Add(wait.quietTime)
+		isRepeat := !slices.ContainsFunc(sources, func(index int) bool { return o.messages[index] != sent })
+		if o.messages = o.messages[sources[0]+1:]; !isOwnPossible {
+			continue
 		}
-		if isRepeat && acceptsRepeat {
-			return received, socket.SetReadDeadline(time.Time{})
+		if o.wasUnanswered = false; isOwn && !sent.isWrite() {
+			o.barriers = append(slices.DeleteFunc(o.barriers, sent.hasSameShape), sent)
 		}
 		if candidate, candidateErr = received, nil; !isRepeat {
 			candidateErr = errAmbiguousResponse
+		}
+		if isOwn || !followsUnanswered || isRepeat && wait.acceptsRepeat {
+			return candidate, cmp.Or(socket.SetReadDeadline(time.Time{}), candidateErr)
 		}
 		wait.onStart()
 		if err := socket.SetReadDeadline(received.receivedAt.Add(wait.quietTime)); err != nil {

@@ -74,7 +74,7 @@ func (g *serialGateway) exchangeMessages(open *openRequests, sent message, servi
 		}
 		g.pending = append(g.pending, delayedResponse{pdu, g.freeAt})
 	}
-	return open.readResponse(g, sent, g.transaction, responseWait{quietTime, acceptsRepeat, func() { g.timeoutAt = time.Time{} }})
+	return open.readResponse(g, sent, g.transaction, responseWait{quietTime, acceptsRepeat, func() { g.timeoutAt = time.Time{} }, false})
 }
 
 func TestResponseCountsOnlyForItsOwnRequest(t *testing.T) {
@@ -94,15 +94,24 @@ func TestResponseCountsOnlyForItsOwnRequest(t *testing.T) {
 			return map[bool]time.Duration{true: 0, false: usualTime}[index < 40 && random.IntN(3) == 0]
 		},
 	} {
-		for seed := range uint64(200) {
+		for seed := range uint64(400) {
 			synctest.Test(t, func(t *testing.T) {
 				var gateway serialGateway
 				var open openRequests
+				hasBarrier := seed >= 200
+				if hasBarrier {
+					open.barriers = []message{{1, 3, 0, 1}}
+				}
 				random := rand.New(rand.NewPCG(seed, 0))
 				for index, sent, err := 0, messages[0], error(nil); index < requestCount; index++ {
 					if !errors.Is(err, errAmbiguousResponse) {
 						sent = messages[random.IntN(len(messages))]
 						time.Sleep(time.Duration(random.IntN(3)) * usualTime)
+					}
+					if barrier, isFound := open.findBarrier(sent); isFound {
+						_, _ = gateway.exchangeMessages(&open, barrier, getServiceTime(index, random), true)
+						err = errAmbiguousResponse
+						continue
 					}
 					var response frame
 					if response, err = gateway.exchangeMessages(&open, sent, getServiceTime(index, random), seed%2 == 0); err == nil && sent.isWrite() {
@@ -110,6 +119,10 @@ func TestResponseCountsOnlyForItsOwnRequest(t *testing.T) {
 					} else if err == nil {
 						require.Equal(t, sent.address, binary.BigEndian.Uint16(response.data[1:]), "%s, seed %d, request %d", name, seed, index)
 					}
+				}
+				if !hasBarrier {
+					time.Sleep(maxResponseDelay + time.Millisecond)
+					open.discardIfExpired()
 				}
 				require.Empty(t, open.messages, "%s, seed %d: open requests after the recovery", name, seed)
 			})
@@ -129,11 +142,9 @@ func TestOnlyACheckWaitsForTheResponseToItsRepeat(t *testing.T) {
 			response, err := gateway.exchangeMessages(&open, read, usualTime, acceptsRepeat)
 			require.NoError(t, err)
 			require.Equal(t, acceptsRepeat, response.receivedAt.Sub(startedAt) == 550*time.Millisecond)
-			for range minSilenceCount + 1 {
-				time.Sleep(time.Second)
-				_, err = gateway.exchangeMessages(&open, read, usualTime, acceptsRepeat)
-				require.NoError(t, err)
-			}
+			time.Sleep(maxResponseDelay + time.Millisecond)
+			_, err = gateway.exchangeMessages(&open, read, usualTime, acceptsRepeat)
+			require.NoError(t, err)
 			require.Empty(t, open.messages)
 		})
 	}
@@ -242,10 +253,40 @@ func countWrongValues(t *testing.T, seedCount uint64, firstRead message) (runCou
 	return runCount
 }
 
-func TestUnevenResponseTimesSwapNoValuesOfAUnitWithABarrier(t *testing.T) {
-	require.Zero(t, countWrongValues(t, 500, message{1, 3, 0, 1}))
+func TestUnevenResponseTimesSwapNoValues(t *testing.T) {
+	require.Zero(t, countWrongValues(t, 2000, message{1, 3, 0, 1}), "with a barrier")
+	require.Zero(t, countWrongValues(t, 2000, message{1, 4, 0, 1}), "without a barrier")
 }
 
-func TestKnownIssueUnevenResponseTimesSwapValuesOfAUnitWithOneShapeOfRead(t *testing.T) {
-	require.NotZero(t, countWrongValues(t, 500, message{1, 4, 0, 1}), "the issue is fixed: merge this test with the previous one, and remove its row")
+// The gateway refuses a request while its unit has yet to answer an earlier one. The late response follows the next request.
+func TestExceptionOfAGatewayClosesNoEarlierRequest(t *testing.T) {
+	const vendorException = 0x4B
+	for _, code := range []exception{exceptionBusy, exceptionPathUnavailable, exceptionTargetSilent, vendorException} {
+		for _, refused := range []message{{1, 4, 0, 2}, {1, 3, 0, 1}} {
+			synctest.Test(t, func(t *testing.T) {
+				var gateway serialGateway
+				var open openRequests
+				_, err := gateway.exchangeMessages(&open, message{1, 4, 7, 1}, 1300*time.Millisecond, true)
+				require.Error(t, err)
+				gateway.pending = slices.Insert(gateway.pending, 0, delayedResponse{[]byte{4 | exceptionFlag, byte(code)}, time.Now()})
+				_, _ = gateway.exchangeMessages(&open, refused, 0, true)
+				time.Sleep(time.Until(gateway.freeAt) - time.Millisecond)
+				if response, err := gateway.exchangeMessages(&open, message{1, 4, 5, 1}, 20*time.Millisecond, true); err == nil {
+					require.Equal(t, []byte{2, 0, 5}, response.data, "%v after %v", code, refused)
+				} else {
+					require.ErrorIs(t, err, errAmbiguousResponse)
+				}
+			})
+		}
+	}
+}
+
+func TestRefusalOfAnEarlierWriteDoesNotCountForACommand(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		command := message{1, 5, 0, coilOn}
+		open := openRequests{messages: []message{command}, expiresAt: time.Now().Add(time.Second)}
+		gateway := serialGateway{timeoutAt: open.expiresAt, pending: []delayedResponse{{[]byte{5 | exceptionFlag, byte(exceptionBusy)}, time.Now()}}}
+		_, err := open.readResponse(&gateway, command, 0, responseWait{acceptsRepeat: true, isCommand: true})
+		require.ErrorIs(t, err, errAmbiguousResponse)
+	})
 }

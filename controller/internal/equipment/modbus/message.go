@@ -66,6 +66,12 @@ func isIllegalRequest(err error) bool {
 	return code == exceptionIllegalFunction || code == exceptionIllegalAddress || code == exceptionIllegalValue
 }
 
+// isResponseOfUnit reports whether err is nil, or an exception with which a unit ends a request. Gateways send the others too,
+// including codes of their own, and a response can follow exception 05.
+func isResponseOfUnit(err error) bool {
+	return err == nil || isIllegalRequest(err) || getException(err) == exceptionDeviceFailure
+}
+
 // isUnanswered reports whether a request has failed with no response from its unit.
 func isUnanswered(err error) bool {
 	code := getException(err)

@@ -31,10 +31,12 @@ func (d *driver) Rehearse(ctx context.Context, priority equipment.Priority, posi
 	if command := d.settings.Positions[position].Command; command != nil && d.isOutputUnverified(command) {
 		needed = command
 	}
-	if needed == nil && d.isGapMeasured.Load() {
+	spareBarrier, needsSpareBarrier := d.unit.findSpareBarrier()
+	testsSpareBarrier := needsSpareBarrier && !d.unit.isSpareBarrierTested.Load()
+	if needed == nil && d.isGapMeasured.Load() && !testsSpareBarrier {
 		return nil
 	}
-	probes := d.listProbes()
+	probes, status := d.listProbes(), d.listRanges(d.listConditions(false))[0]
 	refusals := map[config.Location]error{}
 	recordResponse := func(probe addressRange, err error) error {
 		switch {
@@ -48,13 +50,22 @@ func (d *driver) Rehearse(ctx context.Context, priority equipment.Priority, posi
 		return nil
 	}
 	if !d.isGapMeasured.Load() {
+		if needsSpareBarrier {
+			// With no barrier, one ignored read would make the second of every pair of different reads ambiguous.
+			probes = slices.Insert(probes, 0, status, status)
+		}
 		for len(probes) < 2 {
-			probes = slices.Insert(probes, 0, d.listRanges(d.listConditions(false))[0])
+			probes = slices.Insert(probes, 0, status)
 		}
 		if err := d.measureGap(ctx, priority, [2]addressRange(probes), recordResponse); err != nil {
 			return err
 		}
 		probes = probes[2:]
+	}
+	if testsSpareBarrier {
+		if err := d.testSpareBarrier(ctx, priority, spareBarrier, status); err != nil {
+			return err
+		}
 	}
 	for _, probe := range probes {
 		_, err := d.connection.sendRepeatable(ctx, d.newProbe(priority, probe))
