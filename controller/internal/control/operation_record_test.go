@@ -64,6 +64,20 @@ func TestNextProcessRepeatsNoCommandThatMayLackItsRecord(t *testing.T) {
 	}
 }
 
+// The previous process was paused before it read execute, and then killed. The station reports the same after an unrecorded command.
+func TestKnownIssueLateStandbySendsNoCommandForAnUnreadExecute(t *testing.T) {
+	s := startSubstation(t, "50ms")
+	s.acceptAction("close 1")
+	s.updateDecision("close 1", func(d *client.Decision) {
+		d.Outcome, d.Execution, d.ExecuteAt = client.OutcomeGo, client.ExecutionExecuted, scriptedTime.Add(-2*minRecordWait)
+	})
+	stream, err := s.adoptUnrecordedOperations(s.ctx, client.StreamState{})
+	require.NoError(t, err)
+	require.Contains(t, stream.HandledExecutes, "close 1.execute", "the issue is fixed: expect one command, and remove its row")
+	s.requireResult("close 1", client.ResultFailed)
+	require.Zero(t, s.server.getUnit(1).commandCount)
+}
+
 func TestNextProcessEndsAnUnrecordedPulseBeforeItReleasesTheInterlock(t *testing.T) {
 	s := startSubstation(t, "50ms")
 	s.server.updateState(func(state *serverState) { state.units[1].coils[addressClosed] = true })
@@ -79,4 +93,20 @@ func TestNextProcessEndsAnUnrecordedPulseBeforeItReleasesTheInterlock(t *testing
 	s.tasks.Go(func() error { return Run(s.ctx, s.station, settings, s.logger) })
 	s.waitUntil("the pulse has ended", func() bool { return !s.server.getUnit(1).coils[addressClosed] })
 	require.Zero(t, s.server.getUnit(1).commandCount)
+}
+
+func TestKnownIssueUnrecordedPulseStaysSetWhileTheStationIsDown(t *testing.T) {
+	s := startSubstation(t, "50ms")
+	s.server.updateState(func(state *serverState) { state.units[1].coils[addressClosed] = true })
+	s.updateDecision("close 1", func(d *client.Decision) {
+		d.Outcome, d.Execution, d.ExecuteAt = client.OutcomeGo, client.ExecutionExecuted, scriptedTime.Add(-time.Hour)
+	})
+	require.NoError(t, os.WriteFile(s.file.path, []byte(`{"interlocks": {"Q1": "close 1", "Q11": "close 1"}}`), 0o600))
+	s.isStationDown.Store(true)
+	settings := writeSubstationConfig(t, s.directory, s.server.address, "50ms")
+	s.tasks.Go(func() error { return Run(s.ctx, s.station, settings, s.logger) })
+	hasPulseEnded := func() bool { return !s.server.getUnit(1).coils[addressClosed] }
+	require.Never(t, hasPulseEnded, retryInterval, readBackInterval, "the issue is fixed: expect the end of the pulse, and remove its row")
+	s.isStationDown.Store(false)
+	s.waitUntil("the pulse has ended", hasPulseEnded)
 }
