@@ -262,3 +262,44 @@ The trials also looked for needless refusals:
   fetch it. In a second run, which repeated such a request after 3 s, all 24 switched.
 
 Those changes were then applied, and have had no independent check. The tag of every decision raises the archive from 52 to 57 bytes a record.
+
+## Seventh check: one state for each action
+
+A seventh model, which wrote none of the [action design](actions.md), checked its guarantees on records of 9 to 24 real stations and two centres.
+The load has repeats at other nodes, keys that return with refusable terms or an overlapping group, concurrent retries with changed groups and
+`after_cancellations`, tests, reads, and cancellations at a station that is cut off. Faults are cuts, partitions, up to 20% loss, pauses, kills, empty and
+restored disks, stalled syncs, full disks and wrong clocks. The rules use only requests, answers and switchings, and not `action_id`.
+Power loss and rollbacks in place are not exercised; a station whose syncs are blocked must confirm nothing.
+
+Eleven runs on commits 64a4142 to bf68f5e had 17,245 decisions, 4,404 retries and 1,040 faults. One upgraded from 4e98aa9 node by node, under load.
+
+| Rule | Judged | Violations | Within a stated limit |
+|---|---|---|---|
+| One switch, in actions with several attempts | 1,710 | 0 | |
+| Complete cancellation; `complete: false`; omitted ID; made by 4e98aa9 | 1,873; 438; 124; 81 | 0 | 1: the only confirming member lost its disk |
+| `may_switch: false` | 4,491 | 0 | 4: the key of a `refused` decision was sent again |
+| `invalid` or `infeasible` for a repeat or a retry | 700 | 0 | |
+| No split of a group with both versions | 211 | 0 | |
+| On healed links a NO-GO can be retried; a cancellation completes | 884; 316 | 38; 5, all in one overload (below) | |
+
+Each rule failed on corrupted records. A build with four checks removed violated the first rule 31 times in one run, the second 76, the third 86 and the fourth 25.
+
+The random load found no wrong answer. Reading the code found these, each then shown on real processes with a control:
+
+| Trial | Result | Change |
+|---|---|---|
+| One key with a second group, across a partition | It switched beside a retry, and after a cancellation or a read | A member that holds an ended attempt refuses it. It stays a limit if the shared members missed that attempt or are silent |
+| A retry of such a `duplicate` | It switched again | Its round needs every member |
+| The only quorum of a retry is removed from the fleet | `may_switch: false`, and a second switch | A removed station counts as silent |
+| A retry of 4e98aa9 with another text | Its added member could never read or retry it | It fetches the lineage |
+| A send waits in a paused centre; a repeat has a malformed field | A refusal, although the action switches | Stated as limits |
+
+Two weaknesses remain, both on 128 kbit/s links without loss:
+
+- **Only a first request at a station gets `busy` promptly.** In the last overload its median was 0.02 s and its maximum 0.96 s, or 4.1 s behind another call with its key. A retry
+  asks its relays after its round: 82 of 202 took over 1.15 s, and up to 7.7 s. At a centre the median for a first request was 1.1 s, as in 4e98aa9.
+- **A burst of retries collapses.** With about 5 new retries a second, each refused one sent again after 0.3 s, accepted retries fell from about 3 a second to under 0.5 in three
+  of four runs, and about 4 in 10 callers gave up after six tries. The fleet recovered when they stopped. At 1.5 a second all 61 were accepted. The cause is not traced; a refused retry has already
+  cost a round, which goes on in the background.
+
+The checker's own errors: it took a key with two groups for one action in 4e98aa9 too, and numbered that release's retries by their chain.
