@@ -45,7 +45,7 @@ func (q replyQueue) addEvent(event *rpc.Event) {
 	q <- receivedReply{event.Peer, reply}
 }
 
-// startCall sends call with the peers, timeout and quorum of parameters. The caller must end ctx, which ends the call and leaves the queue open.
+// startCall sends call with the peers, timeout and options of parameters. The caller must end ctx, which ends the call and leaves the queue open.
 func (c *Centre) startCall(ctx context.Context, call feed.Call, parameters rpc.Call) replyQueue {
 	call.IssuedAt = c.config.ReadClock()
 	replies := make(replyQueue, len(parameters.Peers))
@@ -73,7 +73,7 @@ func (c *Centre) startCall(ctx context.Context, call feed.Call, parameters rpc.C
 func (c *Centre) exchangeCall(ctx context.Context, call feed.Call, parameters rpc.Call) (receivedReply, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	parameters.Quorum.Rule = rpc.RuleAny
+	parameters.EndsAtFirstOK = true
 	replies := c.startCall(ctx, call, parameters)
 	var refusals []error
 	for {

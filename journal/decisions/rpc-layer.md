@@ -13,6 +13,7 @@ orders [gave admitted decisions NO-GO](../bugs/network/alarm-flood-gives-no-go.m
 | State at a receiver | None: each copy is delivered, and a request is a value that a handler can answer after its sync. Only calls marked at most once are cached | Suppressing every duplicate, which needs a timeout for handlers that never reply |
 | Request IDs | 40 bits from a random start, in full once in a packet | A counter from zero. A reply to a previous process could then complete a round of an action |
 | A changed request | A new call, or `SetBody` where a reply to any version will do | A callback that builds the body when it leaves |
+| Quorums | The caller judges the replies. A call can only end at the first one | Rules for majorities were built and deleted unused: the quorum of an action depends on the replies' contents |
 | Round trips | A timed call gives each transmission its own ID | An attempt number of a few bits, which could wrap and understate the round trip |
 
 ## Budgets

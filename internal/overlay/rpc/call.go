@@ -42,7 +42,7 @@ type transmission struct {
 	sentAt   time.Duration
 }
 
-// Start begins a call. Unless it is cancelled, it ends with one EventDone. A call without peers has no quorum.
+// Start begins a call. Unless it is cancelled, it ends with one EventDone.
 func (e *Endpoint) Start(now clock.Now, parameters Call) (CallID, error) {
 	switch {
 	case len(parameters.Body) > MaxBodyBytes:
@@ -52,27 +52,18 @@ func (e *Endpoint) Start(now clock.Now, parameters Call) (CallID, error) {
 	}
 	e.lastCallID++
 	c := &call{Call: parameters, id: e.lastCallID, statuses: map[fleet.StationID]Status{}}
-	c.Peers, c.Quorum.Members, e.calls[c.id] = nil, slices.Clone(c.Quorum.Members), c
+	c.Peers, e.calls[c.id] = nil, c
 	c.timeoutTimer.Fire = func(clock.Now) { e.finishCall(c) }
 	c.staggerTimer.Fire = func(now clock.Now) { e.startNextExchange(now, c) }
 	e.timers.Set(&c.timeoutTimer, now.Mono+min(c.Timeout, clock.Never-now.Mono))
-	e.AddPeers(now, c.id, parameters.Peers...)
-	return c.id, nil
-}
-
-// AddPeers appends to the peers of a call. It does nothing if the call has ended, even if its EventDone is still pending.
-func (e *Endpoint) AddPeers(now clock.Now, id CallID, peers ...fleet.StationID) {
-	c := e.calls[id]
-	if c == nil {
-		return
-	}
-	for _, peer := range peers {
+	for _, peer := range parameters.Peers {
 		if !slices.Contains(c.Peers, peer) {
 			c.Peers = append(c.Peers, peer)
 			e.exchangeCounts[c.Priority]++
 		}
 	}
 	e.advanceCall(now, c)
+	return c.id, nil
 }
 
 // SetBody replaces the body in the later transmissions of a call that is in progress. A reply may answer
@@ -111,17 +102,9 @@ func (e *Endpoint) Cancel(id CallID) {
 	}
 }
 
-func (c *call) hasQuorum() bool {
-	members := c.Quorum.Members
-	if members == nil {
-		members = c.Peers
-	}
-	return len(members) > 0 && c.Quorum.Rule.isMet(members, c.statuses)
-}
-
-// advanceCall ends c if it is complete, and otherwise asks the peers whose turn has come.
+// advanceCall ends c if every peer has replied, and otherwise asks the peers whose turn has come.
 func (e *Endpoint) advanceCall(now clock.Now, c *call) {
-	if len(c.statuses) == len(c.Peers) || !c.OutlivesQuorum && c.hasQuorum() {
+	if len(c.statuses) == len(c.Peers) {
 		e.finishCall(c)
 		return
 	}
@@ -188,9 +171,13 @@ func (e *Endpoint) receiveReply(now clock.Now, peer fleet.StationID, m *message)
 	e.endExchange(sent.exchange)
 	c.statuses[peer] = m.messageType.getStatus()
 	e.events = append(e.events, Event{
-		Type: EventReply, Kind: c.Kind, Peer: peer, Body: m.body, Call: c.id, Owner: c.Owner, Status: c.statuses[peer], SentAt: sent.sentAt, HasQuorum: c.hasQuorum(),
+		Type: EventReply, Kind: c.Kind, Peer: peer, Body: m.body, Call: c.id, Owner: c.Owner, Status: c.statuses[peer], SentAt: sent.sentAt,
 	})
-	e.advanceCall(now, c)
+	if c.EndsAtFirstOK && c.statuses[peer] == StatusOK {
+		e.finishCall(c)
+	} else {
+		e.advanceCall(now, c)
+	}
 }
 
 func (e *Endpoint) endExchange(x *exchange) {
@@ -202,7 +189,7 @@ func (e *Endpoint) endExchange(x *exchange) {
 }
 
 func (e *Endpoint) finishCall(c *call) {
-	event := Event{Type: EventDone, Kind: c.Kind, Call: c.id, Owner: c.Owner, HasQuorum: c.hasQuorum()}
+	event := Event{Type: EventDone, Kind: c.Kind, Call: c.id, Owner: c.Owner}
 	for _, x := range c.exchanges {
 		if _, hasReplied := c.statuses[x.peer]; !hasReplied {
 			event.Silent = append(event.Silent, x.peer)

@@ -1,5 +1,5 @@
 // Package rpc is the one layer for control messages between stations, relays and centres: calls to many peers with
-// retransmission, backoff, a timeout and a quorum; replies, which a handler may defer; and one-way notifications.
+// retransmission, backoff and a timeout; replies, which a handler may defer; and one-way notifications.
 //
 // An Endpoint is a deterministic state machine without I/O, and never calls back. Its user starts calls and takes
 // events. The network passes in what arrives, and takes a packet of a priority whenever its budget for that allows, so

@@ -95,38 +95,32 @@ func (f *fixture) listEvents(eventType rpc.EventType) (events []rpc.Event) {
 	return events
 }
 
-func TestCallEndsByItsRule(t *testing.T) {
+func TestCallEndsAtItsRepliesOrItsTimeout(t *testing.T) {
 	const roundTrip, timeout = 100 * time.Millisecond, 5 * time.Second
-	majority, anyOne := rpc.Quorum{Rule: rpc.RuleMajority}, rpc.Quorum{Rule: rpc.RuleAny}
+	failover := rpc.Call{EndsAtFirstOK: true, Stagger: time.Second}
 	for name, test := range map[string]struct {
 		behaviours string
 		call       rpc.Call
-		hasQuorum  bool
 		doneAt     time.Duration
 		silent     stationIDs
 	}{
-		"all reply or decline":          {"rdr", rpc.Call{}, true, roundTrip, nil},
-		"one is silent":                 {"r-r", rpc.Call{}, false, timeout, stationIDs{2}},
-		"one lacks the kind":            {"rur", rpc.Call{}, false, roundTrip, nil},
-		"no peer":                       {"", rpc.Call{}, false, 0, nil},
-		"the caller is a peer":          {"r", rpc.Call{Peers: stationIDs{callerID, 1, 1}}, true, roundTrip, nil},
-		"over half":                     {"-rr", rpc.Call{Quorum: majority}, true, roundTrip, stationIDs{1}},
-		"half with the lowest ID":       {"r--r", rpc.Call{Quorum: majority}, true, roundTrip, stationIDs{2, 3}},
-		"half without the lowest ID":    {"-r-r", rpc.Call{Quorum: majority}, false, timeout, stationIDs{1, 3}},
-		"a decline is no vote":          {"rd-", rpc.Call{Quorum: majority}, false, timeout, stationIDs{3}},
-		"the whole group with declines": {"rdd", rpc.Call{Quorum: majority}, true, roundTrip, nil},
-		"other peers never count":       {"--rr", rpc.Call{Quorum: rpc.Quorum{Rule: rpc.RuleAny, Members: stationIDs{1, 2}}}, false, timeout, stationIDs{1, 2}},
-		"the call outlives its quorum":  {"rr-", rpc.Call{Quorum: majority, OutlivesQuorum: true}, true, timeout, stationIDs{3}},
-		"failover after silence":        {"-rr", rpc.Call{Quorum: anyOne, Stagger: time.Second}, true, time.Second + roundTrip, stationIDs{1}},
-		"failover after a decline":      {"drr", rpc.Call{Quorum: anyOne, Stagger: time.Second}, true, 2 * roundTrip, nil},
-		"all decline":                   {"dd", rpc.Call{Quorum: anyOne, Stagger: time.Second}, false, 2 * roundTrip, nil},
+		"all reply or decline":     {"rdr", rpc.Call{}, roundTrip, nil},
+		"one is silent":            {"r-r", rpc.Call{}, timeout, stationIDs{2}},
+		"one lacks the kind":       {"rur", rpc.Call{}, roundTrip, nil},
+		"no peer":                  {"", rpc.Call{}, 0, nil},
+		"the caller is a peer":     {"r", rpc.Call{Peers: stationIDs{callerID, 1, 1}}, roundTrip, nil},
+		"one reply suffices":       {"-r-", rpc.Call{EndsAtFirstOK: true}, roundTrip, stationIDs{1, 3}},
+		"a decline does not":       {"du-", rpc.Call{EndsAtFirstOK: true}, timeout, stationIDs{3}},
+		"failover after silence":   {"-rr", failover, time.Second + roundTrip, stationIDs{1}},
+		"failover after a decline": {"drr", failover, 2 * roundTrip, nil},
+		"all decline":              {"dd", failover, 2 * roundTrip, nil},
 	} {
 		t.Run(name, func(t *testing.T) {
 			f := newFixture(t, test.behaviours)
 			test.call.Kind, test.call.Owner = rpc.KindTime, name
 			id := f.startCall(test.call)
 			f.RunFor(time.Minute)
-			expected := rpc.Event{Type: rpc.EventDone, Kind: rpc.KindTime, Call: id, Owner: name, HasQuorum: test.hasQuorum, Silent: test.silent}
+			expected := rpc.Event{Type: rpc.EventDone, Kind: rpc.KindTime, Call: id, Owner: name, Silent: test.silent}
 			require.Equal(t, []rpc.Event{expected}, f.listEvents(rpc.EventDone))
 			require.Equal(t, expected, f.events[len(f.events)-1])
 			require.Equal(t, test.doneAt, f.doneAt)
@@ -232,16 +226,6 @@ func TestCancelRemovesRequestsAndPendingEvents(t *testing.T) {
 	f.RunFor(time.Minute)
 	require.Empty(t, f.packets)
 	require.Empty(t, f.events)
-}
-
-func TestAddedPeersAreAsked(t *testing.T) {
-	f := newFixture(t, "-r")
-	id := f.startCall(rpc.Call{Peers: stationIDs{1}})
-	f.RunFor(time.Second)
-	f.caller.AddPeers(f.Now, id, 1, 2)
-	f.RunFor(time.Minute)
-	require.Len(t, f.listEvents(rpc.EventReply), 1)
-	require.Equal(t, stationIDs{1}, f.listEvents(rpc.EventDone)[0].Silent)
 }
 
 func TestRetransmissionCanBeChangedAndExpedited(t *testing.T) {

@@ -31,7 +31,7 @@ func (e *Endpoint) Reply(now clock.Now, request Request, body []byte) {
 	e.sendReply(now, request, typeReply, body)
 }
 
-// Decline is Reply for an answer that must not count toward RuleAny or a majority.
+// Decline is Reply for an answer that must not end a call with EndsAtFirstOK.
 func (e *Endpoint) Decline(now clock.Now, request Request, body []byte) {
 	e.sendReply(now, request, typeDeclined, body)
 }

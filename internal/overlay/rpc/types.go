@@ -2,7 +2,6 @@ package rpc
 
 import (
 	"errors"
-	"slices"
 	"time"
 
 	"github.com/pelham-grid/gonogo/internal/domain/fleet"
@@ -46,9 +45,8 @@ type Call struct {
 	Priority Priority
 	// Timeout may be clock.Never.
 	Timeout time.Duration
-	Quorum  Quorum
-	// OutlivesQuorum continues the call after its quorum, until every peer has replied or Timeout passes.
-	OutlivesQuorum bool
+	// EndsAtFirstOK ends the call at the first reply with StatusOK. Otherwise it lasts until every peer has replied or Timeout passes.
+	EndsAtFirstOK bool
 	// Stagger, unless zero, starts with the first of Peers. The next one is added after each Stagger, or as soon as
 	// all earlier ones have replied.
 	Stagger time.Duration
@@ -67,48 +65,6 @@ type Call struct {
 	ReplyBytes int
 	// Owner is returned in each event of the call.
 	Owner any
-}
-
-// Rule is the condition of a Quorum.
-type Rule uint8
-
-const (
-	// RuleAll needs a reply with StatusOK or StatusDeclined from every member.
-	RuleAll Rule = iota
-	// RuleAny needs one reply with StatusOK.
-	RuleAny
-	// RuleMajority needs RuleAll, or StatusOK from over half of the members, or from half that include the lowest ID.
-	// Any two such majorities intersect.
-	RuleMajority
-)
-
-// Quorum says which replies complete a call.
-type Quorum struct {
-	Rule Rule
-	// Members are the peers whose replies count, with no duplicate. nil means all of the call's peers.
-	Members []fleet.StationID
-}
-
-// isMet takes the status of each peer that has replied, and requires that members is not empty.
-func (r Rule) isMet(members []fleet.StationID, statuses map[fleet.StationID]Status) bool {
-	okCount, declinedCount := 0, 0
-	for _, member := range members {
-		switch statuses[member] {
-		case StatusOK:
-			okCount++
-		case StatusDeclined:
-			declinedCount++
-		}
-	}
-	haveAllReplied := okCount+declinedCount == len(members)
-	switch r {
-	case RuleAny:
-		return okCount > 0
-	case RuleMajority:
-		return haveAllReplied || 2*okCount > len(members) || 2*okCount == len(members) && statuses[slices.Min(members)] == StatusOK
-	default:
-		return haveAllReplied
-	}
 }
 
 // Status classifies a reply.
@@ -142,9 +98,9 @@ const (
 	EventRequest EventType = iota + 1
 	// EventNotification sets Peer and Body.
 	EventNotification
-	// EventReply sets Peer, Body, Call, Owner, Status, SentAt and HasQuorum. A call gets at most one from each peer.
+	// EventReply sets Peer, Body, Call, Owner, Status and SentAt. A call gets at most one from each peer.
 	EventReply
-	// EventDone sets Call, Owner, HasQuorum and Silent. It is the last event of a call.
+	// EventDone sets Call, Owner and Silent. It is the last event of a call.
 	EventDone
 )
 
@@ -160,8 +116,6 @@ type Event struct {
 	Status  Status
 	// SentAt is the monotonic time of the first transmission to Peer, or with Call.IsTimed of the answered one.
 	SentAt time.Duration
-	// HasQuorum means that the replies so far meet Call.Quorum.
-	HasQuorum bool
 	// Silent lists the peers whose turn had come and that have not replied.
 	Silent []fleet.StationID
 }
