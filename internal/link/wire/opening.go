@@ -59,7 +59,7 @@ const (
 // Coverage is what a relay declares to another when it opens their channel.
 type Coverage struct {
 	// The opener's values speak for Served, which it reaches itself, and Forwarded, which it hears of
-	// from third relays. It asks the receiver for news of Requested.
+	// from third relays. It asks the receiver for the state of Requested.
 	Served, Forwarded, Requested protocol.MemberSet
 }
 

@@ -6,7 +6,7 @@ import (
 	"github.com/pelham-grid/gonogo/internal/domain/fleet"
 )
 
-// CheckHistory is reconcile.Reconciler.CheckHistory.
+// CheckHistory is recovery.Reconciler.CheckHistory.
 func (e *Engine) CheckHistory(now clock.Now, from, before decision.ID, canWait bool) error {
 	return e.reconciler.CheckHistory(e.correctClock(now), from, before, canWait)
 }

@@ -55,17 +55,12 @@ type Call struct {
 }
 
 // Encode returns the bytes of call.
-func (call *Call) Encode() []byte {
-	var c codec.Coder
-	call.codeFields(&c)
-	return c.Output
-}
+func (call *Call) Encode() []byte { return codec.Encode(call.codeFields) }
 
 // DecodeCall ignores the fields that a later version has appended. An unknown operation is an error.
 func DecodeCall(encoded []byte) (*Call, error) {
-	call, c := new(Call), codec.NewDecoder(encoded)
-	call.codeFields(c)
-	return call, c.FinishPrefix()
+	call := new(Call)
+	return call, codec.DecodePrefix(encoded, call.codeFields)
 }
 
 func (call *Call) codeFields(c *codec.Coder) {
@@ -80,7 +75,7 @@ func (call *Call) codeFields(c *codec.Coder) {
 	default:
 		c.Time(&call.IssuedAt)
 		c.Fixed(call.MemberNames[:])
-		codeStations(c, &call.Members)
+		decision.CodeMembers(c, &call.Members)
 		codeRequest(c, &call.Request)
 		codec.Enumeration(c, &call.Request.KeyUse, []decision.KeyUse{"", decision.KeyUseFirst, decision.KeyUseRepeat})
 		decision.CodeCancellationIDs(c, &call.Request.AfterCancellations)
@@ -92,7 +87,7 @@ func (call *Call) codeFields(c *codec.Coder) {
 func (call *Call) DigestRequest() uint64 {
 	// The prefix is part of the digests in centre databases of every format.
 	c := codec.Coder{Output: []byte{0x42, 0, 3, 0, 0}}
-	codeStations(&c, &call.Members)
+	decision.CodeMembers(&c, &call.Members)
 	codeRequest(&c, &call.Request)
 	hash := sha256.Sum256(c.Output)
 	return binary.BigEndian.Uint64(hash[:])
@@ -150,17 +145,12 @@ type Reply struct {
 func (r *Reply) IsServed() bool { return r.Entry != nil || r.Plans != nil || r.IsAvailable }
 
 // Encode returns the bytes of r.
-func (r *Reply) Encode() []byte {
-	var c codec.Coder
-	r.codeFields(&c)
-	return c.Output
-}
+func (r *Reply) Encode() []byte { return codec.Encode(r.codeFields) }
 
 // DecodeReply ignores the fields that a later version has appended.
 func DecodeReply(encoded []byte) (*Reply, error) {
-	reply, c := new(Reply), codec.NewDecoder(encoded)
-	reply.codeFields(c)
-	return reply, c.FinishPrefix()
+	reply := new(Reply)
+	return reply, codec.DecodePrefix(encoded, reply.codeFields)
 }
 
 func (r *Reply) codeFields(c *codec.Coder) {
@@ -178,8 +168,8 @@ func (r *Reply) codeFields(c *codec.Coder) {
 		codec.Slice(c, &refusal.Cancellations, decision.MaxActionCancellations, func(cancellation *decision.ActionCancellation) { cancellation.Code(c) })
 	})
 	codec.Optional(c, &r.Entry, func(entry *Entry) { c.Delimited(func(c *codec.Coder) { new(entryCoder).codeEntry(c, entry) }) })
-	codeStations(c, &r.MissingVotes)
-	codeStations(c, &r.Unreachable)
+	decision.CodeMembers(c, &r.MissingVotes)
+	decision.CodeMembers(c, &r.Unreachable)
 	codec.Optional(c, &r.Plans, func(table *decision.PlanTable) {
 		codePlan(&table.Chosen)
 		codec.Slice(c, &table.Alternatives, maxPlans, codePlan)
@@ -191,7 +181,7 @@ func codePlanFields(c *codec.Coder, plan *decision.Plan) {
 	for _, span := range []*time.Duration{&plan.Deadline, &plan.VoteBy, &plan.CommitAt, &plan.ExpectedWait, &plan.ExpectedExposure} {
 		c.Milliseconds(span, math.MaxInt64)
 	}
-	codeStations(c, &plan.Unreachable)
+	decision.CodeMembers(c, &plan.Unreachable)
 	c.Float(&plan.PredictedGo)
 	codec.Signed(c, &plan.ExpectedBytes)
 	c.Text(&plan.Topology, maxNameBytes)

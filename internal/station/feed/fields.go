@@ -65,7 +65,7 @@ func CodeSpec(c *codec.Coder, spec *decision.Spec, id decision.ID) {
 	if hasInheritedTag {
 		c.Fixed(inheritedTag[:])
 	}
-	codeStations(c, &spec.Members)
+	decision.CodeMembers(c, &spec.Members)
 	c.Text(&spec.Action, decision.MaxActionBytes)
 	if hasExtension {
 		c.Delimited(func(c *codec.Coder) {
@@ -98,19 +98,6 @@ func codeFraction(c *codec.Coder, fraction *float64, steps uint64) {
 	if codec.Unsigned(c, &count, steps); c.IsDecoding() {
 		*fraction = float64(count) / float64(steps)
 	}
-}
-
-// codeStations codes a list in increasing order.
-func codeStations(c *codec.Coder, stations *[]fleet.StationID) {
-	var previous fleet.StationID
-	codec.Slice(c, stations, protocol.MaxMembers, func(station *fleet.StationID) {
-		gap := *station - previous - 1
-		codec.Unsigned(c, &gap, uint64(fleet.MaxStationID))
-		if previous += gap + 1; c.IsDecoding() {
-			*station = previous
-			c.Require(previous <= fleet.MaxStationID)
-		}
-	})
 }
 
 // MemberCoder codes a series of member states, each as its difference from the one before.

@@ -61,11 +61,7 @@ type Report struct {
 }
 
 // Encode returns the body of the request.
-func (r *Report) Encode() []byte {
-	var c codec.Coder
-	r.codeFields(&c)
-	return c.Output
-}
+func (r *Report) Encode() []byte { return codec.Encode(r.codeFields) }
 
 // DecodeReport returns a report that does not alias body.
 func DecodeReport(body []byte) (*Report, error) {
@@ -135,17 +131,12 @@ func (a *Acknowledgement) AddEarlier(previous *Acknowledgement) {
 }
 
 // Encode returns the body of the reply.
-func (a *Acknowledgement) Encode() []byte {
-	var c codec.Coder
-	a.codeFields(&c)
-	return c.Output
-}
+func (a *Acknowledgement) Encode() []byte { return codec.Encode(a.codeFields) }
 
 // DecodeAcknowledgement reads the reply to the report with the given sequence.
 func DecodeAcknowledgement(body []byte, sequence uint32) (*Acknowledgement, error) {
-	acknowledgement, c := &Acknowledgement{Sequence: sequence}, codec.NewDecoder(body)
-	acknowledgement.codeFields(c)
-	return acknowledgement, c.FinishPrefix()
+	acknowledgement := &Acknowledgement{Sequence: sequence}
+	return acknowledgement, codec.DecodePrefix(body, acknowledgement.codeFields)
 }
 
 func (a *Acknowledgement) codeFields(c *codec.Coder) {

@@ -188,7 +188,7 @@ func (s *sender) hasNewHealth() bool {
 	return health != s.sentHealth
 }
 
-func (s *sender) hasUrgentNews() bool {
+func (s *sender) hasUrgentData() bool {
 	isFlushing := s.station.isDraining && !s.isThrottled && s.countQueuedBytes(priorityBulk) > 0
 	return s.queuedBytes[priorityUrgent] > 0 || s.hasNewHealth() || isFlushing
 }
@@ -222,7 +222,7 @@ func (s *sender) getSendAt(now clock.Now) time.Duration {
 	}
 	bytesPerSecond := catchUpBytesPerSecond + 2*s.arrivalBytes.Get(now.Mono)
 	sendAt = max(sendAt, s.lastSentAt+clock.Scale(time.Second, targetReportBytes/bytesPerSecond))
-	if s.hasUrgentNews() {
+	if s.hasUrgentData() {
 		sendAt = min(sendAt, s.lastSentAt+urgentInterval)
 	}
 	return min(sendAt, s.heartbeatAt)
@@ -233,7 +233,7 @@ func (s *sender) sendReport(now clock.Now) {
 	if s.hasNewHealth() {
 		s.withdrawReports() // A retransmission would restore the previous health at the centre.
 	}
-	isUrgent, lowest := s.hasUrgentNews(), priorityBacklog
+	isUrgent, lowest := s.hasUrgentData(), priorityBacklog
 	if s.isUnreachable || s.isThrottled {
 		lowest = priorityUrgent
 	}

@@ -89,8 +89,8 @@ func (r *Reconciler) hasProvenAbstention(now clock.Now, record *decision.Record)
 	return record.Outcome == protocol.OutcomeAbstained && r.hasStartedBeforeClose(now, record)
 }
 
-// getUnheardAbstainers returns the members whose own proof proveOwnAbstention may need. No other member passes that on.
-func (r *Reconciler) getUnheardAbstainers(now clock.Now, e *entry) protocol.MemberSet {
+// getUnreportedAbstainers returns the members whose own proof proveOwnAbstention may need. No other member passes that on.
+func (r *Reconciler) getUnreportedAbstainers(now clock.Now, e *entry) protocol.MemberSet {
 	record := &e.latest
 	if record.Group != protocol.GroupUncertain || e.isRetired || now.Mono >= e.askUntil || !r.hasProvenAbstention(now, record) {
 		return 0

@@ -36,7 +36,7 @@ func (r *Reconciler) raiseAlarms(now clock.Now, e *entry) {
 	alarms := getAlarms(&e.latest, r.config.Self)
 	if alarms&^e.alarms != 0 {
 		if e.saved == nil || getAlarms(e.saved, r.config.Self) == e.alarms {
-			e.showAlarmAt = now.Mono + alarmSyncTimeout
+			e.publishAlarmAt = now.Mono + alarmSyncTimeout
 		}
 		if e.saved == nil || alarms&^getAlarms(e.saved, r.config.Self) != 0 {
 			e.latest.AlarmedAt = decision.TruncateTime(now.Wall)

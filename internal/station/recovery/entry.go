@@ -34,11 +34,11 @@ type entry struct {
 	// alarms are those of latest. They are open until alarmUntil, but for unconfirmed, which has no time limit.
 	alarms     alarm.Set
 	alarmUntil time.Duration
-	// showAlarmAt is when the first alarm that is still not on disk is shown all the same.
-	showAlarmAt time.Duration
+	// publishAlarmAt is when the first alarm that is still not on disk is published all the same.
+	publishAlarmAt time.Duration
 	// isRetired means that the record was finished, or is to be: only a new alarm or result reopens it.
 	isRetired bool
-	// alarmOnlyEntries is the position in Reconciler.alarm-only of an entry that only keeps an alarm open.
+	// alarmOnlyEntries is the position in Reconciler.alarmOnlyEntries of an entry that only keeps an alarm open.
 	alarmOnlyEntries *list.Element
 
 	timer clock.Timer
@@ -186,7 +186,7 @@ func (r *Reconciler) advanceEntry(now clock.Now, e *entry) {
 		recheckAt = now.Mono + minAlarmLifetime
 	}
 	r.timers.Set(&e.timer, now.FindNextTime(e.askAt, e.askUntil, e.inspectUntil,
-		e.getAbstainAt(), e.centreTimeoutAt, e.unsavedAt, e.overdueAt, e.showAlarmAt, e.alarmUntil, recheckAt))
+		e.getAbstainAt(), e.centreTimeoutAt, e.unsavedAt, e.overdueAt, e.publishAlarmAt, e.alarmUntil, recheckAt))
 }
 
 // isUnsaved is false after a disk loss, because unsaved would deny an outcome that was once saved.

@@ -8,16 +8,16 @@ import (
 	"github.com/pelham-grid/gonogo/internal/domain/protocol"
 )
 
-// publishRecord brings e.shown up to date, and emits an event for each fact that this adds.
+// publishRecord brings e.published up to date, and emits an event for each fact that this adds.
 //
-// e.shown is e.saved, with one exception: a faulty disk must not silence an alarm. What the group did is
-// on the other members' disks, so it is shown once its write is late.
+// e.published is e.saved, with one exception: a faulty disk must not silence an alarm. What the group did is
+// on the other members' disks, so it is published once its write is late.
 func (r *Reconciler) publishRecord(now clock.Now, e *entry) {
 	before, record, self := e.published, e.saved, r.config.Self
 	if record == nil {
 		return
 	}
-	if now.Mono >= e.showAlarmAt && record.Outcome != protocol.OutcomeNone && e.alarms&^getAlarms(record, self) != 0 {
+	if now.Mono >= e.publishAlarmAt && record.Outcome != protocol.OutcomeNone && e.alarms&^getAlarms(record, self) != 0 {
 		early, latest := *record, &e.latest
 		if latest.Group == protocol.GroupSplit {
 			early.Group = latest.Group // A unanimous group is no alarm, and a crash would take it back.

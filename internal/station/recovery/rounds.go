@@ -72,7 +72,7 @@ func (r *Reconciler) getMissingMembers(now clock.Now, e *entry) (missing protoco
 	return missing
 }
 
-// getUnnotifiedMembers returns the members that lack news of this station and may not ask for it: a late
+// getUnnotifiedMembers returns the members that lack a change at this station and may not ask for it: a late
 // result, a missed execution, or an abstention that contradicts a group that they take for unanimous.
 func (e *entry) getUnnotifiedMembers(now clock.Now) protocol.MemberSet {
 	record := &e.latest
@@ -95,7 +95,7 @@ func (e *entry) getUnwarnedMembers(now clock.Now) protocol.MemberSet {
 	return encodeFlag(e.latest.HasConflictingResult && !e.isRetired && now.Mono < e.askUntil, e.others&^e.warned)
 }
 
-// isAcknowledgedBy reports whether state shows the news of getUnnotifiedMembers.
+// isAcknowledgedBy reports whether state shows the change that getUnnotifiedMembers is about.
 func (e *entry) isAcknowledgedBy(state *memberState) bool {
 	t := &state.memberStateSets
 	hasResult := (t.switched|t.failed)&e.self != 0
@@ -122,7 +122,7 @@ func (e *entry) getUninspectedMembers(now clock.Now) protocol.MemberSet {
 
 // getAwaitedMembers returns the members that keep the record from being finished.
 func (r *Reconciler) getAwaitedMembers(now clock.Now, e *entry) protocol.MemberSet {
-	return r.getMissingMembers(now, e) | e.getUnnotifiedMembers(now) | e.getUnwarnedMembers(now) | r.getUnheardAbstainers(now, e)
+	return r.getMissingMembers(now, e) | e.getUnnotifiedMembers(now) | e.getUnwarnedMembers(now) | r.getUnreportedAbstainers(now, e)
 }
 
 // restartRounds makes the next round due after delay at the latest, and ends the backoff.
@@ -136,7 +136,7 @@ func (e *entry) restartRounds(now clock.Now, delay time.Duration) {
 // advanceRounds drops the targets that have become needless, and starts a round if one is due.
 func (r *Reconciler) advanceRounds(now clock.Now, e *entry) {
 	missing, direct := r.getMissingMembers(now, e), e.getUnnotifiedMembers(now)|e.getUnwarnedMembers(now)|e.getUninspectedMembers(now)
-	direct |= r.getUnheardAbstainers(now, e)
+	direct |= r.getUnreportedAbstainers(now, e)
 	if missing == 0 {
 		e.targets &= direct
 	}

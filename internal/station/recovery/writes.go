@@ -94,8 +94,8 @@ func (r *Reconciler) confirmSaved(now clock.Now, e *entry, record decision.Recor
 	e.saved = &record
 	r.publishRecord(now, e)
 	r.timers.Set(&e.timer, now.Mono)
-	isOwnNews := before == nil || before.Result != record.Result || before.Execution != record.Execution || before.Group != record.Group
-	if isOwnNews && e.getUnnotifiedMembers(now) != 0 {
+	hasOwnChange := before == nil || before.Result != record.Result || before.Execution != record.Execution || before.Group != record.Group
+	if hasOwnChange && e.getUnnotifiedMembers(now) != 0 {
 		e.restartRounds(now, 0)
 	}
 }
