@@ -1,7 +1,7 @@
 # What to merge, split and delete next
 
 This entry is a plan, from reading the code after the [actions](actions.md), the [timing component](pause-verification.md) and the
-RPC layer had landed. Counts are measured, without tests. Savings are estimates, and none has been tried.
+[RPC layer](rpc-layer.md) had landed. Counts are measured, without tests. Savings are estimates, and none has been tried.
 
 ## The problem
 
