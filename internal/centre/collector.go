@@ -50,7 +50,8 @@ func SaveReports(db *database.Database, now time.Time, reports []ReceivedReport)
 			station.ObserveName(report.Health.Revision, report.Name)
 			isCurrentSeries := station.LastAcknowledgement.Receipt != 0 && station.Receipt.Covers(report.Receipt)
 			acknowledgement := advanceStation(&station, now, report.Report)
-			if acknowledgement.MustResume && report.Receipt != 0 {
+			// A station that has restarted has no receipt, so it cannot show that a copy is current.
+			if acknowledgement.MustResume && (report.Receipt != 0 || t.IsUnverifiedCopy()) {
 				t.StartRefill(report.From)
 			} else if isCurrentSeries && !report.IsBehind {
 				station.CaughtUpAt = now

@@ -91,6 +91,8 @@ type header struct {
 	unindexedBefore decision.ID
 	// format2Before is above the IDs of the summaries of format 2 that still lack their alarm history.
 	format2Before decision.ID
+	// fingerprint is that of the directory that the database was last known to be current in. Earlier formats have none.
+	fingerprint [16]byte
 }
 
 func (h *header) codeFields(c *codec.Coder) {
@@ -103,6 +105,9 @@ func (h *header) codeFields(c *codec.Coder) {
 	codec.Signed(c, &h.uptime)
 	if c.Fixed(h.unindexedBefore[:]); h.version > 3 {
 		c.Fixed(h.format2Before[:])
+	}
+	if h.version > 3 && (!c.IsDecoding() || c.HasInput()) {
+		c.Fixed(h.fingerprint[:])
 	}
 }
 
@@ -183,6 +188,7 @@ func (d *Database) loadState(isReadOnly bool) error {
 	d.header = header{version: formatVersion}
 	isFound, err := d.readValue([]byte{headerKey}, &d.header)
 	d.isNew.Store(!isFound && err == nil)
+	d.header.fingerprint = cmp.Or(d.header.fingerprint, d.directory.Fingerprint)
 	if pebble.IsCorruptionError(err) && !isReadOnly {
 		return errHeaderDamaged
 	}

@@ -10,7 +10,11 @@ import (
 	"github.com/pelham-grid/gonogo/internal/base/codec"
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
 	"github.com/pelham-grid/gonogo/internal/domain/fleet"
+	"github.com/pelham-grid/gonogo/internal/station/feed"
 )
+
+// copyVerificationTime lets every reachable station report to a copy. One receipt may be as old as the backup, if its station was cut off.
+const copyVerificationTime = 4 * feed.HeartbeatInterval
 
 // A refill is a station's duty to send its decisions again, because the database is known to have lost some or to have started late.
 // It is saved, so that it outlasts a restart of the centre and any silence of the station.
@@ -49,10 +53,17 @@ func (d *Database) ListRefills() map[fleet.StationID]time.Time {
 // IsNew reports whether the database held nothing when it was opened.
 func (d *Database) IsNew() bool { return d.isNew.Load() }
 
+// IsUnverifiedCopy reports whether the files are a copy, and no station has yet shown whether they were moved or restored from a backup.
+func (t *Transaction) IsUnverifiedCopy() bool {
+	return t.header.fingerprint != t.database.directory.Fingerprint
+}
+
 // StartRefill follows evidence that the database lacks earlier reports. Any station's may be among them, so it applies to each
-// known one that has not caught up since the database was opened. Evidence from a source that is refilling already is not new.
+// known one that has not caught up since the database was opened. Evidence from a source that is refilling already is not new,
+// except in a copy, whose refills may predate the backup.
 func (t *Transaction) StartRefill(source fleet.StationID) {
-	if t.getRefill(source).IsZero() && t.GetStation(source).CaughtUpAt.IsZero() {
+	if (t.getRefill(source).IsZero() || t.IsUnverifiedCopy()) && t.GetStation(source).CaughtUpAt.IsZero() {
+		t.header.fingerprint = t.database.directory.Fingerprint
 		for id := range *t.database.names.Load() {
 			if t.GetStation(id).CaughtUpAt.IsZero() {
 				t.refills[id] = t.now
@@ -65,6 +76,9 @@ func (t *Transaction) StartRefill(source fleet.StationID) {
 func (t *Transaction) EndRefill(station fleet.StationID) {
 	if !t.getRefill(station).IsZero() {
 		t.refills[station] = time.Time{}
+	}
+	if time.Since(t.database.loadedAt) > copyVerificationTime {
+		t.header.fingerprint = t.database.directory.Fingerprint
 	}
 }
 

@@ -35,6 +35,7 @@ func (c Change) isEmpty() bool {
 type Transaction struct {
 	database *Database
 	now      time.Time
+	header   header
 	changes  []Change
 	indexes  map[decision.ID]int
 	stations map[fleet.StationID]Station
@@ -51,13 +52,16 @@ func (d *Database) Update(now time.Time, change func(*Transaction)) ([]Change, e
 		return nil, err
 	}
 	defer d.unlockWrites()
-	t := &Transaction{database: d, now: decision.TruncateTime(now), indexes: map[decision.ID]int{}, stations: map[fleet.StationID]Station{}, refills: map[fleet.StationID]time.Time{}}
+	t := &Transaction{
+		database: d, now: decision.TruncateTime(now), header: d.header,
+		indexes: map[decision.ID]int{}, stations: map[fleet.StationID]Station{}, refills: map[fleet.StationID]time.Time{},
+	}
 	if change(t); t.err != nil {
 		return nil, t.err
 	}
 	alarmCounts := d.alarmCounts
 	changes := slices.DeleteFunc(t.changes, Change.isEmpty)
-	err := d.writeBatch(func(batch *pebble.Batch) error {
+	err := d.writeBatchWithHeader(&t.header, func(batch *pebble.Batch) error {
 		for _, c := range changes {
 			c.After.ChangedAt = t.now
 			c.After.updateAlarms(t.now, c.Before)

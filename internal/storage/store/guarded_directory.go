@@ -1,12 +1,18 @@
 package store
 
-import "github.com/cockroachdb/pebble/v2/vfs"
+import (
+	"crypto/sha256"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
 
 // GuardedDirectory gives another pebble database the archive's protection against write errors and
 // against the loss of its directory. The caller locks the directory.
 type GuardedDirectory struct {
 	path  string
 	guard directoryGuard
+	// Fingerprint differs in a copy of the directory. Unlike the guard's file ID, it is the same after a reboot.
+	Fingerprint [len(fingerprint{})]byte
 }
 
 // GuardDirectory identifies the directory at path by the file openName in it, which the caller keeps open.
@@ -14,7 +20,11 @@ func GuardDirectory(fs vfs.FS, path, openName string) (*GuardedDirectory, error)
 	guard, openPath := directoryGuard{fs: fs}, fs.PathJoin(path, openName)
 	id, err := guard.readFileID(openPath)
 	guard.expected = map[string]fileID{openPath: id}
-	return &GuardedDirectory{path, guard}, err
+	digest := sha256.New()
+	if err == nil {
+		err = describeFile(digest, fs, openPath, omitChangeTime)
+	}
+	return &GuardedDirectory{path, guard, fingerprint(digest.Sum(nil))}, err
 }
 
 // VerifyPath returns ErrDirectoryLost unless the path still leads to the directory.

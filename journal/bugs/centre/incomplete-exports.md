@@ -18,6 +18,18 @@ position that stations already sent (`ResumeFrom`) could not serve: it is never 
 The evidence is a receipt that the database never gave, a replayed decision older than a new database, or a new database in an old data directory.
 With none of them, as when a replaced machine meets only restarted stations without history, silent stations do not count.
 
+**A restored backup that meets only restarted stations.** Receipts are in memory, so nothing showed the loss: on real processes the export had 3 of 6 decisions and exited with 0.
+The header now holds the inode number and birth time of the lock file. In a copy, a missing receipt counts as a wrong one. The copy becomes the original once a refill has started, or once a station
+with a valid receipt has caught up after the first minute. The first valid receipt does not suffice, since its station may have been cut off since the backup.
+
+| Option | Why not |
+|---|---|
+| The station store's check of the enclosing data directory | It misses a restore of `centre/` alone, and also fires at a first start |
+| Refill every copy | A centre that is moved to another machine could not export while one station is dead |
+| Refill whenever no station has a receipt | The same after an upgrade of the whole fleet |
+
+A rollback in place keeps the lock file, and earlier formats have no fingerprint. Both still need a receipt, which is a stated limit.
+
 **A decision with no members.** Only the initiator sends the spec. If the centre's fleet file lacked the initiator, the centre waited 20 s before it asked another member, and
 listed an empty row meanwhile. It now asks within 2 s, and omits the row while a member in contact can supply it. A second copy of each spec would cost about 50 bytes a decision, and fail with two such stations.
 
