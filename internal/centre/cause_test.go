@@ -68,3 +68,37 @@ func TestReasonOfASplitBelongsToItsOutcome(t *testing.T) {
 	require.Equal(t, []any{client.OutcomeGo, client.GroupSplit, client.Reason(decision.ReasonThresholdReached), client.Reason(decision.ReasonBelowThreshold)},
 		[]any{d.Outcome, d.Group, d.Reason, d.MemberStates[2].Reason})
 }
+
+// getHeldUpByAfterCentreOutage cuts off the first centre, and cutOff for a shorter time, before the levels or, unless isProposed, before the proposal.
+func getHeldUpByAfterCentreOutage(f *virtualFleet, cutOff []fleet.StationID, isProposed bool) []fleet.StationID {
+	var id decision.ID
+	order := buildOrder(f.stations...)
+	if order.CancelTime = new(3 * time.Second); isProposed {
+		id = f.openDecision(f.stations[0], order)
+		f.runFor(2 * time.Second)
+	}
+	f.nodes[len(f.stations)].cutLink(2 * time.Minute)
+	for _, station := range cutOff {
+		f.stations[station-1].cutLink(time.Minute)
+	}
+	if !isProposed {
+		id = f.openDecision(f.stations[0], order)
+	}
+	f.runFor(3 * time.Minute)
+	view := f.getView(f.centres[0], id)
+	require.Equal(f.t, decision.StatusNoGo, view.Status)
+	return view.HeldUpBy
+}
+
+func TestCentreThatWasDownIgnoresOneMemberThatNamesAllOthers(t *testing.T) {
+	t.Parallel()
+	for _, test := range []struct{ cutOff, expected []fleet.StationID }{{cutOff: []fleet.StationID{1}}, {[]fleet.StationID{4, 5}, []fleet.StationID{4, 5}}} {
+		for _, isProposed := range []bool{false, true} {
+			t.Run(fmt.Sprint(test.cutOff, isProposed), func(t *testing.T) {
+				runVirtualFleet(t, 5, func(f *virtualFleet) {
+					require.ElementsMatch(t, test.expected, getHeldUpByAfterCentreOutage(f, test.cutOff, isProposed))
+				})
+			})
+		}
+	}
+}

@@ -121,7 +121,14 @@ func (s *Summary) explainOutcome() (decision.Reason, protocol.MemberSet) {
 			return reason, members
 		}
 	}
+	if isTimeout(s.Reason) && s.firstTimeouts.connected == 0 && s.areFirstTimeoutsLate() && heldUpBy.Count() == len(s.States)-1 {
+		return s.Reason, 0 // One member names all others, as it does if its own link is down.
+	}
 	return s.Reason, heldUpBy
+}
+
+func (s *Summary) areFirstTimeoutsLate() bool {
+	return s.firstTimeouts.firstAt.After(s.Spec.ExecuteAt().Add(feed.HeartbeatInterval))
 }
 
 // findCutOffMembers prefers the first reports of a timeout, unless those were late too, as after an outage of the centre.
@@ -131,7 +138,7 @@ func (s *Summary) findCutOffMembers() protocol.MemberSet {
 	switch {
 	case r.connected != 0 && reporters&r.connected == 0:
 		return (s.selectMembers(func(state *decision.MemberState) bool { return isTimeout(state.Reason) }) | s.HeldUpBy) &^ r.connected
-	case r.firstAt.After(s.Spec.ExecuteAt().Add(feed.HeartbeatInterval)):
+	case s.areFirstTimeoutsLate():
 		return s.HeldUpBy
 	case r.heldUpBy == 0 && reporters&initiator == 0 && s.HeldUpBy&reporters != 0:
 		// The first reporters heard nothing from the route, and the initiator, which reports at once if it can, names some of them.

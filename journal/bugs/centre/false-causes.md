@@ -20,7 +20,10 @@ the rest of its list. The evidence is ignored if the first report itself came la
 15 were of this kind. Lateness alone is no evidence, since a storm delays reports too. So when an initiator's first report is already its timeout, and its reports have had a gap of over 20 s, the centre notes
 the members that it has heard without such a gap, and names the others.
 
-**What remains.** A centre that was down at the time, or is refilled, has only the accounts. So does one whose initiator was dark for less than about a heartbeat. A station's own `held_up_by` is its own view.
+**A centre that was down** has only the accounts. On real processes, 6 of 120 decisions then named healthy members and 94 the right ones. In all 6 the dark initiator named every other member. When the first report is late, the
+centre now drops a list of all members but one. Two new runs gave 1 wrong list and 63 right ones in 120; the wrong one had three dark members. Dropping every late list would cost the 63 too.
+
+**What remains.** The list can be wrong if several members share the dark side with the initiator and the centre was down, if the centre is refilled, or if the initiator was dark for less than about a heartbeat. A station's own `held_up_by` is its own view.
 
 **A split** read `outcome go, reason below_threshold`, because the outcome came from any GO and the reason from the most specific account. A GO now always has `threshold_reached`, and each member's state has its own reason.
 
