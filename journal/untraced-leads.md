@@ -46,3 +46,5 @@ gives the same observation; it does not prove that the run took that path.
 - Draining a whole fleet during a cut raised `unconfirmed` in 3 of 7 runs, and in 1 of 7 at 74edac2.
 - From reading: a station whose round of denial is lost for its whole second might deny a retry of an added member. About 25 times of the cut did not show it on the virtual clock.
 - In a load of 3,768 decisions on ace56dd, two `busy` answers were late and two cancellations failed, those in an overload on 64 kbit/s links. In another, a data directory reappeared while the load had moved it away.
+- From reading: `GonogoLevelRefused` rests on a counter in memory, so a crash before the next scrape loses the alert.
+- From reading: one station that stays in contact and never ends its refill makes a centre refuse its exports, with no rows.
