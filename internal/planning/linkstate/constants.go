@@ -68,7 +68,7 @@ const (
 	queueFrameCount = 4
 	// It is an outlier outlierDeviations standard deviations further on, which normal jitter reaches once in 30,000 times.
 	outlierDeviations = 4
-	// A link is slow once its round trips have been outliers for minSlowTime.
+	// A link is slow once its round trips have been outliers for minSlowTime, and for as long as the excess of the first.
 	minSlowTime = time.Second
 	// delayMemory is the number of round trips that a link's statistics cover.
 	delayMemory = 64

@@ -46,9 +46,9 @@ func poolMoments(parts []moments) (pooled moments) {
 type linkDelay struct {
 	// usual leaves out consecutive outliers, which are a fault. A single one is jitter.
 	usual moments
-	// The last outlierCount samples were outliers, on average by excess seconds above the mean of the class.
-	outlierCount int
-	excess       float64
+	// The last outlierCount samples were outliers, on average by excess seconds above the mean of the class, and the first by firstExcess.
+	outlierCount        int
+	excess, firstExcess float64
 	// firstOutlierAt and lastOutlierAt are their times.
 	firstOutlierAt, lastOutlierAt time.Duration
 	// usualAt is the time of the last sample that was no outlier.
@@ -65,9 +65,10 @@ type linkDelay struct {
 	probeCount int
 }
 
-// isSlow reports whether the outliers have outlasted a queue that the schedulers would have drained.
+// isSlow reports whether the outliers have outlasted a queue that the schedulers would have drained, and the frames
+// that an outage has held.
 func (d *linkDelay) isSlow() bool {
-	return d.outlierCount > 0 && d.lastOutlierAt-d.firstOutlierAt >= minSlowTime
+	return d.outlierCount > 0 && d.lastOutlierAt-d.firstOutlierAt >= max(minSlowTime, clock.FromSeconds(d.firstExcess))
 }
 
 // getRecentExcess returns the constant delay that covers the newest round trips of a link that was slow among them, or zero.
@@ -96,7 +97,7 @@ func (d *linkDelay) updateOwnExcess(excess float64, queueFreeAt time.Duration) {
 // addOutlier follows a fall of the excess at once, since a draining queue is soon gone.
 func (d *linkDelay) addOutlier(now time.Duration, excess float64) {
 	if d.outlierCount == 0 {
-		d.firstOutlierAt, d.excess = now, excess
+		d.firstOutlierAt, d.firstExcess, d.excess = now, excess, excess
 	}
 	d.outlierCount, d.lastOutlierAt, d.excess = d.outlierCount+1, now, min((d.excess+excess)/2, excess)
 }
@@ -128,6 +129,15 @@ func (s *Monitor) RecordRoundTrip(now clock.Now, l *transport.Link, sample trans
 		deviation = max(deviation, sample.Nominal.Seconds()) // A few samples can lie close together by chance.
 	}
 	excess, limit := seconds-class.mean, tolerance.Seconds()+outlierDeviations*deviation
+	if s.conditions.IsMeasured && excess > limit+minSlowTime.Seconds() && !delay.isSlow() {
+		// Frames that an outage has held arrive like this. Only their persistence shows a slow link.
+		delay.addOutlier(now.Mono, excess)
+		s.reactToOutlier(now, l, delay.outlierCount)
+		if l.GetRole().IsInCell {
+			s.config.Scheduler.RecordDelay(sample.Elapsed, clock.FromSeconds(excess), tolerance)
+		}
+		return true
+	}
 	baseExcess := delay.history.getBaseExcess(class, tolerance.Seconds())
 	delay.reviewHistory(seconds, tolerance.Seconds(), math.Sqrt(class.variance), sample.IsUndisturbed && !s.isCongested())
 	if count := len(delay.history.samples); l.GetRole().IsInCell && (count < minHistorySamples || count < historyLength && delay.isUnusual(class)) {
