@@ -13,6 +13,8 @@ Each file has a problem, the options tried with their numbers, and the choice. A
 - [A backup hub for late decisions](decisions/backup-hub.md)
 - [Actions at a centre](decisions/centre-actions.md)
 - [Alarms at the centre: its own timer, and a history](decisions/centre-alarms.md)
+- [A busy host is not a slow link](decisions/busy-hosts.md)
+- [Ordinary cellular delay: swings, smooth jitter and idle modems](decisions/cellular-delay.md)
 - [The centre's database](decisions/centre-database.md)
 - [Getting every decision to a control centre](decisions/centre-feed.md)
 - [Wrong clocks](decisions/clocks.md)

@@ -48,3 +48,4 @@ gives the same observation; it does not prove that the run took that path.
 - In a load of 3,768 decisions on ace56dd, two `busy` answers were late and two cancellations failed, those in an overload on 64 kbit/s links. In another, a data directory reappeared while the load had moved it away.
 - From reading: `GonogoLevelRefused` rests on a counter in memory, so a crash before the next scrape loses the alert.
 - From reading: one station that stays in contact and never ends its refill makes a centre refuse its exports, with no rows.
+- Simulated: in a few percent of the runs in which a tower falls to a tenth of its rate, a `busy` took 1.1 to 2.8 s. The opening call probably waited for a delay that was a queue.

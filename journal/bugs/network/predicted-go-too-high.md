@@ -35,3 +35,21 @@ run and far less often in the other, so no single prediction is true in both. Th
 shorten it, but would also take ordinary outages for fades.
 
 An independent model's simulation of other small fleets still had more failures over 15 minutes than the prediction allows, in 8 of 9 runs.
+
+## A failed attempt: the silences of several cells
+
+A trace of 80 stations showed that the rule of four relays took 30 to 50 s or more, since each of the four had to see a short fade. In this attempt relays told each other when a long silence last ended.
+Three that ended apart, at a rate of about one for each cell and minute, counted as fades in all of them.
+
+| 80 simulated stations, 5% loss in fades of 5 s, 24 seeds | GO of those opened in each 10 s | Predicted; observed | Far off | Mean wait |
+|---|---|---|---|---|
+| Before | 40, 53, 66, 72, 74, 86, 90, 91, 94, 93% | 99.4%; 81.3% | 18 | 53 s |
+| Pooled silences | 46, 69, 87, 93, 93, 96, 96, 95, 97, 95% | 99.3%; 90.7% | 7 | 70 s |
+| And fades weighted by their length | 46, 69, 87, 95, 95, 98, 95, 96, 98, 97% | 99.2%; 91.7% | 5 | 81 s |
+
+**Why it was dropped.** Another model found a `degraded` fleet, with 39% loss and towers at 265 kbit/s behind a queue of 1.9 s, that fell from 15.1% GO to 1.5%. Idle bytes in fades of 2 s also rose by 5% to 45%.
+The silences of a long queue probably passed for fades. A second attempt should count none while a cell is congested.
+
+The first 20 s would have stayed open anyway. A prior that allows for unseen fades was not built: it would have to state about 90% after every start, which is false for most fleets and would refuse their tight requests.
+
+When independent loss rose from 20% to 60%, only the requests of the first second were predicted too high: 31% of them reached GO, 93% in the next second and all after that (4 seeds). That is unchanged.

@@ -1,5 +1,7 @@
 # Plans do not cover a delay that swings slowly
 
+Fixed: [ordinary cellular delay](../../decisions/cellular-delay.md) has the design that replaced this.
+
 **Found by.** The simulated matrix for [smooth jitter](smooth-jitter-passes-for-a-queue.md). 74edac2 has it too.
 
 **Symptom.** A busy tower's delay swings between 0 and 25 to 200 ms every 16 s, with no loss. Of 40 decisions with the shortest deadline, 8 to 22 end NO-GO.

@@ -1,5 +1,7 @@
 # Delay that varies smoothly passes for a queue
 
+Fixed: [ordinary cellular delay](../../decisions/cellular-delay.md) has the design that replaced this.
+
 **Found by.** An independent model's test of ca74da5, on real processes.
 
 **Symptom.** The delay of one tower's links swung between 0 and 100 ms every 4.2 s, with no queue and no loss. After 35 s of that, 1 and 4 of 10 admitted decisions with the shortest deadline ended NO-GO,
