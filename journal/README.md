@@ -11,10 +11,10 @@ Each file has a problem, the options tried with their numbers, and the choice. A
 - [Making the 1/R bound checkable](decisions/adversaries.md)
 - [The API certificate and local commands](decisions/api-certificate.md)
 - [A backup hub for late decisions](decisions/backup-hub.md)
-- [Actions at a centre](decisions/centre-actions.md)
-- [Alarms at the centre: its own timer, and a history](decisions/centre-alarms.md)
 - [A busy host is not a slow link](decisions/busy-hosts.md)
 - [Ordinary cellular delay: swings, smooth jitter and idle modems](decisions/cellular-delay.md)
+- [Actions at a centre](decisions/centre-actions.md)
+- [Alarms at the centre: its own timer, and a history](decisions/centre-alarms.md)
 - [The centre's database](decisions/centre-database.md)
 - [Getting every decision to a control centre](decisions/centre-feed.md)
 - [Wrong clocks](decisions/clocks.md)
@@ -60,6 +60,7 @@ Each file has a problem, the options tried with their numbers, and the choice. A
 - [Recovery and reconciliation](decisions/recovery.md)
 - [Resolving an incident](decisions/resolution.md)
 - [When relays report through a root](decisions/root.md)
+- [One layer for control messages](decisions/rpc-layer.md)
 - [One scheduler for a station's bottleneck](decisions/scheduler.md)
 - [Exit codes, waiting and alerts](decisions/scripts-and-alerts.md)
 - [Sessions](decisions/sessions.md)
