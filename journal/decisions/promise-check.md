@@ -302,4 +302,8 @@ Two weaknesses remain, both on 128 kbit/s links without loss:
   of four runs, and about 4 in 10 callers gave up after six tries. The fleet recovered when they stopped. At 1.5 a second all 61 were accepted. The cause is not traced; a refused retry has already
   cost a round, which goes on in the background.
 
+A last run, on 76c5ab2 with 1,299 decisions, had no wrong answer either, but its rounds were slower. Side by side on 1 Mbit/s links with no fault, at 10 actions a second,
+bf68f5e had no timeout. On 76c5ab2, 6 of 92 cancellations timed out, their median rose from 0.33 to 1.0 s, and 23 retries were `unavailable`. That is one run of each.
+The likely cause is the budget that urgent messages got in between.
+
 The checker's own errors: it took a key with two groups for one action in 4e98aa9 too, and numbered that release's retries by their chain.
