@@ -304,6 +304,7 @@ Two weaknesses remain, both on 128 kbit/s links without loss:
 
 A last run, on 76c5ab2 with 1,299 decisions, had no wrong answer either, but its rounds were slower. Side by side on 1 Mbit/s links with no fault, at 10 actions a second,
 bf68f5e had no timeout. On 76c5ab2, 6 of 92 cancellations timed out, their median rose from 0.33 to 1.0 s, and 23 retries were `unavailable`. That is one run of each.
-The likely cause is the budget that urgent messages got in between.
+The cause is 6b28437, which gave urgent messages a budget: its parent had no timeout in 121 cancellations. In a trial build whose cancellations had critical priority,
+none of 92 timed out, the median was 0.31 s, and 2 retries were `unavailable`. A flood of cancellations was not tried with it.
 
 The checker's own errors: it took a key with two groups for one action in 4e98aa9 too, and numbered that release's retries by their chain.
