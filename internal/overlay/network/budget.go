@@ -15,7 +15,7 @@ import (
 // No control message is exempt from a budget. Each station has a part of its tower, and sends control messages in the
 // share of that part which its relay's ledger leaves free. A relay forwards them in the same share of its own rate, and
 // a centre asks a station at no higher rate. Urgent messages go first, and have half of each burst to themselves.
-// Critical messages may take the whole part: they keep an admitted decision from switching late, which is worse than a NO-GO.
+// Critical messages may take the whole part: they keep a decision from switching late or against a cancellation, which is worse than a NO-GO.
 
 // controlBudgets is the state of those limits.
 type controlBudgets struct {
@@ -161,7 +161,7 @@ func (b *controlBudgets) chargePacket(now clock.Now, packet *rpc.Packet) {
 func (n *Network) paceCentreRequests(now clock.Now, destination *fleet.Station, packet *rpc.Packet) {
 	path := n.ensureControlPath(destination.ID)
 	budget, share := &path.otherRequests, admission.ControlShare
-	if packet.Priority == rpc.PriorityUrgent {
+	if getClass(packet.Priority) != wire.ClassNormal {
 		budget, share = &path.urgentRequests, controlShare
 	}
 	budget.SetRate(now, share*n.getStationRate(destination, 1), urgentBurstBytes/2)

@@ -19,12 +19,12 @@ type Priority uint8
 const (
 	// PriorityNormal is for work that a caller waits for.
 	PriorityNormal Priority = iota
-	// PriorityUrgent is for alarms, cancellations and an operator's writes.
+	// PriorityUrgent is for alarms and an operator's calls.
 	PriorityUrgent
 	// PriorityBulk is for background work. One packet of such requests is outstanding for each peer, and a
 	// silent peer gets one request at a time.
 	PriorityBulk
-	// PriorityCritical is for the few messages that an admitted decision needs in order to execute on time.
+	// PriorityCritical is for cancellations, and the few messages that an admitted decision needs in order to execute on time.
 	PriorityCritical
 	priorityCount
 )

@@ -131,7 +131,8 @@ func (c *cancelCall) addCancellation(now clock.Now) (step, error) {
 	}
 	change := action.FromSpec(c.spec)
 	change.Cancellations = []decision.ActionCancellation{c.cancellation}
-	c.round = e.actions.StartRound(now, c.action, actionsync.Question{Change: change, Priority: rpc.PriorityUrgent})
+	// A cancellation that waits behind reads and retries can miss commit_at.
+	c.round = e.actions.StartRound(now, c.action, actionsync.Question{Change: change, Priority: rpc.PriorityCritical})
 	// A member that the proposal has yet to reach saves a record, so that it can show the decision.
 	record := decision.Record{Spec: *c.spec, Reason: decision.ReasonCancelled, VotedAt: c.cancellation.At}
 	record.MarkCancelled(&c.cancellation)

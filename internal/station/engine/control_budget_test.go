@@ -141,15 +141,19 @@ func TestFewAlarmsDoNotWaitForTheBudget(t *testing.T) {
 }
 
 func TestCancellationIsPromptBehindOtherControlMessages(t *testing.T) {
-	t.Parallel()
-	f, members, pending := startNarrowFleet(t, "256kbit")
-	orders := f.failOrdersTogether(100, func(int) []int { return members })
-	scheduleChecks(f, orders, rpc.PriorityNormal, decision.ID.Initiator)
-	startRelayedFlood(f, rpc.PriorityNormal)
-	for _, delay := range []time.Duration{time.Second, 10 * time.Second} {
-		f.advance(delay)
-		startedAt := f.Now()
-		require.NoError(t, f.cancel(members[0], pending, "crew on the line"))
-		require.Less(t, f.Now()-startedAt, 2*time.Second, "the time of the cancellation")
+	for name, priority := range map[string]rpc.Priority{"normal": rpc.PriorityNormal, "urgent": rpc.PriorityUrgent} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			f, members, pending := startNarrowFleet(t, "256kbit")
+			orders := f.failOrdersTogether(100, func(int) []int { return members })
+			scheduleChecks(f, orders, priority, decision.ID.Initiator)
+			startRelayedFlood(f, priority)
+			for _, delay := range []time.Duration{time.Second, 10 * time.Second} {
+				f.advance(delay)
+				startedAt := f.Now()
+				require.NoError(t, f.cancel(members[0], pending, "crew on the line"))
+				require.Less(t, f.Now()-startedAt, 2*time.Second, "the time of the cancellation")
+			}
+		})
 	}
 }
