@@ -49,3 +49,4 @@ gives the same observation; it does not prove that the run took that path.
 - From reading: `GonogoLevelRefused` rests on a counter in memory, so a crash before the next scrape loses the alert.
 - From reading: one station that stays in contact and never ends its refill makes a centre refuse its exports, with no rows.
 - Simulated: in a few percent of the runs in which a tower falls to a tenth of its rate, a `busy` took 1.1 to 2.8 s. The opening call probably waited for a delay that was a queue.
+- Simulated: seed 73003 of the `field` family breaks promise 2 in 2 to 5 of its 472 requests, with and without the changes for [cellular delay](decisions/cellular-delay.md).

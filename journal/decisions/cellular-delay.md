@@ -86,3 +86,14 @@ GO rates on new seeds, with the number of runs. Each row adds to those above.
 | Burst | 56.6% | 79.7% | 38.7% | 96.5% | 49.3% | 68.6% |
 | Swing | 56.5% | 79.7% | 38.7% | 96.5% | 49.1% | 65.2% |
 | Held frames | 56.7% | 79.8% | 38.7% | 96.5% | 48.6% | 66.0% |
+
+All of these changes together, on further new seeds. The sweep of `surge` and the cliff `triple-storm-50` were not compared.
+
+| | Runs | Before | After |
+|---|---|---|---|
+| `extreme` | 300 | 61.09% | 61.05% |
+| `lossless` | 10 | 90.54% | 90.55% |
+| `field` | 15 | 91.34% | 91.42% |
+| `tight` | 8 | 85.08% | 85.07% |
+| `past-congestion` | 3 | 91.6% | 91.5% |
+| `clean-links-16s`, `dark-tower`, `past-fades`, `rare-fades`, `surge-loss` | 3 each | | The same rates |
