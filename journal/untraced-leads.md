@@ -50,3 +50,22 @@ gives the same observation; it does not prove that the run took that path.
 - From reading: one station that stays in contact and never ends its refill makes a centre refuse its exports, with no rows.
 - Simulated: in a few percent of the runs in which a tower falls to a tenth of its rate, a `busy` took 1.1 to 2.8 s. The opening call probably waited for a delay that was a queue.
 - Simulated: seed 73003 of the `field` family breaks promise 2 in 2 to 5 of its 472 requests, with and without the changes for [cellular delay](decisions/cellular-delay.md).
+
+## Seen while testing the action state, the RPC layer and the timing component
+
+Wrong answers, seen in records of real processes and not reduced to a test:
+
+- An export at a station succeeded without decisions that the station had saved, 1 to 19 s after a restart with an empty disk. Once the disk was lost 17 s after the fleet's first boot (59f9756),
+  and 7 exports at 3 stations were among many partitions (c5fe0a7). The guess is that the station heard from no peer that knew its earlier disk, and took the start for a first boot, which is a [stated limit](../docs/operating/recovery.md#what-cannot-be-detected).
+- From reading: a repeat is answered after 1 s on a faulty disk, before its key is synced. If that write is lost, the station accepts the key with another action text.
+- From reading: a centre's snapshot that is rolled back in place goes undetected if every reachable station has restarted, and its export can then succeed without silent members' decisions.
+
+Refusals and costs:
+
+- With no fault, 20 real stations at 10 actions a second answer some retries with `unavailable`: 2, 13 and 15 in three runs of 30 s, against none before urgent messages had a budget (6b28437).
+- On 128 kbit/s links, about 5 retries a second made 4 in 10 callers give up, and a retry's `busy` took up to 7.7 s.
+- Since 6b28437, 12 real stations on 26 kbit/s links are ready after 42 to 45 s, against 24 to 25 s.
+- Since c9f6c90, timer comparisons cost bytes with long deadlines on slow links. Simulated, `extreme` seed 771177 went from 323 to 641 kB for each decision, and `degraded` seed 774004 from 39.7% to 31.1% GO.
+  Over 12 `degraded` fleets the mean fell from 51.5% to 49.9%, and over 250 `extreme` fleets it went from 61.0% to 61.3%. Ten `faults` fleets had 21 splits against 13, within the bound.
+- After a restart of every node, a centre's export waited 42 to 60 s in 8 of 8 cases, and 3 of them then failed.
+- Simulated: a sawtooth delay of 60 s in the whole fleet gives 11 NO-GO in 60 without loss, and a wake-up of 2 s gave one in 360 runs.

@@ -57,3 +57,9 @@ Simulated `wire_bytes_per_decision`, before and after moving recovery and the fe
 
 A report has 6 bytes more, since it keeps its sequence number beside the request ID: the acknowledgement that [covers seven earlier reports](centre-feed.md#two-centres) needs it. An envelope has 3 fewer on
 a direct path, and a recovery answer omits its decision's ID. In `mixed-faults` stations send about 10% more control packets and probes, whose cause was not traced further.
+
+## Cancellations are critical
+
+With all urgent messages in one budget, a cancellation waited behind reads and retries, and could miss `commit_at`. On 20 real stations at 10 actions a second with no fault, 4 of 97, 6 of 92 and 1 timed
+out in three runs, and the median rose from 0.3 to 1.0 s. A cancellation's round now has the critical priority: none timed out in three runs. Raising the urgent share was not tried, since it is what keeps
+a flood from costing GO. A flood of cancellations can now take a station's whole rate, as it could before any budget; that was not measured.

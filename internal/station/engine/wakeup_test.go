@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/pelham-grid/gonogo/internal/base/testutil"
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
 	"github.com/pelham-grid/gonogo/internal/testbed/sim"
 )
@@ -108,4 +109,26 @@ func TestKeepaliveRecoversAfterASingleLateAnswer(t *testing.T) {
 	}
 	shortenedCount, usualCount := countDatagrams(2*time.Minute), countDatagrams(10*time.Minute)
 	require.Less(t, 3*usualCount, 2*shortenedCount, "the idle datagrams after 13 minutes, against those after 2")
+}
+
+// The short keepalive ends 10 minutes after the wake-up that caused it, to find out whether it is still needed.
+func TestKnownIssueDecisionAtTheEndOfTheShortKeepaliveIsNoGo(t *testing.T) {
+	t.Parallel()
+	var violation error
+	for openAt := 10 * time.Minute; openAt < 10*time.Minute+30*time.Second && violation == nil; openAt += time.Second {
+		f, cells := startUniformFleet(t, 1, 8, 2)
+		members := []int{cells[0][2], cells[0][3], cells[1][2]}
+		request := f.buildShortestRequest(members...)
+		request.Deadline = f.findShortestDeadline(members[0], request) + 500*time.Millisecond
+		f.setModems(5*time.Second, 2500*time.Millisecond)
+		f.advance(openAt)
+		id, err := f.tryOpen(members[0], request)
+		if err != nil || f.waitForAnswer(id) != nil {
+			continue
+		}
+		if f.advance(request.Deadline + time.Second); len(f.executeTimes[id]) == 0 {
+			violation = fmt.Errorf("the decision that was admitted after %v is NO-GO without loss", openAt)
+		}
+	}
+	testutil.RequireKnownIssue(t, violation)
 }
