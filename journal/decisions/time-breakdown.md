@@ -77,3 +77,6 @@ Under load, towers dropped 865,000 datagrams from full queues, against 3,800. Th
 | A backup link | The 22 points of GO that dark towers take, and the fades that the slack pays for |
 | A slow host lengthens plans, and starts no probes or failovers | 21.5 points between real processes and the simulator |
 | Fewer wake-ups and less memory for an idle station | 1.8 ms and 28 MB, times 20,000 |
+
+After the action redesign, the RPC layer and the changes to planning (b628413), the same seed in the simulator has 74.3% GO and a mean wait of 16.3 s, and `predicted_go` is still too high
+(99.95% against 98.2%). The run on real processes was not repeated, so what the [busy-host changes](busy-hosts.md) gain at this size is unknown.
