@@ -8,10 +8,10 @@ import (
 )
 
 // StationID identifies a station on the wire and on disk. It is stable across fleet files and never
-// passes to another station. Zero is invalid.
-type StationID uint32
+// passes to another station. Zero is invalid. Routes and links may also name a cell node; see NewCellID.
+type StationID uint64
 
-// MaxStationID is the largest ID; a decision ID holds it in three bytes.
+// MaxStationID is the largest ID of a row of the fleet file; a decision ID holds it in three bytes.
 const MaxStationID StationID = 1<<24 - 1
 
 // BitRate is a rate in bits per second.
@@ -74,6 +74,8 @@ type Fleet struct {
 	byName   map[string]*Station
 	centres  []*Station
 	derived  sync.Map
+	// cellNodes caches findCellNode, by StationID.
+	cellNodes sync.Map
 	lineage
 }
 
@@ -83,8 +85,13 @@ func (f *Fleet) Stations() []Station { return f.stations }
 // ListCentres returns the control centres in order of ID. The caller must not modify them.
 func (f *Fleet) ListCentres() []*Station { return f.centres }
 
-// FindByID returns nil if no station has id.
-func (f *Fleet) FindByID(id StationID) *Station { return f.byID[id] }
+// FindByID returns nil if no station has id. It also finds every cell node of a station of the fleet.
+func (f *Fleet) FindByID(id StationID) *Station {
+	if id.IsCell() {
+		return f.findCellNode(id)
+	}
+	return f.byID[id]
+}
 
 // FindByName returns nil if no station has name. It ignores how accents and white space are encoded.
 func (f *Fleet) FindByName(name string) *Station {
