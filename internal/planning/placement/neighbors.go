@@ -27,10 +27,12 @@ func ListNearestMembers(stations *fleet.Fleet, station *fleet.Station, count int
 	return ids
 }
 
-// ListNearestRelays returns up to count area relays other than station, nearest first.
+// ListNearestRelays returns the relays of up to count cells, without station and nearest first.
 func (p *Placement) ListNearestRelays(station *fleet.Station, count int) (nearest []*fleet.Station) {
-	for _, relay := range p.relays {
-		nearest = insertNearest(nearest, station, relay, count)
+	for _, s := range p.sites {
+		for _, cell := range p.listCells(s) {
+			nearest = insertNearest(nearest, station, cell.Relay, count)
+		}
 	}
 	return nearest
 }

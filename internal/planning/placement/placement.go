@@ -1,10 +1,9 @@
-// Package placement says which stations relay for which. A Placement is a function of the fleet file
-// alone, and is immutable. Stations need not agree on it, since every decision carries its own route.
+// Package placement says which nodes relay for which stations. A Placement is a function of the fleet file and of
+// the wired relays that are lost, and is immutable. Stations need not agree on it, since every decision carries its own route.
 package placement
 
 import (
 	"cmp"
-	"math"
 	"slices"
 
 	"github.com/pelham-grid/gonogo/internal/domain/fleet"
@@ -12,33 +11,53 @@ import (
 	"github.com/pelham-grid/gonogo/internal/link/wire"
 )
 
-const (
-	// A cell has about this many stations, unless its tower has fewer. Smaller cells mean more links
-	// between relays; in larger ones a frame to each member takes too long.
-	minCellSize = 14
-	maxCellSize = 48
-	// typicalLinkCount is the number of links of a busy relay.
-	typicalLinkCount = 32
-)
-
-// Cell is a relay and the stations that it serves. An area relay is one of its own members.
+// Cell is a relay and the stations that it serves. A field relay is one of its own members. A wired one is a cell node of
+// a wired relay, and no member.
 type Cell struct {
 	Relay *fleet.Station
-	// SecondaryRelay, unless nil, relays new decisions while an area relay is lost or slow.
+	// SecondaryRelay, unless nil, replaces the relay. That of a wired cell is a cell node of another wired relay.
 	SecondaryRelay *fleet.Station
 	Members        []*fleet.Station
 	// Capacity is the relay's link, and the members' part of their tower.
 	Capacity scheduler.Capacity
 }
 
+// IsWired reports whether a wired relay serves the cell.
+func (c *Cell) IsWired() bool { return c.Relay.RelayOnly }
+
+// site is a tower, or one field cell of the stations that have none, with each way to serve it.
+type site struct {
+	// wiredCells holds the cell of its primary wired relay, and that of its secondary one. It may lack either.
+	wiredCells []*Cell
+	fieldCells []*Cell
+	members    []*fleet.Station
+	// anchor is the member with the lowest ID, which a new station does not change.
+	anchor *fleet.Station
+}
+
+// position is the site of a member or a cell node.
+type position struct {
+	site *site
+	// cell is the field cell of a member, or the cell that a cell node is the relay of.
+	cell *Cell
+}
+
+// layout is the part of a Placement that follows from the fleet file alone.
+type layout struct {
+	fleet     *fleet.Fleet
+	sites     []*site
+	positions map[fleet.StationID]position
+	// cellRelays maps a wired relay to its cell nodes.
+	cellRelays map[fleet.StationID][]*fleet.Station
+	classes    map[classKey]int
+}
+
 // Placement is the cells and link classes of one fleet.
 type Placement struct {
-	fleet *fleet.Fleet
-	// areaCells and wiredCells map a member to its cell of each kind.
-	areaCells, wiredCells map[fleet.StationID]*Cell
-	byRelay               map[fleet.StationID]*Cell
-	relays                []*fleet.Station
-	classes               map[classKey]int
+	*layout
+	// lostRelays is the wired relays that serve no cell, in order of ID.
+	lostRelays []fleet.StationID
+	relayCount int
 }
 
 // classKey is the label of a link's class, or the whole link if it has no label.
@@ -53,176 +72,155 @@ func getClassKey(link fleet.Link) classKey {
 
 type memoKey struct{}
 
-// Get returns the placement of f, which is computed once per Fleet.
+// Get returns the placement of f with no wired relay lost, which is computed once per Fleet.
 func Get(f *fleet.Fleet) *Placement {
-	return f.Memoize(memoKey{}, func() any { return build(f) }).(*Placement)
+	return f.Memoize(memoKey{}, func() any { return buildLayout(f).WithLostRelays(nil) }).(*Placement)
 }
 
-// build splits each tower's stations into compact cells, and makes the best link of each cell its
-// relay. A relay shares its members' tower, so a dark tower takes no other station's relay.
-func build(f *fleet.Fleet) *Placement {
-	p := &Placement{
-		fleet: f, areaCells: make(map[fleet.StationID]*Cell, len(f.Stations())), wiredCells: map[fleet.StationID]*Cell{},
-		byRelay: map[fleet.StationID]*Cell{}, classes: map[classKey]int{},
+func buildLayout(f *fleet.Fleet) *layout {
+	l := &layout{
+		fleet: f, positions: make(map[fleet.StationID]position, len(f.Stations())),
+		cellRelays: map[fleet.StationID][]*fleet.Station{}, classes: map[classKey]int{},
 	}
-	var members, wired []*fleet.Station
+	var members, wiredRelays []*fleet.Station
 	for index := range f.Stations() {
 		station := &f.Stations()[index]
 		switch {
 		case station.IsCentre:
 			continue
 		case station.RelayOnly:
-			wired = append(wired, station)
+			wiredRelays = append(wiredRelays, station)
 		default:
 			members = append(members, station)
 		}
-		if _, found := p.classes[getClassKey(station.Link)]; !found {
-			p.classes[getClassKey(station.Link)] = len(p.classes) % wire.MaxClasses
+		if _, found := l.classes[getClassKey(station.Link)]; !found {
+			l.classes[getClassKey(station.Link)] = len(l.classes) % wire.MaxClasses
 		}
 	}
 	slices.SortStableFunc(members, func(a, b *fleet.Station) int { return cmp.Compare(a.Tower.Name, b.Tower.Name) })
-	for rest := slices.Clone(members); len(rest) > 0; {
+	for rest := members; len(rest) > 0; {
 		towerSize := 1
 		for towerSize < len(rest) && rest[towerSize].Tower.Name == rest[0].Tower.Name {
 			towerSize++
 		}
-		cells := splitIntoCells(rest[:towerSize], countRelays(rest[:towerSize]))
-		shareUnmetered(cells)
-		for _, stations := range cells {
-			cell := p.addCell(p.areaCells, ChooseRelay(stations), stations)
-			if tower := rest[0].Tower; tower.Name != "" {
-				cell.Capacity.TowerRate = scheduler.GetUsableRate(tower.Rate)
-				cell.Capacity.TowerShare = cell.Capacity.TowerRate * float64(len(stations)) / float64(towerSize)
+		if cells := buildFieldCells(rest[:towerSize]); rest[0].Tower.Name != "" {
+			l.addSite(rest[:towerSize], cells...)
+		} else {
+			for _, cell := range cells {
+				l.addSite(cell.Members, cell)
 			}
-			if others := slices.DeleteFunc(slices.Clone(stations), func(s *fleet.Station) bool { return s == cell.Relay }); len(others) > 0 {
-				cell.SecondaryRelay = ChooseRelay(others)
-			}
-			p.relays = append(p.relays, cell.Relay)
 		}
 		rest = rest[towerSize:]
 	}
-	if len(wired) > 0 && len(members) >= len(wired) {
-		for index, stations := range splitIntoCells(members, len(wired)) {
-			p.addCell(p.wiredCells, wired[index], stations)
+	l.addWiredCells(wiredRelays)
+	return l
+}
+
+func (l *layout) addSite(members []*fleet.Station, fieldCells ...*Cell) {
+	s := &site{members: members, fieldCells: fieldCells}
+	s.anchor = slices.MinFunc(members, func(a, b *fleet.Station) int { return cmp.Compare(a.ID, b.ID) })
+	l.sites = append(l.sites, s)
+	for _, cell := range fieldCells {
+		for _, member := range cell.Members {
+			l.positions[member.ID] = position{s, cell}
 		}
+	}
+}
+
+// WithLostRelays returns the placement of the same fleet in which exactly the wired relays lostRelays serve no cell.
+// A tower then falls to its secondary wired relay, and after that to its field relays.
+func (l *layout) WithLostRelays(lostRelays []fleet.StationID) *Placement {
+	p := &Placement{layout: l, lostRelays: slices.Compact(slices.Sorted(slices.Values(lostRelays)))}
+	for _, s := range l.sites {
+		p.relayCount += len(p.listCells(s))
 	}
 	return p
 }
 
-func (p *Placement) addCell(cells map[fleet.StationID]*Cell, relay *fleet.Station, members []*fleet.Station) *Cell {
-	cell := &Cell{Relay: relay, Members: members, Capacity: scheduler.Capacity{Link: relay.Link.Rate}}
-	for _, station := range members {
-		cells[station.ID] = cell
-	}
-	p.byRelay[relay.ID] = cell
-	return cell
+// ListLostRelays returns the argument of WithLostRelays in order of ID. The caller must not modify it.
+func (p *Placement) ListLostRelays() []fleet.StationID { return p.lostRelays }
+
+// IsLost reports whether node is a lost wired relay, or a cell node of one.
+func (p *Placement) IsLost(node fleet.StationID) bool {
+	return slices.Contains(p.lostRelays, node.GetProcess())
 }
 
-// countRelays returns how many relays one tower's stations get. About half of a tower's traffic is its
-// relays', so with more than this the tower fills before their links do, and every further relay
-// adds links between relays.
-func countRelays(stations []*fleet.Station) int {
-	size, count := float64(len(stations)), math.Inf(1)
-	if tower := stations[0].Tower; tower.Name != "" {
-		count = float64(tower.Rate) / float64(2*ChooseRelay(stations).Link.Rate)
-	}
-	if unmeteredCount := countUnmetered(stations); unmeteredCount > 0 {
-		count = min(count, float64(unmeteredCount))
-	}
-	return max(int(math.Round(min(max(count, size/maxCellSize), size/minCellSize))), 1)
-}
-
-func countUnmetered(stations []*fleet.Station) (count int) {
-	for _, station := range stations {
-		if !station.Link.Metered {
-			count++
+// listCells returns the cells that serve s.
+func (p *Placement) listCells(s *site) []*Cell {
+	for index, cell := range s.wiredCells {
+		if !p.IsLost(cell.Relay.ID) {
+			return s.wiredCells[index : index+1]
 		}
 	}
-	return count
+	return s.fieldCells
 }
 
-// shareUnmetered gives each cell of only metered stations the nearest unmetered one that another cell
-// can spare, in exchange for one of its own.
-func shareUnmetered(cells [][]*fleet.Station) {
-	for _, cell := range cells {
-		if countUnmetered(cell) > 0 {
-			continue
+// FindAreaCell returns the cell of a member, or the one that a cell node serves or would serve. It is nil for any other node.
+func (p *Placement) FindAreaCell(node fleet.StationID) *Cell {
+	position := p.positions[node]
+	if position.site != nil {
+		if cell := p.listCells(position.site)[0]; cell.IsWired() {
+			return cell
 		}
-		var nearest **fleet.Station
-		for _, other := range cells {
-			relay := ChooseRelay(other)
-			for index, station := range other {
-				if !station.Link.Metered && station != relay && (nearest == nil || compareDistance(cell[0], station, *nearest) < 0) {
-					nearest = &other[index]
-				}
-			}
-		}
-		if nearest == nil {
-			return
-		}
-		cell[0], *nearest = *nearest, cell[0]
 	}
+	return position.cell
 }
 
-// splitIntoCells cuts stations, which it reorders, across their longer extent until there are
-// cellCount cells of equal size. Without locations, neighbours in the fleet file stay together.
-func splitIntoCells(stations []*fleet.Station, cellCount int) [][]*fleet.Station {
-	if cellCount == 1 {
-		return [][]*fleet.Station{stations}
+// FindServedCell returns the cell that node is the relay of, or nil.
+func (p *Placement) FindServedCell(node fleet.StationID) *Cell {
+	if cell := p.FindAreaCell(node); cell != nil && cell.Relay.ID == node && !p.IsLost(node) {
+		return cell
 	}
-	compareX := func(a, b *fleet.Station) int { return cmp.Compare(a.Location.X, b.Location.X) }
-	compareY := func(a, b *fleet.Station) int { return cmp.Compare(a.Location.Y, b.Location.Y) }
-	width := slices.MaxFunc(stations, compareX).Location.X - slices.MinFunc(stations, compareX).Location.X
-	height := slices.MaxFunc(stations, compareY).Location.Y - slices.MinFunc(stations, compareY).Location.Y
-	compareAxis := compareX
-	if height > width {
-		compareAxis = compareY
+	return nil
+}
+
+// FindFieldCell returns the cell that a member has without wired relays, or nil for any other node.
+func (l *layout) FindFieldCell(member fleet.StationID) *Cell {
+	if member.IsCell() {
+		return nil
 	}
-	slices.SortFunc(stations, func(a, b *fleet.Station) int { return cmp.Or(compareAxis(a, b), cmp.Compare(a.ID, b.ID)) })
-	firstCount := cellCount / 2
-	cut := len(stations) * firstCount / cellCount
-	return append(splitIntoCells(stations[:cut], firstCount), splitIntoCells(stations[cut:], cellCount-firstCount)...)
+	return l.positions[member].cell
 }
 
-// ChooseRelay returns the first station whose link adds the least time to a level: its delay, and one
-// frame for each of a relay's usual peers. It returns a metered station only if all are metered.
-func ChooseRelay(stations []*fleet.Station) *fleet.Station {
-	return slices.MinFunc(stations, func(a, b *fleet.Station) int {
-		switch {
-		case a.Link.Metered && !b.Link.Metered:
-			return 1
-		case b.Link.Metered && !a.Link.Metered:
-			return -1
-		}
-		const turnBytes = typicalLinkCount * scheduler.FrameBytes
-		return cmp.Compare(a.Link.Delay+a.Link.GetSendTime(turnBytes), b.Link.Delay+b.Link.GetSendTime(turnBytes))
-	})
+// ListWiredCells returns the cells that wired relays can form of the tower of a member or a cell node: that of the primary
+// relay, and that of the secondary one. The caller must not modify the result.
+func (l *layout) ListWiredCells(node fleet.StationID) []*Cell {
+	if s := l.positions[node].site; s != nil {
+		return s.wiredCells
+	}
+	return nil
 }
 
-// FindAreaCell returns the area cell of a member, or nil for any other station.
-func (p *Placement) FindAreaCell(station fleet.StationID) *Cell { return p.areaCells[station] }
+// ListCellRelays returns the cell nodes that a wired relay runs, primary and secondary. The caller must not modify the result.
+func (l *layout) ListCellRelays(process fleet.StationID) []*fleet.Station {
+	return l.cellRelays[process]
+}
 
-// FindWiredCell returns the wired cell of a member, or nil if it has none.
-func (p *Placement) FindWiredCell(station fleet.StationID) *Cell { return p.wiredCells[station] }
+// CanRelay reports whether node is a cell node, or the relay of a field cell, whether or not it serves a cell now.
+func (l *layout) CanRelay(node fleet.StationID) bool {
+	cell := l.positions[node].cell
+	return node.IsCell() || cell != nil && cell.Relay.ID == node
+}
 
-// FindServedCell returns the cell that station is the relay of, or nil.
-func (p *Placement) FindServedCell(station fleet.StationID) *Cell { return p.byRelay[station] }
-
-// GetCapacity returns what a station may send and receive. A relay and its secondary relay have their cell's share of the tower.
-func (p *Placement) GetCapacity(station *fleet.Station) scheduler.Capacity {
+// GetCapacity returns what a node may send and receive. A relay and its secondary relay have their cell's share of the tower.
+func (p *Placement) GetCapacity(node *fleet.Station) scheduler.Capacity {
 	var capacity scheduler.Capacity
-	if cell := p.areaCells[station.ID]; cell != nil && (cell.Relay == station || cell.SecondaryRelay == station) {
+	switch cell := p.FindAreaCell(node.ID); {
+	case cell == nil:
+	case node.ID.IsCell():
+		return p.positions[node.ID].cell.Capacity
+	case cell.Relay == node || cell.SecondaryRelay == node:
 		capacity = cell.Capacity
 	}
-	capacity.Link = station.Link.Rate
+	capacity.Link = node.Link.Rate
 	return capacity
 }
 
-// CountAreaRelays returns the number of area relays.
-func (p *Placement) CountAreaRelays() int { return len(p.relays) }
+// CountAreaRelays returns the number of cells.
+func (p *Placement) CountAreaRelays() int { return p.relayCount }
 
 // CountClasses returns the number of link classes, from 1 to wire.MaxClasses.
-func (p *Placement) CountClasses() int { return min(max(len(p.classes), 1), wire.MaxClasses) }
+func (l *layout) CountClasses() int { return min(max(len(l.classes), 1), wire.MaxClasses) }
 
 // GetClass returns the index of a station's link class.
-func (p *Placement) GetClass(station *fleet.Station) int { return p.classes[getClassKey(station.Link)] }
+func (l *layout) GetClass(station *fleet.Station) int { return l.classes[getClassKey(station.Link)] }

@@ -37,7 +37,25 @@ func makeFleet(t *testing.T, count int, edit func(index int, station *fleet.Stat
 	return f
 }
 
-func TestEveryMemberHasOneCellOnItsOwnTower(t *testing.T) {
+func listRelays(p *Placement) (relays []*fleet.Station) {
+	for _, s := range p.sites {
+		for _, cell := range p.listCells(s) {
+			relays = append(relays, cell.Relay)
+		}
+	}
+	return relays
+}
+
+func listWiredRelays(f *fleet.Fleet) (ids []fleet.StationID) {
+	for _, station := range f.Stations() {
+		if station.RelayOnly {
+			ids = append(ids, station.ID)
+		}
+	}
+	return ids
+}
+
+func TestEveryMemberHasOneFieldCellOnItsOwnTower(t *testing.T) {
 	for seed := range uint64(40) {
 		random := rand.New(rand.NewPCG(seed, 0))
 		towerCount, meteredShare := 1+random.IntN(6), random.Float64()
@@ -53,21 +71,19 @@ func TestEveryMemberHasOneCellOnItsOwnTower(t *testing.T) {
 				s.Tower = fleet.Tower{Name: fmt.Sprint("t", tower), Rate: fleet.BitRate(tower) * 1_000_000}
 			}
 		})
-		p, towerShares, relayCount := Get(f), map[fleet.Tower]float64{}, 0
+		p, towerShares, relayCount := Get(f).WithLostRelays(listWiredRelays(f)), map[fleet.Tower]float64{}, 0
 		for index := range f.Stations() {
 			s := &f.Stations()[index]
-			cell, wiredCell, served := p.FindAreaCell(s.ID), p.FindWiredCell(s.ID), p.FindServedCell(s.ID)
+			cell, served := p.FindAreaCell(s.ID), p.FindServedCell(s.ID)
 			switch {
 			case p.GetClass(s) >= p.CountClasses() || p.CountClasses() > wire.MaxClasses:
 				t.Fatalf("seed %d: class %d of %d", seed, p.GetClass(s), p.CountClasses())
 			case !s.CanBeMember():
-				if cell != nil || wiredCell != nil || (served != nil) != s.RelayOnly {
-					t.Fatalf("seed %d: %+v has the cells %v, %v and %v", seed, s, cell, wiredCell, served)
+				if cell != nil || served != nil {
+					t.Fatalf("seed %d: %+v has the cells %v and %v", seed, s, cell, served)
 				}
 			case !slices.Contains(cell.Members, s) || cell.Relay.Tower != s.Tower || p.FindAreaCell(cell.Relay.ID) != cell || len(cell.Members) > 3*maxCellSize/2:
 				t.Fatalf("seed %d: %+v has the area cell %+v", seed, s, cell)
-			case (wiredCell != nil) != (len(f.Stations()) > 20) || wiredCell != nil && (!wiredCell.Relay.RelayOnly || !slices.Contains(wiredCell.Members, s)):
-				t.Fatalf("seed %d: %+v has the wired cell %+v", seed, s, wiredCell)
 			case served != nil:
 				towerShares[s.Tower] += served.Capacity.TowerShare
 				relayCount++
@@ -90,7 +106,7 @@ func TestCellsAreCompactAndTheBestLinkRelays(t *testing.T) {
 		}
 	}))
 	require.Equal(t, 4, p.CountAreaRelays(), "the number of area relays")
-	for _, relay := range p.relays {
+	for _, relay := range listRelays(p) {
 		require.Equal(t, fastLink.Rate, relay.Link.Rate, "a relay's link rate")
 		for _, member := range p.FindServedCell(relay.ID).Members {
 			require.InDelta(t, relay.Location.Y, member.Location.Y, 100, "a member's location")
@@ -112,7 +128,7 @@ func TestMeteredStationRelaysOnlyIfNoOtherWillDo(t *testing.T) {
 		if unmeteredCount == 0 {
 			expected = p.CountAreaRelays()
 		}
-		require.Equal(t, expected, len(p.relays)-countUnmetered(p.relays), fmt.Sprintf("the number of metered relays beside %d unmetered stations", unmeteredCount))
+		require.Equal(t, expected, len(listRelays(p))-countUnmetered(listRelays(p)), fmt.Sprintf("the number of metered relays beside %d unmetered stations", unmeteredCount))
 	}
 }
 
@@ -122,11 +138,11 @@ func TestNearestListsSkipTheStationItselfAndCentres(t *testing.T) {
 			s.Tower = fleet.Tower{}
 		}
 	})
-	p, first := Get(f), f.FindByID(1)
+	p, first := Get(f).WithLostRelays(listWiredRelays(f)), f.FindByID(1)
 	require.Equal(t, []fleet.StationID{4, 5, 6}, p.ListNeighbors(first, 3), "the neighbours")
 	require.Zero(t, len(p.ListNeighbors(first, 0)), "the number of no neighbours")
-	require.Equal(t, p.relays[1:], p.ListNearestRelays(first, 5), "the nearest relays")
-	require.Equal(t, p.relays[2:], p.ListNearestRelays(f.FindByID(3*minCellSize), 1), "the nearest relay")
+	require.Equal(t, listRelays(p)[1:], p.ListNearestRelays(first, 5), "the nearest relays")
+	require.Equal(t, listRelays(p)[2:], p.ListNearestRelays(f.FindByID(3*minCellSize), 1), "the nearest relay")
 }
 
 func TestFleetOfOnlyACentreHasNoCells(t *testing.T) {
