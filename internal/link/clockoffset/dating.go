@@ -43,6 +43,8 @@ func (e *Estimator) listOwnPauses() []Pause {
 
 // ListPauses returns the latest proven pauses, with each Start as the time before now.
 func (e *Estimator) ListPauses(now time.Duration) (pauses []Pause) {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
 	for _, pause := range e.listOwnPauses() {
 		if pause.Duration > minDatingGain {
 			pauses = append(pauses, Pause{now - pause.Start, pause.Duration})
@@ -53,8 +55,10 @@ func (e *Estimator) ListPauses(now time.Duration) (pauses []Pause) {
 
 // ListUndatedReporters returns the peers that have reported a pause since their last AdoptPauses.
 func (e *Estimator) ListUndatedReporters() (peers []fleet.StationID) {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
 	for index := range e.peers {
-		if c := &e.peers[index]; c.undatedTime > minDatingGain {
+		if c := e.peers[index]; c.undatedTime > minDatingGain {
 			peers = append(peers, c.peer)
 		}
 	}
@@ -63,6 +67,9 @@ func (e *Estimator) ListUndatedReporters() (peers []fleet.StationID) {
 
 // AdoptPauses takes the result of ListPauses at peer, from no earlier than sentAt.
 func (e *Estimator) AdoptPauses(peer fleet.StationID, sentAt time.Duration, pauses []Pause) {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	peer = peer.GetProcess()
 	c := cmp.Or(e.findPeer(peer), e.expired[peer])
 	if c == nil || !c.hasMaxMonoLead {
 		return
@@ -83,6 +90,8 @@ func (e *Estimator) AdoptPauses(peer fleet.StationID, sentAt time.Duration, paus
 // SumPausesAfter returns how long the station has provably been paused since the monotonic time start. Its own samples
 // and each peer may show the same pause, so the largest of their sums counts.
 func (e *Estimator) SumPausesAfter(start time.Duration) time.Duration {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
 	sumList := func(pauses []Pause) (sum time.Duration) {
 		for _, pause := range pauses {
 			if pause.Start > start {

@@ -10,6 +10,7 @@ import (
 	"cmp"
 	"math"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/pelham-grid/gonogo/internal/base/clock"
@@ -108,9 +109,13 @@ func (v vote) getWeight() int {
 	return 1
 }
 
-// Estimator holds the newest sample of each peer. The zero value is ready for use.
+// Estimator holds the newest sample of each peer. A peer is a process: all cell nodes of a wired relay count as one clock,
+// and share one Estimator. It is safe for concurrent use, and the zero value is ready for use.
 type Estimator struct {
-	peers       []peerClock
+	mutex sync.Mutex
+	peers []*peerClock
+	// byPeer indexes peers.
+	byPeer      map[fleet.StationID]*peerClock
 	sampleCount uint64
 	// expired keeps the samples that have left peers, since a pause during an outage shows only against them.
 	expired     map[fleet.StationID]*peerClock
@@ -141,14 +146,14 @@ type Estimator struct {
 }
 
 func (e *Estimator) findPeer(peer fleet.StationID) *peerClock {
-	if index := slices.IndexFunc(e.peers, func(c peerClock) bool { return c.peer == peer }); index >= 0 {
-		return &e.peers[index]
-	}
-	return nil
+	return e.byPeer[peer]
 }
 
 // AddSample takes a sample that peer made no earlier than roundTrip before now.
 func (e *Estimator) AddSample(now clock.Now, peer fleet.StationID, sample Sample, roundTrip time.Duration) {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	peer = peer.GetProcess()
 	epoch := time.Duration(sample.UnixMillis)*time.Millisecond - now.Mono
 	own := epochRange{epoch, epoch + roundTrip}.widen(roundingSlack)
 	next := peerClock{
@@ -166,7 +171,11 @@ func (e *Estimator) AddSample(now clock.Now, peer fleet.StationID, sample Sample
 	e.compareMonotonicClocks(baseline, &next, time.Duration(sample.StepMillis)*time.Millisecond)
 	e.takeReportedPause(baseline, &next, time.Duration(sample.PausedMillis)*time.Millisecond)
 	if last == nil {
-		e.peers, e.validUntil = append(e.peers, next), 0
+		if e.byPeer == nil {
+			e.byPeer = map[fleet.StationID]*peerClock{}
+		}
+		e.byPeer[peer] = new(next)
+		e.peers, e.validUntil = append(e.peers, e.byPeer[peer]), 0
 		return
 	}
 	next.holdIfDelayed(last)
@@ -178,13 +187,22 @@ func (e *Estimator) AddSample(now clock.Now, peer fleet.StationID, sample Sample
 }
 
 // HasSampleOf reports whether GetPeerOffset has a sample of peer.
-func (e *Estimator) HasSampleOf(peer fleet.StationID) bool { return e.findPeer(peer) != nil }
+func (e *Estimator) HasSampleOf(peer fleet.StationID) bool {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	peer = peer.GetProcess()
+	return e.findPeer(peer) != nil
+}
 
 // CountSamples returns the number of samples taken so far.
-func (e *Estimator) CountSamples() uint64 { return e.sampleCount }
+func (e *Estimator) CountSamples() uint64 {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	return e.sampleCount
+}
 
 func (e *Estimator) sortNewestFirst() {
-	slices.SortStableFunc(e.peers, func(a, b peerClock) int { return cmp.Compare(b.sampledAt, a.sampledAt) })
+	slices.SortStableFunc(e.peers, func(a, b *peerClock) int { return cmp.Compare(b.sampledAt, a.sampledAt) })
 }
 
 // refreshCache uses every fresh sample, and as many old ones as a quorum needs. The monotonic clock
@@ -199,7 +217,7 @@ func (e *Estimator) refreshCache(now time.Duration) {
 	e.votes = e.votes[:0]
 	e.sortNewestFirst()
 	for index := range e.peers {
-		c := &e.peers[index]
+		c := e.peers[index]
 		age := now - c.sampledAt
 		if age >= sampleLifetime && index >= quorumSize {
 			e.expirePeers(index)
@@ -223,7 +241,8 @@ func (e *Estimator) expirePeers(firstIndex int) {
 		e.expired = map[fleet.StationID]*peerClock{}
 	}
 	for _, c := range e.peers[firstIndex:] {
-		e.expired[c.peer] = &c
+		e.expired[c.peer] = c
+		delete(e.byPeer, c.peer)
 	}
 	e.peers = e.peers[:firstIndex]
 }
@@ -231,6 +250,8 @@ func (e *Estimator) expirePeers(firstIndex int) {
 // GetOffset compares now.Wall with the peers' clocks. Each peer stands for the reference that it
 // reports: a station whose only peer is a relay with a wrong clock must not doubt its own.
 func (e *Estimator) GetOffset(now clock.Now) Offset {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
 	e.refreshCache(now.Mono)
 	if e.references.count() == 0 {
 		return Offset{}
@@ -242,6 +263,8 @@ func (e *Estimator) GetOffset(now clock.Now) Offset {
 // IsDisputed reports whether some peers prove now.Wall wrong by more than limit, and are not outvoted.
 // Offset.Proven needs a majority against the clock, and the lack of one does not show that the clock is right.
 func (e *Estimator) IsDisputed(now clock.Now, limit time.Duration) bool {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
 	e.refreshCache(now.Mono)
 	if e.references.count() == 0 {
 		return false
@@ -272,6 +295,9 @@ func (e *Estimator) isDisputedBy(isAgainst func(epochRange) bool) bool {
 
 // GetPeerOffset returns the proven part of now.Wall minus peer's clock, or zero with no sample.
 func (e *Estimator) GetPeerOffset(now clock.Now, peer fleet.StationID) time.Duration {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	peer = peer.GetProcess()
 	if c := e.findPeer(peer); c != nil {
 		return c.own.widen((now.Mono - c.sampledAt) / driftDivisor).getProvenOffset(getEpoch(now))
 	}
@@ -281,6 +307,9 @@ func (e *Estimator) GetPeerOffset(now clock.Now, peer fleet.StationID) time.Dura
 // GetDistances returns how far peer's clock and peer's reference provably are from this station's reference,
 // or zeros without a quorum and a fresh sample. They show two areas that each agree on a different time.
 func (e *Estimator) GetDistances(now clock.Now, peer fleet.StationID) (toClock, toReference time.Duration) {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	peer = peer.GetProcess()
 	reference, hasQuorum := e.getReference(now)
 	if c := e.findPeer(peer); hasQuorum && c != nil && now.Mono-c.sampledAt < sampleLifetime {
 		return reference.getDistance(c.own), reference.getDistance(c.reference)
@@ -290,6 +319,8 @@ func (e *Estimator) GetDistances(now clock.Now, peer fleet.StationID) (toClock, 
 
 // GetChangeTime returns when the own clock or reference was last seen to move. Samples made before it are obsolete.
 func (e *Estimator) GetChangeTime(now clock.Now) time.Duration {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
 	epoch := getEpoch(now)
 	reference, _ := e.getReference(now)
 	if (epoch-e.changedEpoch).Abs() > minChange || reference.getDistance(e.changedReference) > minChange || e.pausedTime-e.changedPausedTime > minChange {
@@ -312,9 +343,11 @@ func (e *Estimator) getReference(now clock.Now) (reference epochRange, hasQuorum
 
 // MakeSample returns the sample to send at now.
 func (e *Estimator) MakeSample(now clock.Now) Sample {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
 	epoch := getEpoch(now)
 	e.firstEpoch = cmp.Or(e.firstEpoch, epoch)
-	sample := Sample{UnixMillis: now.Wall.UnixMilli(), StepMillis: (epoch - e.firstEpoch).Milliseconds(), PausedMillis: e.GetPossiblePausedTime().Milliseconds()}
+	sample := Sample{UnixMillis: now.Wall.UnixMilli(), StepMillis: (epoch - e.firstEpoch).Milliseconds(), PausedMillis: (e.pausedTime + e.suspectedTime).Milliseconds()}
 	if reference, hasQuorum := e.getReference(now); hasQuorum {
 		sample.MinOffsetMillis, sample.MaxOffsetMillis = (epoch-reference.high).Milliseconds()-1, (epoch-reference.low).Milliseconds()+1
 	}

@@ -74,13 +74,24 @@ func (e *Estimator) takeReportedPause(last, next *peerClock, pausedTime time.Dur
 }
 
 // GetReportedPausedTime returns the sum of the increases of the peers' GetPossiblePausedTime. The station may have shared those pauses.
-func (e *Estimator) GetReportedPausedTime() time.Duration { return e.reportedPausedTime }
+func (e *Estimator) GetReportedPausedTime() time.Duration {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	return e.reportedPausedTime
+}
 
 // GetMaxPeerStep returns the largest Sample.StepMillis, in either direction, that any peer has sent.
-func (e *Estimator) GetMaxPeerStep() time.Duration { return e.maxPeerStep }
+func (e *Estimator) GetMaxPeerStep() time.Duration {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	return e.maxPeerStep
+}
 
 // ResetPeer says that peer may have restarted, which gives its monotonic clock a new origin.
 func (e *Estimator) ResetPeer(peer fleet.StationID) {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	peer = peer.GetProcess()
 	if c := cmp.Or(e.findPeer(peer), e.expired[peer]); c != nil {
 		c.hasMaxMonoLead = false
 	}
@@ -89,27 +100,47 @@ func (e *Estimator) ResetPeer(peer fleet.StationID) {
 
 // GetPausedTime returns the sum of the times that any peer's monotonic clock has gained on the own one.
 // One peer with a fast clock can raise it, so act only on GetLag.
-func (e *Estimator) GetPausedTime() time.Duration { return e.pausedTime }
+func (e *Estimator) GetPausedTime() time.Duration {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	return e.pausedTime
+}
 
 // GetPauseStart returns the monotonic time of the last sample before the latest proven pause.
-func (e *Estimator) GetPauseStart() time.Duration { return max(e.pauseStart, e.latestPauseStart) }
+func (e *Estimator) GetPauseStart() time.Duration {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	return max(e.pauseStart, e.latestPauseStart)
+}
 
 func (e *Estimator) getLatestPause() Pause {
-	return Pause{e.GetPauseStart(), e.pausedTime - e.pausedTimeBefore}
+	return Pause{max(e.pauseStart, e.latestPauseStart), e.pausedTime - e.pausedTimeBefore}
 }
 
 // GetPossiblePausedTime adds to GetPausedTime what peers' wall clocks have gained across their restarts. That is either a
 // pause of this station or a step of theirs.
-func (e *Estimator) GetPossiblePausedTime() time.Duration { return e.pausedTime + e.suspectedTime }
+func (e *Estimator) GetPossiblePausedTime() time.Duration {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	return e.pausedTime + e.suspectedTime
+}
 
 // GetLag returns how far now.Wall has provably fallen behind through pauses since GetPausedTime returned
 // pausedBefore. A step of any wall clock does not raise it.
 func (e *Estimator) GetLag(now clock.Now, pausedBefore time.Duration) time.Duration {
-	return max(min(e.pausedTime-pausedBefore, e.GetWallLag(now)), 0)
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	return max(min(e.pausedTime-pausedBefore, e.getWallLag(now)), 0)
 }
 
 // GetWallLag returns how far the newest samples prove now.Wall to be behind, whether by a pause or a step.
 func (e *Estimator) GetWallLag(now clock.Now) time.Duration {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	return e.getWallLag(now)
+}
+
+func (e *Estimator) getWallLag(now clock.Now) time.Duration {
 	quorum := e.getNewestQuorum()
 	if len(quorum) == 0 {
 		return 0
@@ -119,6 +150,9 @@ func (e *Estimator) GetWallLag(now clock.Now) time.Duration {
 
 // RecordAck takes that peer has acknowledged a frame of sentAt. It would have added a sample after a pause.
 func (e *Estimator) RecordAck(peer fleet.StationID, sentAt time.Duration) {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	peer = peer.GetProcess()
 	if e.ackedSentAt == nil {
 		e.ackedSentAt = map[fleet.StationID]time.Duration{}
 	}
@@ -128,16 +162,20 @@ func (e *Estimator) RecordAck(peer fleet.StationID, sentAt time.Duration) {
 // CanProvePause reports whether the samples would show a pause between start and end. GetLag misses one if every peer
 // has restarted, or was first sampled, after it began.
 func (e *Estimator) CanProvePause(start, end time.Duration) bool {
-	return slices.ContainsFunc(e.peers, func(c peerClock) bool {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	return slices.ContainsFunc(e.peers, func(c *peerClock) bool {
 		return c.hasMaxMonoLead && c.comparedSince <= start && e.ackedSentAt[c.peer] >= end
 	})
 }
 
 // ListStalePeers returns the peers that GetLag needs an acknowledgement from to show a pause before since: none if a quorum has given one.
 func (e *Estimator) ListStalePeers(since time.Duration) (stale []fleet.StationID) {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
 	newestCount, freshWeight := len(e.getNewestQuorum()), 0
 	for index := range e.peers {
-		if c := &e.peers[index]; e.ackedSentAt[c.peer] >= since {
+		if c := e.peers[index]; e.ackedSentAt[c.peer] >= since {
 			freshWeight += vote{hasQuorum: c.hasQuorum}.getWeight()
 		} else if index < newestCount {
 			stale = append(stale, c.peer)
@@ -151,7 +189,7 @@ func (e *Estimator) ListStalePeers(since time.Duration) (stale []fleet.StationID
 
 // getNewestQuorum returns the fewest of the newest samples that are a quorum, or else the only current one. A
 // pause does not age the samples from before it, so they would outvote the first ones after it.
-func (e *Estimator) getNewestQuorum() []peerClock {
+func (e *Estimator) getNewestQuorum() []*peerClock {
 	e.sortNewestFirst()
 	if len(e.peers) < quorumSize || e.peers[0].hasQuorum || e.peers[0].sampledAt-e.peers[quorumSize-1].sampledAt > sampleLifetime {
 		return e.peers[:min(len(e.peers), 1)]

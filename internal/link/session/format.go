@@ -7,9 +7,10 @@ import "errors"
 const WireVersion = 5
 
 // Datagram layouts, with field sizes in bytes. Integers are big-endian. An index selects a session
-// at the station that chose it. noise is an ephemeral key, an encrypted hello and a tag.
+// at the station that chose it. noise is an ephemeral key, an encrypted hello and a tag. The hello of an
+// initiation ends with a Stream unless that is zero.
 //
-//	initiation  type 1, sender ID 3, sender index 2, noise 64, [cookie 8], MAC 8
+//	initiation  type 1, sender ID 3, sender index 2, noise 64 or 70, [cookie 8], MAC 8
 //	response    type 1, receiver index 2, sender index 2, noise 64, MAC 8
 //	challenge   type 1, receiver index 2, cookie 8, MAC 8
 //	transport   transportBit and receiver index 2, low bits of the counter 2, ciphertext, tag 16
@@ -41,6 +42,7 @@ const (
 	macBytes    = 8
 	cookieBytes = 8
 	helloBytes  = 16
+	streamBytes = 6
 	stampBytes  = 24
 	noiseBytes  = keyBytes + helloBytes + tagBytes
 

@@ -42,6 +42,11 @@ func decodeHello(payload []byte) hello {
 // is not in the fleet or is cloned, or if the random source fails. Calls within initiationLifetime
 // return the same initiation until it is answered. An existing session stays usable.
 func (m *Manager) Initiate(now time.Duration, peer fleet.StationID, dst []byte) []byte {
+	return m.InitiateStream(now, peer, Stream{}, dst)
+}
+
+// InitiateStream is Initiate for a session whose default is stream. It has no effect on an outstanding initiation.
+func (m *Manager) InitiateStream(now time.Duration, peer fleet.StationID, stream Stream, dst []byte) []byte {
 	keys := m.keys.getPairKeys(peer)
 	if keys == nil || peer == m.keys.self || m.IsCloned(now, peer) {
 		return nil
@@ -53,33 +58,32 @@ func (m *Manager) Initiate(now time.Duration, peer fleet.StationID, dst []byte) 
 	s, _ := p.findOldest(stateInitiated)
 	if s == nil || now-s.createdAt >= initiationLifetime {
 		m.dropSessions(p, func(other *session) bool { return other.state == stateInitiated })
-		if s, err = m.createInitiation(now, p); err != nil {
+		if s, err = m.createInitiation(now, p, stream); err != nil {
 			return nil
 		}
 	}
 	return s.appendInitiation(dst)
 }
 
-func (m *Manager) createInitiation(now time.Duration, p *peerState) (*session, error) {
+func (m *Manager) createInitiation(now time.Duration, p *peerState, stream Stream) (*session, error) {
 	s := m.newSession(now, p, stateInitiated)
-	header := binary.BigEndian.AppendUint32(s.initiation[:0], typeInitiation<<24|uint32(m.keys.self))
+	header := binary.BigEndian.AppendUint32(make([]byte, 0, initiationBodyBytes+streamBytes), typeInitiation<<24|uint32(m.keys.self))
 	header = binary.BigEndian.AppendUint16(header, s.localIndex)
 	var err error
 	if s.handshake, err = m.newHandshake(p.keys, header, true); err != nil {
 		return nil, err
 	}
-	body, _, _, err := s.handshake.WriteMessage(header, p.encodeHello())
-	if err != nil {
+	if s.initiation, _, _, err = s.handshake.WriteMessage(header, stream.appendTo(p.encodeHello())); err != nil {
 		return nil, err
 	}
-	copy(s.initiation[:], body)
+	s.stream = stream
 	m.addSession(s)
 	return s, nil
 }
 
 func (s *session) appendInitiation(dst []byte) []byte {
 	start := len(dst)
-	dst = append(append(dst, s.initiation[:]...), s.cookie...)
+	dst = append(append(dst, s.initiation...), s.cookie...)
 	return append(dst, s.peer.keys.send.computeMAC(dst[start:], nil)...)
 }
 
@@ -101,35 +105,48 @@ func (m *Manager) receiveInitiation(now time.Duration, datagram []byte) (Receive
 	if m.IsCloned(now, p.id) {
 		return Received{}, ErrCloned
 	}
-	reply, err := m.answerInitiation(now, p, datagram[:initiationBodyBytes], datagram[initiationBodyBytes:len(datagram)-macBytes])
+	bodyBytes := getInitiationBodyBytes(len(datagram))
+	reply, stream, err := m.answerInitiation(now, p, datagram[:bodyBytes], datagram[bodyBytes:len(datagram)-macBytes])
 	if err != nil {
 		return Received{}, err
 	}
-	return Received{Peer: p.id, Kind: KindReply, Reply: append(m.output[:0], reply...)}, nil
+	return Received{Peer: p.id, Kind: KindReply, Stream: stream, Reply: append(m.output[:0], reply...)}, nil
+}
+
+// getInitiationBodyBytes returns the length of an initiation without its cookie and MAC, or zero if none has datagramBytes.
+func getInitiationBodyBytes(datagramBytes int) int {
+	switch datagramBytes - initiationBytes {
+	case 0, cookieBytes:
+		return initiationBodyBytes
+	case streamBytes, streamBytes + cookieBytes:
+		return initiationBodyBytes + streamBytes
+	}
+	return 0
 }
 
 // answerInitiation returns a cached response, a new response or a challenge.
-func (m *Manager) answerInitiation(now time.Duration, p *peerState, body, cookie []byte) ([]byte, error) {
+func (m *Manager) answerInitiation(now time.Duration, p *peerState, body, cookie []byte) (reply []byte, stream Stream, err error) {
 	for _, s := range p.sessions {
-		if s.isResponder() && s.state != stateRetired && bytes.Equal(s.initiation[:], body) {
-			return s.response, nil
+		if s.isResponder() && s.state != stateRetired && bytes.Equal(s.initiation, body) {
+			return s.response, s.stream, nil
 		}
 	}
 	oldest, count := p.findOldest(statePending)
 	if count >= maxPending && now-oldest.createdAt < pendingLifetime {
 		if p.cookie == nil || !bytes.Equal(cookie, p.cookie) {
-			return m.createChallenge(p, body)
+			reply, err = m.createChallenge(p, body)
+			return reply, Stream{}, err
 		}
 		p.cookie = nil
 	}
 	s, err := m.createResponse(now, p, body)
 	if err != nil {
-		return nil, err
+		return nil, Stream{}, err
 	}
 	if count >= maxPending {
 		m.dropSession(oldest)
 	}
-	return s.response, nil
+	return s.response, s.stream, nil
 }
 
 func (m *Manager) createResponse(now time.Duration, p *peerState, body []byte) (*session, error) {
@@ -142,7 +159,8 @@ func (m *Manager) createResponse(now time.Duration, p *peerState, body []byte) (
 		return nil, ErrAuthentication
 	}
 	s := m.newSession(now, p, statePending)
-	s.initiation, s.remote, s.remoteIndex = [initiationBodyBytes]byte(body), decodeHello(payload), getInitiatorIndex(body)
+	s.initiation, s.remote, s.remoteIndex = bytes.Clone(body), decodeHello(payload), getInitiatorIndex(body)
+	s.stream = decodePeerStream(payload[helloBytes:])
 	header := binary.BigEndian.AppendUint16(append(make([]byte, 0, responseBytes), typeResponse), s.remoteIndex)
 	header = binary.BigEndian.AppendUint16(header, s.localIndex)
 	response, fromInitiator, toInitiator, err := handshake.WriteMessage(header, p.encodeHello())
@@ -174,7 +192,7 @@ func (m *Manager) findInitiated(datagram []byte) (*session, error) {
 	err := ErrUnknownSession
 	for _, s := range m.byIndex[binary.BigEndian.Uint16(datagram[1:])] {
 		switch {
-		case !s.peer.keys.receive.verifyMAC(datagram, s.initiation[:]):
+		case !s.peer.keys.receive.verifyMAC(datagram, s.initiation):
 			err = ErrAuthentication
 		case s.state != stateInitiated:
 			return nil, ErrReplay
@@ -191,7 +209,7 @@ func (m *Manager) receiveChallenge(datagram []byte) (Received, error) {
 		return Received{}, err
 	}
 	s.cookie = append(s.cookie[:0], datagram[challengeHeaderBytes:][:cookieBytes]...)
-	return Received{Peer: s.peer.id, Kind: KindReply, Reply: s.appendInitiation(m.output[:0])}, nil
+	return Received{Peer: s.peer.id, Kind: KindReply, Stream: s.stream, Reply: s.appendInitiation(m.output[:0])}, nil
 }
 
 func (m *Manager) receiveResponse(now time.Duration, from netip.AddrPort, datagram []byte) (Received, error) {
@@ -215,7 +233,7 @@ func (m *Manager) receiveResponse(now time.Duration, from netip.AddrPort, datagr
 	if err != nil {
 		return Received{}, err
 	}
-	return Received{Peer: p.id, Kind: KindResponse, PeerRestarted: restarted}, nil
+	return Received{Peer: p.id, Kind: KindResponse, Stream: s.stream, PeerRestarted: restarted}, nil
 }
 
 // newHandshake uses the initiation's header as the prologue, which binds the wire version and sender ID.

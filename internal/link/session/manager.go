@@ -52,6 +52,8 @@ type Received struct {
 	Reply   []byte
 	Counter uint64
 	Payload []byte
+	// Stream is the default of the session that the datagram belongs to, or zero if there is none.
+	Stream Stream
 	// PeerRestarted is true on the first datagram that proves a new incarnation of a peer that had
 	// an established one. No datagram of an earlier incarnation is delivered afterwards.
 	PeerRestarted bool
@@ -103,6 +105,12 @@ func New(self fleet.StationID, key fleet.PrivateKey, f *fleet.Fleet, random io.R
 	}, nil
 }
 
+// GetSelf returns the station that holds the sessions.
+func (m *Manager) GetSelf() fleet.StationID { return m.keys.self }
+
+// GetFleet returns the current fleet.
+func (m *Manager) GetFleet() *fleet.Fleet { return m.keys.fleet }
+
 // findPeer returns nil for a peer with which no handshake has started.
 func (m *Manager) findPeer(peer fleet.StationID) *peerState {
 	if m.lastPeer == nil || m.lastPeer.id != peer {
@@ -152,7 +160,7 @@ func (m *Manager) Decrypt(now time.Duration, from netip.AddrPort, datagram []byt
 		}
 	case first>>4 != WireVersion:
 		return Received{}, ErrUnknownVersion
-	case first == typeInitiation && (length == initiationBytes || length == initiationBytes+cookieBytes):
+	case first == typeInitiation && getInitiationBodyBytes(length) != 0:
 		return m.receiveInitiation(now, datagram)
 	case first == typeResponse && length == responseBytes:
 		return m.receiveResponse(now, from, datagram)

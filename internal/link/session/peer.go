@@ -42,8 +42,11 @@ type session struct {
 	remote          hello
 	send, receive   cipher.AEAD
 
+	// stream is that of the initiation.
+	stream Stream
+
 	// initiation excludes the cookie and the MAC.
-	initiation [initiationBodyBytes]byte
+	initiation []byte
 	// response is kept by the responder only.
 	response []byte
 	// handshake and cookie are kept in stateInitiated only.

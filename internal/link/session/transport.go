@@ -70,7 +70,7 @@ func (m *Manager) acceptTransport(now time.Duration, from netip.AddrPort, s *ses
 		p.lastDecrypted, p.established.address = s, from
 	}
 	p.window.add(counter)
-	return Received{Peer: p.id, Kind: KindTransport, Counter: counter, Payload: payload, PeerRestarted: restarted}, nil
+	return Received{Peer: p.id, Kind: KindTransport, Counter: counter, Payload: payload, Stream: s.stream, PeerRestarted: restarted}, nil
 }
 
 // encodeNonce follows the Noise specification for ChaChaPoly.

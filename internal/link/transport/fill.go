@@ -33,7 +33,7 @@ func (l *Link) fillItems(now time.Duration, frame *wire.Frame, counter uint64, s
 	if l.isSuspected {
 		return f.ackDelay
 	}
-	f.space = newFrameSpace(frame, l.transport.plaintext)
+	f.space = newFrameSpace(frame, l.transport.plaintext, l.getMuxOverhead())
 	// On a slow link a long frame would hold up the values that follow it.
 	f.messageBytes = max(int(l.getSlowerRate().BytesPerSecond()*min(spacing, maxProbeInterval).Seconds()), minFragmentBytes)
 	if l.isLeftOver(l.outbox.peekMessage(now)) {

@@ -14,6 +14,7 @@ import (
 	"github.com/pelham-grid/gonogo/internal/base/clock"
 	"github.com/pelham-grid/gonogo/internal/domain/fleet"
 	"github.com/pelham-grid/gonogo/internal/link/clockoffset"
+	"github.com/pelham-grid/gonogo/internal/link/mux"
 	"github.com/pelham-grid/gonogo/internal/link/scheduler"
 	"github.com/pelham-grid/gonogo/internal/link/session"
 )
@@ -69,6 +70,7 @@ type endpoint struct {
 	excessDelays []float64
 	lastSample   RoundTrip
 	hasQueued    bool
+	mux          *mux.Mux
 }
 
 func (e *endpoint) GetAdvert(*Link) ([]byte, uint32) { return e.advert, e.version }
@@ -131,9 +133,9 @@ func (p *pair) start(side int) {
 	self := &p.fleet.Stations()[side]
 	sessions, err := session.New(self.ID, makeKey(side), p.fleet, p.keys)
 	require.NoError(p, err)
-	e := &endpoint{}
+	e := &endpoint{mux: mux.New(sessions)}
 	e.Transport = New(Config{
-		Self: self, Fleet: p.fleet, Sessions: sessions, Scheduler: scheduler.New(scheduler.Capacity{Link: self.Link.Rate}),
+		Self: self, Fleet: p.fleet, Sessions: e.mux.GetRoot(), Scheduler: scheduler.New(scheduler.Capacity{Link: self.Link.Rate}),
 		Clocks: &clockoffset.Estimator{}, Random: p.random, Host: e,
 	})
 	e.SetLoss(p.loss)

@@ -124,7 +124,6 @@ func (l *Link) startExchange() {
 	next := l.transport.sessions.GetNextCounter(l.peer.ID)
 	l.exchange = exchange{channels: map[channelKey]*Channel{}, ackAt: clock.Never, ackedEnd: next, fateCounter: next}
 	l.wakeup.trial = wakeupTrial{}
-	l.transport.clocks.ResetPeer(l.peer.ID)
 }
 
 // reset closes every channel, because the peer has lost its side of them.
@@ -148,6 +147,7 @@ func (l *Link) reset() {
 		}
 	}
 	l.startExchange()
+	l.transport.clocks.ResetPeer(l.peer.ID)
 	l.hasRestarted = true
 }
 

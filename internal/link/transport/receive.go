@@ -188,8 +188,8 @@ func (l *Link) receiveAck(now clock.Now, frame *wire.Frame, wireBytes int) {
 func (l *Link) sampleRoundTrip(now clock.Now, frame *wire.Frame, largest, next uint64, ackBytes int) (hasQueued bool) {
 	t, sent := l.transport, l.getSentFrame(largest)
 	roundTrip := max(now.Mono-sent.sentAt-frame.Ack.Delay, 0)
-	// No decision may depend on a centre, so its clock has no vote.
-	if frame.HasClock && !l.peer.IsCentre {
+	// No decision may depend on a centre, so its clock has no vote. Nor has another node of this process.
+	if frame.HasClock && !l.peer.IsCentre && l.peer.ID.GetProcess() != t.self.ID.GetProcess() {
 		t.clocks.AddSample(now, l.peer.ID, frame.Clock, roundTrip)
 	}
 	nominal := t.self.Link.GetHopTime(l.peer.Link, int(sent.wireBytes)) + t.self.Link.GetHopTime(l.peer.Link, ackBytes)

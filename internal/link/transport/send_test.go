@@ -233,7 +233,7 @@ func TestRemovedPeerResetsItsChannels(t *testing.T) {
 	p.handleEvent = func(_ int, event Event) { owners = append(owners, event.Channel.Owner) }
 	smaller, err := fleet.New(p.fleet.Stations()[:1])
 	require.NoError(t, err)
-	e.SetFleet(&smaller.Stations()[0], smaller, e.sessions.SetFleet(smaller, makeKey(0)))
+	e.SetFleet(&smaller.Stations()[0], smaller, e.mux.SetFleet(smaller, makeKey(0)))
 	require.Equal(t, clock.Never, p.advance(time.Minute), "the next wakeup")
 	require.Equal(t, []any{"opened", "queued"}, owners, "the owners of the reset channels")
 	if opened[0].IsOpen() || queued.IsOpen() || e.link.IsReachable() || len(e.ListLinks()) > 0 || e.link.Open(p.now, nil, testDemand) != nil {

@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"github.com/pelham-grid/gonogo/internal/link/mux"
 	"github.com/pelham-grid/gonogo/internal/link/session"
 	"github.com/pelham-grid/gonogo/internal/link/wire"
 )
@@ -17,20 +18,28 @@ const (
 // frameSpace tracks the free bytes of a frame that is being filled. It subtracts upper bounds, which
 // are several times the usual sizes, and encodes the frame only when those leave too little.
 type frameSpace struct {
-	frame     *wire.Frame
-	scratch   []byte
-	freeBytes int
-	isExact   bool
+	frame   *wire.Frame
+	scratch []byte
+	// overhead is what the frame may grow by on its way into a datagram.
+	overhead, freeBytes int
+	isExact             bool
 }
 
-func newFrameSpace(frame *wire.Frame, scratch []byte) frameSpace {
-	return frameSpace{frame: frame, scratch: scratch, freeBytes: maxBodyBytes - len(frame.Advert) - frame.Parities.Count/8}
+func (l *Link) getMuxOverhead() int {
+	if l.peer.RelayOnly || l.transport.self.RelayOnly {
+		return mux.MaxOverhead
+	}
+	return 0
+}
+
+func newFrameSpace(frame *wire.Frame, scratch []byte, overhead int) frameSpace {
+	return frameSpace{frame: frame, scratch: scratch, overhead: overhead, freeBytes: maxBodyBytes - overhead - len(frame.Advert) - frame.Parities.Count/8}
 }
 
 // getFreeBytes returns a lower bound, which is exact if it is less than neededBytes.
 func (s *frameSpace) getFreeBytes(neededBytes int) int {
 	if s.freeBytes < neededBytes && !s.isExact {
-		s.freeBytes, s.isExact = maxPlaintextBytes-countBytes-len(s.frame.Append(s.scratch[:0])), true
+		s.freeBytes, s.isExact = maxPlaintextBytes-s.overhead-countBytes-len(s.frame.Append(s.scratch[:0])), true
 	}
 	return s.freeBytes
 }

@@ -16,6 +16,7 @@ import (
 	"github.com/pelham-grid/gonogo/internal/base/clock"
 	"github.com/pelham-grid/gonogo/internal/domain/fleet"
 	"github.com/pelham-grid/gonogo/internal/link/clockoffset"
+	"github.com/pelham-grid/gonogo/internal/link/mux"
 	"github.com/pelham-grid/gonogo/internal/link/scheduler"
 	"github.com/pelham-grid/gonogo/internal/link/session"
 	"github.com/pelham-grid/gonogo/internal/link/wire"
@@ -80,7 +81,7 @@ type Counters struct {
 type Config struct {
 	Self      *fleet.Station
 	Fleet     *fleet.Fleet
-	Sessions  *session.Manager
+	Sessions  *mux.Endpoint
 	Scheduler *scheduler.Scheduler
 	// Clocks makes and receives the clock samples.
 	Clocks *clockoffset.Estimator
@@ -92,7 +93,7 @@ type Config struct {
 type Transport struct {
 	self      *fleet.Station
 	fleet     *fleet.Fleet
-	sessions  *session.Manager
+	sessions  *mux.Endpoint
 	scheduler *scheduler.Scheduler
 	clocks    *clockoffset.Estimator
 	random    *rand.Rand
@@ -196,7 +197,16 @@ func (t *Transport) TakeEvent() (event Event, found bool) {
 // Receive takes one datagram. The caller must take the resulting events before the next call.
 func (t *Transport) Receive(now clock.Now, from netip.AddrPort, datagram []byte) {
 	t.counters.DatagramsReceived++
-	received, err := t.sessions.Decrypt(now.Mono, from, datagram)
+	deliveries := t.sessions.Receive(now.Mono, from, datagram)
+	for index := range deliveries {
+		t.Accept(now, &deliveries[index])
+	}
+}
+
+// Accept is Receive for a node of a wired relay, whose process has authenticated the datagram.
+func (t *Transport) Accept(now clock.Now, delivery *mux.Delivery) {
+	from := delivery.From
+	received, err := t.sessions.Accept(delivery)
 	if err == nil && received.Kind == session.KindTransport {
 		err = t.received.Decode(received.Payload)
 	}
@@ -209,10 +219,10 @@ func (t *Transport) Receive(now clock.Now, from netip.AddrPort, datagram []byte)
 	if received.PeerRestarted {
 		t.EnsureLink(received.Peer).reset()
 	}
-	if err != nil {
+	if err != nil || delivery.IsRestart() {
 		return
 	}
-	l, wireBytes := t.EnsureLink(received.Peer), len(datagram)+HeaderBytes
+	l, wireBytes := t.EnsureLink(received.Peer), delivery.Bytes+HeaderBytes
 	t.scheduler.RecordReceived(wireBytes, l.role.IsInCell)
 	switch received.Kind {
 	case session.KindReply:
@@ -267,7 +277,7 @@ func (t *Transport) SetFleet(self *fleet.Station, f *fleet.Fleet, rekeyed []flee
 	t.self, t.fleet, t.loopback.peer = self, f, self
 	t.links = slices.DeleteFunc(t.links, func(l *Link) bool {
 		station := f.FindByID(l.peer.ID)
-		if station == nil || slices.Contains(rekeyed, l.peer.ID) {
+		if station == nil || slices.Contains(rekeyed, l.peer.ID.GetProcess()) {
 			l.reset()
 		}
 		if station == nil {

@@ -15,6 +15,7 @@ import (
 	"github.com/pelham-grid/gonogo/internal/domain/fleet"
 	"github.com/pelham-grid/gonogo/internal/domain/protocol"
 	"github.com/pelham-grid/gonogo/internal/link/clockoffset"
+	"github.com/pelham-grid/gonogo/internal/link/mux"
 	"github.com/pelham-grid/gonogo/internal/link/scheduler"
 	"github.com/pelham-grid/gonogo/internal/link/session"
 	"github.com/pelham-grid/gonogo/internal/link/transport"
@@ -174,7 +175,7 @@ func (c *cluster) start(id fleet.StationID) {
 	require.NoError(c, err)
 	s := &station{id: id}
 	s.transport = transport.New(transport.Config{
-		Self: self, Fleet: c.fleet, Sessions: sessions, Scheduler: scheduler.New(scheduler.Capacity{Link: self.Link.Rate}),
+		Self: self, Fleet: c.fleet, Sessions: mux.New(sessions).GetRoot(), Scheduler: scheduler.New(scheduler.Capacity{Link: self.Link.Rate}),
 		Clocks: &clockoffset.Estimator{}, Random: c.random, Host: s,
 	})
 	s.transport.SetLoss(scheduler.Loss{Probability: c.loss})

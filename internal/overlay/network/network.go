@@ -12,8 +12,8 @@ import (
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
 	"github.com/pelham-grid/gonogo/internal/domain/fleet"
 	"github.com/pelham-grid/gonogo/internal/link/clockoffset"
+	"github.com/pelham-grid/gonogo/internal/link/mux"
 	"github.com/pelham-grid/gonogo/internal/link/scheduler"
-	"github.com/pelham-grid/gonogo/internal/link/session"
 	"github.com/pelham-grid/gonogo/internal/link/transport"
 	"github.com/pelham-grid/gonogo/internal/link/wire"
 	"github.com/pelham-grid/gonogo/internal/overlay/dissemination"
@@ -28,7 +28,7 @@ import (
 type Config struct {
 	Self          *fleet.Station
 	Fleet         *fleet.Fleet
-	Sessions      *session.Manager
+	Sessions      *mux.Endpoint
 	Clocks        *clockoffset.Estimator
 	Random        *rand.Rand
 	MaxClockError time.Duration
@@ -124,6 +124,12 @@ func (n *Network) GetSyncProbeDelay() (delay time.Duration, isNeeded bool) {
 func (n *Network) Receive(now clock.Now, from netip.AddrPort, payload []byte) {
 	n.now = now
 	n.transport.Receive(now, from, payload)
+}
+
+// Accept is Receive for a node of a wired relay, whose process has authenticated the datagram.
+func (n *Network) Accept(now clock.Now, delivery *mux.Delivery) {
+	n.now = now
+	n.transport.Accept(now, delivery)
 }
 
 // RunTimers fires the timers that are due.

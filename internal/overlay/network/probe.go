@@ -9,7 +9,7 @@ import (
 func (n *Network) RequestAcks(now clock.Now, peers []fleet.StationID) {
 	for _, peer := range peers {
 		if n.config.Fleet.FindByID(peer) != nil {
-			n.transport.EnsureLink(peer).Announce(now)
+			n.transport.EnsureLink(n.config.Sessions.ChooseNode(peer)).Announce(now)
 		}
 	}
 }

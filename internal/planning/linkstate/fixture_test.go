@@ -13,6 +13,7 @@ import (
 	"github.com/pelham-grid/gonogo/internal/base/clock"
 	"github.com/pelham-grid/gonogo/internal/domain/fleet"
 	"github.com/pelham-grid/gonogo/internal/link/clockoffset"
+	"github.com/pelham-grid/gonogo/internal/link/mux"
 	"github.com/pelham-grid/gonogo/internal/link/scheduler"
 	"github.com/pelham-grid/gonogo/internal/link/session"
 	"github.com/pelham-grid/gonogo/internal/link/transport"
@@ -79,7 +80,7 @@ func newCluster(t testing.TB) *cluster {
 		require.NoError(t, err)
 		config := Config{Scheduler: scheduler.New(p.GetCapacity(self)), Timers: &s.timers, Random: c.random, AddLoad: func(time.Duration, *wire.Advert) {}}
 		config.Transport = transport.New(transport.Config{
-			Self: self, Fleet: f, Sessions: sessions, Scheduler: config.Scheduler, Clocks: &clockoffset.Estimator{}, Random: c.random, Host: s,
+			Self: self, Fleet: f, Sessions: mux.New(sessions).GetRoot(), Scheduler: config.Scheduler, Clocks: &clockoffset.Estimator{}, Random: c.random, Host: s,
 		})
 		s.Monitor = New(c.now, config)
 		s.SetFleet(c.now, self, p)

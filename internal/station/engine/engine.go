@@ -21,6 +21,7 @@ import (
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
 	"github.com/pelham-grid/gonogo/internal/domain/fleet"
 	"github.com/pelham-grid/gonogo/internal/link/clockoffset"
+	"github.com/pelham-grid/gonogo/internal/link/mux"
 	"github.com/pelham-grid/gonogo/internal/link/session"
 	"github.com/pelham-grid/gonogo/internal/overlay/network"
 	"github.com/pelham-grid/gonogo/internal/overlay/rpc"
@@ -47,8 +48,9 @@ type Engine struct {
 	random          io.Reader
 	thresholdRandom io.Reader
 
-	sessions   *session.Manager
+	sessions   *mux.Mux
 	network    *network.Network
+	wired      wiredRelay
 	reconciler *recovery.Reconciler
 	actions    *actionsync.Table
 	// hasNewEvidence has the actions whose review is to spread a switch.
@@ -119,14 +121,14 @@ func New(now clock.Now, config Config) (*Engine, error) {
 	jitter := rand.New(rand.NewChaCha8(seed))
 	e := &Engine{
 		settings: config.Settings, self: self, fleet: config.Fleet,
-		random: config.Random, thresholdRandom: config.ThresholdRandom, sessions: sessions, now: now,
+		random: config.Random, thresholdRandom: config.ThresholdRandom, sessions: mux.New(sessions), now: now,
 		live: make(map[decision.ID]*liveDecision), executed: make(map[decision.ID]*liveDecision),
 		startedAt: now.Mono, joinAfter: now.Wall.Add(2 * config.MaxClockError), joinAfterMono: now.Mono + 2*config.MaxClockError,
 		isStartProvisional: len(config.Fleet.Stations()) >= minQuorumFleetSize,
 		clockID:            cmp.Or(config.ClockID, decision.ClockID(binary.LittleEndian.Uint64(seed[:])|1)),
 	}
 	e.network = network.New(now, network.Config{
-		Self: self, Fleet: config.Fleet, Sessions: sessions, Clocks: &e.clocks, Random: jitter, MaxClockError: config.MaxClockError, ToMono: e.toMono,
+		Self: self, Fleet: config.Fleet, Sessions: e.sessions.GetRoot(), Clocks: &e.clocks, Random: jitter, MaxClockError: config.MaxClockError, ToMono: e.toMono,
 		RPCRandom:            rand.New(rand.NewChaCha8(sha256.Sum256(seed[:]))),
 		MayLackOpenDecisions: func() bool { return e.reconciler.MayLackOpenDecisions() },
 	})
@@ -146,6 +148,8 @@ func New(now clock.Now, config Config) (*Engine, error) {
 	e.timers.Set(&e.quorumTimer, e.joinAfterMono)
 	e.startCentreFeed(now, &config)
 	e.startSyncProbe(now)
+	e.wired.seed, e.wired.hasOwnWorkers = binary.LittleEndian.Uint64(seed[8:]), config.HasCellWorkers && self.RelayOnly
+	e.startCells(now)
 	return e, nil
 }
 
@@ -164,7 +168,15 @@ func (e *Engine) probeClocks(now clock.Now) {
 // Receive takes one datagram. It does not retain payload.
 func (e *Engine) Receive(now clock.Now, from netip.AddrPort, payload []byte) {
 	e.now = now
+	if e.wired.host != nil {
+		e.wired.host.Receive(now, from, payload, e.wired.receiveDelay)
+		return
+	}
 	e.network.Receive(now, from, payload)
+	e.handleInput(now)
+}
+
+func (e *Engine) handleInput(now clock.Now) {
 	if e.clocks.CountSamples() != e.usedSampleCount {
 		e.applyClockSamples(now)
 	}
@@ -174,6 +186,7 @@ func (e *Engine) Receive(now clock.Now, from netip.AddrPort, payload []byte) {
 // Advance runs timers and returns the pending work.
 func (e *Engine) Advance(now clock.Now) Output {
 	e.now = now
+	e.takeCellOutput(now)
 	e.checkStartTime(now)
 	e.probeClocks(now)
 	e.advanceCentreFeed(now)
@@ -193,6 +206,7 @@ func (e *Engine) Advance(now clock.Now) Output {
 	output := Output{Batch: e.takeBatch(now), RetryCalls: hasRead}
 	e.observeRecords(now, output.Batch)
 	output.Datagrams, output.WakeAt = e.network.Transmit(now)
+	e.advanceCells(now, &output)
 	output.Read = e.reconciler.TakeRead(now)
 	output.WakeAt = min(output.WakeAt, e.reconciler.GetWakeTime(), e.timers.GetNext(), max(min(e.actions.GetWakeTime(), e.timing.GetWakeTime()), now.Mono))
 	output.Calls, e.calls.done, e.calls.seenAnswerCount = e.calls.done, nil, 0
@@ -213,7 +227,8 @@ func (e *Engine) SetFleet(now clock.Now, f *fleet.Fleet, key fleet.PrivateKey) e
 		return fmt.Errorf("the private key does not match the fleet's public key of station %q", self.Name)
 	}
 	e.now, e.self, e.fleet = now, self, f
-	e.network.SetFleet(now, self, f, e.sessions.SetFleet(f, key))
+	e.network.SetFleet(now, self, f, e.replaceKeys(now, key))
+	e.startCells(now)
 	e.reconciler.SetNeighbors(e.correctClock(now), e.network.ListNeighbors(neighborCount))
 	e.actions.SetFleet(f)
 	e.timing.SetFleet(self, f)

@@ -24,7 +24,8 @@ const handoverTime = 3 * time.Second
 
 // drainNetwork starts to hand relaying over, and returns how long that needs.
 func (e *Engine) drainNetwork(now clock.Now) time.Duration {
-	if e.network.Drain(now) {
+	hasBusyCells := e.wired.host != nil && e.wired.host.Drain(now)
+	if e.network.Drain(now) || hasBusyCells {
 		return handoverTime
 	}
 	return 0
@@ -32,6 +33,9 @@ func (e *Engine) drainNetwork(now clock.Now) time.Duration {
 
 func (e *Engine) addNetworkStatus(now clock.Now, status *Status) {
 	lower := e.network.GetStatus(now)
+	if e.wired.host != nil {
+		status.Cells = e.wired.host.AddStatus(now, &lower)
+	}
 	status.IsRelay, status.BusyShare, status.RelayedDecisions = lower.IsRelay, lower.BusyShare, lower.RelayedDecisions
 	status.Peers, status.Counters.TrafficCounters = lower.Peers, lower.Counters
 }

@@ -28,7 +28,7 @@ func (e *Engine) findNotReadyReason(now clock.Now) string {
 		return "it has just started"
 	case !e.reconciler.HasRecentIDs():
 		return "it is reading its recent decisions from its disk"
-	case !e.network.IsMeasured(now.Mono):
+	case !e.network.IsMeasured(now.Mono) || e.wired.host != nil && !e.wired.host.IsMeasured(now):
 		return "its links are being measured"
 	case e.timing.IsAwaitingRemoteClock(now):
 		return "it is comparing its clock with another tower's"

@@ -7,6 +7,7 @@ import (
 	"github.com/pelham-grid/gonogo/internal/domain/alarm"
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
 	"github.com/pelham-grid/gonogo/internal/domain/fleet"
+	"github.com/pelham-grid/gonogo/internal/overlay/cellhost"
 	"github.com/pelham-grid/gonogo/internal/overlay/rpc"
 )
 
@@ -51,6 +52,8 @@ type Config struct {
 	ClockID decision.ClockID
 	// Version is reported to control centres.
 	Version string
+	// HasCellWorkers means that the caller runs the cells of a wired relay; see Engine.GetCellHost. Otherwise Advance does.
+	HasCellWorkers bool
 }
 
 // Answer ends the wait of every caller whose CastVote or ReportResult for the decision
@@ -119,4 +122,6 @@ type Status struct {
 	UnresolvedDecisions int
 	Counters            Counters
 	Peers               []PeerStatus
+	// Cells is the zero value unless the station is a wired relay.
+	Cells cellhost.Status
 }

@@ -27,7 +27,7 @@ func (w *World) BuildHeader(declared *fleet.Fleet, mode history.Mode, start time
 		}
 		for _, cell := range []*placement.Cell{cells.FindAreaCell(station.ID), cells.FindWiredCell(station.ID)} {
 			if cell != nil {
-				header.Relays[index] = append(header.Relays[index], ToIndex(cell.Relay.ID))
+				header.Relays[index] = append(header.Relays[index], ToIndex(cell.Relay.ID.GetProcess()))
 			}
 		}
 	}

@@ -1,0 +1,239 @@
+// Package mux carries the links of many nodes over the sessions of one process. A node is the station itself, or one
+// of the cell nodes of a wired relay, and a stream is the frames between one local and one remote node.
+//
+// Each stream numbers its frames without gaps, as acknowledgements require. The session has one counter and one replay
+// window for all of them. A datagram of a session's default stream is the bare frame for as long as both counters agree,
+// so a member that talks to one cell of a wired relay pays nothing for the others.
+//
+// A stream's state belongs to one incarnation of the peer. After the peer's restart, the stream sends nothing until
+// its node has accepted the Delivery that says so. Else an entry for the earlier process could reach the new one, which
+// would take its handle for another decision's.
+package mux
+
+import (
+	"errors"
+	"net/netip"
+	"sync"
+	"time"
+
+	"github.com/pelham-grid/gonogo/internal/domain/fleet"
+	"github.com/pelham-grid/gonogo/internal/link/session"
+)
+
+// maxStreamCount bounds the streams that one peer can create. Two wired relays with 256 cells each stay within it.
+const maxStreamCount = 1 << 17
+
+// ErrUnknownNode is the result of a frame for a cell node at a station that runs none.
+var ErrUnknownNode = errors.New("frame is for a node that this process does not run")
+
+// Delivery is one input of a node: a frame, a step of a handshake, a restart, or the error of a datagram.
+type Delivery struct {
+	// Received has the remote node in Peer, and the stream's counter. Its Kind is zero for a restart or an error.
+	session.Received
+	Err error
+	// Node is the local node.
+	Node fleet.StationID
+	From netip.AddrPort
+	// Bytes is the part of the UDP payload that the delivery accounts for.
+	Bytes int
+
+	// stream is nil for an error, and between two nodes of this process.
+	stream     *stream
+	generation uint64
+}
+
+// IsRestart reports whether the delivery only says that its peer has restarted. Such a delivery must not be dropped.
+func (d *Delivery) IsRestart() bool { return d.Kind == 0 && d.Err == nil }
+
+// peer is another process. Mux.mutex guards all its fields.
+type peer struct {
+	id fleet.StationID
+	// generation counts the incarnations that have ended.
+	generation uint64
+	// streams is in order of creation.
+	streams  []*stream
+	byAnchor map[session.Stream]*stream
+	// busiest has sent the most frames, and is nil if none has sent any. initiator asked for the last initiation.
+	busiest, initiator *stream
+	initiatedAt        time.Duration
+}
+
+// stream is the sending state of one link. Its Endpoint alone writes it, except during Mux.SetFleet.
+type stream struct {
+	// peer is nil if both nodes belong to this process.
+	peer        *peer
+	anchors     session.Stream
+	nextCounter uint64
+	// sentCount is nextCounter as of the last datagram of its own. Mux.mutex guards it.
+	sentCount uint64
+	// generation is that of peer which the link has been reset for.
+	generation uint64
+	// isBundled means that frames leave the Endpoint as entries, and not as datagrams.
+	isBundled bool
+}
+
+// Mux is the sessions of one process. It is safe for concurrent use, except where a method says otherwise.
+type Mux struct {
+	self fleet.StationID
+	root *Endpoint
+
+	mutex    sync.Mutex
+	sessions *session.Manager
+	fleet    *fleet.Fleet
+	peers    map[fleet.StationID]*peer
+	hasCells bool
+
+	deliveries []Delivery
+	plaintext  []byte
+}
+
+// New takes sessions over.
+func New(sessions *session.Manager) *Mux {
+	m := &Mux{self: sessions.GetSelf(), sessions: sessions, fleet: sessions.GetFleet(), peers: map[fleet.StationID]*peer{}}
+	m.root = m.NewEndpoint(m.self)
+	return m
+}
+
+// GetRoot returns the Endpoint of the station itself.
+func (m *Mux) GetRoot() *Endpoint { return m.root }
+
+// EnableCells makes the Mux deliver to cell nodes, and bundle the frames for other wired relays. From then on the
+// output of every Endpoint must pass Endpoint.FindEntry. No Endpoint may be in use during the call.
+func (m *Mux) EnableCells() {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.hasCells = true
+	m.updateBundling()
+}
+
+func (m *Mux) isBundled(p *peer) bool {
+	station := m.fleet.FindByID(p.id)
+	return m.hasCells && station != nil && station.RelayOnly
+}
+
+func (m *Mux) updateBundling() {
+	for _, p := range m.peers {
+		for _, s := range p.streams {
+			s.isBundled = m.isBundled(p)
+		}
+	}
+}
+
+// SetFleet is session.Manager.SetFleet. No Endpoint may be in use during the call, and each node must then reset its
+// links to the nodes of the dropped stations.
+func (m *Mux) SetFleet(f *fleet.Fleet, key fleet.PrivateKey) (dropped []fleet.StationID) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.fleet, dropped = f, m.sessions.SetFleet(f, key)
+	for _, id := range dropped {
+		if p := m.peers[id]; p != nil {
+			p.generation++
+			for _, s := range p.streams {
+				s.nextCounter, s.sentCount, s.generation = 0, 0, p.generation
+			}
+		}
+	}
+	m.updateBundling()
+	return dropped
+}
+
+func (m *Mux) ensurePeer(id fleet.StationID) *peer {
+	p := m.peers[id]
+	if p == nil {
+		p = &peer{id: id, byAnchor: map[session.Stream]*stream{}}
+		m.peers[id] = p
+	}
+	return p
+}
+
+func (m *Mux) ensureStream(p *peer, anchors session.Stream) *stream {
+	s := p.byAnchor[anchors]
+	if s == nil {
+		s = &stream{peer: p, anchors: anchors, generation: p.generation, isBundled: m.isBundled(p)}
+		p.byAnchor[anchors], p.streams = s, append(p.streams, s)
+	}
+	return s
+}
+
+// Receive authenticates one datagram, and returns its deliveries, which are valid until the next call. Each node must
+// get its own in order. Calls must not overlap.
+func (m *Mux) Receive(now time.Duration, from netip.AddrPort, datagram []byte) []Delivery {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.deliveries = m.deliveries[:0]
+	received, err := m.sessions.Decrypt(now, from, datagram)
+	delivery := Delivery{Received: received, Err: err, Node: m.self, From: from, Bytes: len(datagram)}
+	if received.Peer == 0 {
+		m.deliveries = append(m.deliveries, delivery)
+		return m.deliveries
+	}
+	p := m.ensurePeer(received.Peer)
+	if received.PeerRestarted {
+		p.generation++
+		for _, s := range p.streams {
+			m.addDelivery(s, Delivery{From: from})
+		}
+	}
+	switch {
+	case received.Kind == session.KindTransport:
+		m.splitPayload(p, delivery)
+	case received.Kind == session.KindResponse && p.initiator != nil:
+		m.addDelivery(p.initiator, delivery)
+	case received.Stream.Local != 0 && !m.hasCells:
+		m.addDelivery(m.ensureStream(p, session.Stream{Remote: received.Stream.Remote}), delivery)
+	default:
+		m.addDelivery(m.ensureStream(p, received.Stream), delivery)
+	}
+	return m.deliveries
+}
+
+func (m *Mux) addDelivery(s *stream, d Delivery) {
+	d.Node, d.Peer = fleet.NewCellID(m.self, s.anchors.Local), fleet.NewCellID(s.peer.id, s.anchors.Remote)
+	d.stream, d.generation = s, s.peer.generation
+	m.deliveries = append(m.deliveries, d)
+}
+
+// splitPayload adds a delivery for each frame of a transport datagram. The first accounts for the datagram's overhead.
+func (m *Mux) splitPayload(p *peer, datagram Delivery) {
+	reader, overhead := newPayloadReader(&datagram.Received), session.Overhead
+	for reader.hasEntry() {
+		e, entryBytes, err := reader.readEntry()
+		if err == nil && (e.anchors.Local != 0 && !m.hasCells || len(p.streams) >= maxStreamCount && p.byAnchor[e.anchors] == nil) {
+			err = ErrUnknownNode
+		}
+		if err != nil {
+			m.deliveries = append(m.deliveries, Delivery{Err: err, Node: m.self, From: datagram.From})
+			continue
+		}
+		datagram.Counter, datagram.Payload, datagram.Bytes, overhead = e.counter, e.frame, entryBytes+overhead, 0
+		m.addDelivery(m.ensureStream(p, e.anchors), datagram)
+	}
+}
+
+// IsCloned is session.Manager.IsCloned.
+func (m *Mux) IsCloned(now time.Duration, station fleet.StationID) bool {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return m.sessions.IsCloned(now, station)
+}
+
+// ListClones is session.Manager.ListClones.
+func (m *Mux) ListClones(now time.Duration) []fleet.StationID {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return m.sessions.ListClones(now)
+}
+
+// SealThreshold is session.Manager.SealThreshold.
+func (m *Mux) SealThreshold(member fleet.StationID, context []byte, threshold uint16) (seal [session.SealBytes]byte, ok bool) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return m.sessions.SealThreshold(member, context, threshold)
+}
+
+// UnsealThreshold is session.Manager.UnsealThreshold.
+func (m *Mux) UnsealThreshold(initiator fleet.StationID, context []byte, seal [session.SealBytes]byte) (uint16, bool) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return m.sessions.UnsealThreshold(initiator, context, seal)
+}
