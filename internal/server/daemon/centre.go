@@ -3,9 +3,7 @@ package daemon
 import (
 	"context"
 	"errors"
-	"os"
 	"path/filepath"
-	"runtime"
 	"syscall"
 
 	"github.com/pelham-grid/gonogo/internal/base/clock"
@@ -28,10 +26,7 @@ var errStoppedWhileOpening = errors.New("stopped before the centre's history was
 
 // openCentre makes the node a control centre. Its engine then only carries messages and runs the rounds about actions.
 func (d *daemon) openCentre(ctx context.Context, recovered *decision.Recovered) (err error) {
-	if os.Getenv("GOMAXPROCS") == "" {
-		// TuneRuntime leaves one processor, on which an export would delay every alarm.
-		runtime.SetDefaultGOMAXPROCS()
-	}
+	useAllProcessors() // On one, an export would delay every alarm.
 	if d.history, err = d.openHistory(ctx); err != nil {
 		return err
 	}

@@ -15,6 +15,7 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
+	"github.com/pelham-grid/gonogo/internal/base/clock"
 	"github.com/pelham-grid/gonogo/internal/centre/database"
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
 	"github.com/pelham-grid/gonogo/internal/domain/fleet"
@@ -103,6 +104,12 @@ func (d *daemon) openComponents(ctx context.Context, logs *logQueue) error {
 		return &fieldError{field: "listen_address", cause: err}
 	}
 	d.driver.socket.setSourceAddress(member.self.Address.Addr())
+	requestedBytes := socketBufferBytes
+	if member.self.RelayOnly {
+		if requestedBytes, err = relayBufferBytes, d.driver.socket.prepareForPolling(); err != nil {
+			return err
+		}
+	}
 	if d.driver.timer, err = newWakeTimer(); err != nil {
 		return err
 	}
@@ -121,7 +128,7 @@ func (d *daemon) openComponents(ctx context.Context, logs *logQueue) error {
 	d.driver.engine, err = engine.New(d.options.Clock(), engine.Config{
 		Settings: d.config.getSettings(), Self: d.self, Key: member.key, Fleet: member.fleet,
 		Random: rand.Reader, ThresholdRandom: rand.Reader, Recovered: recovered, ClockID: readClockID(d.logger), Version: getVersion(),
-		UnsavedAlarms: d.driver.unsavedAlarms.loadAlarms(),
+		UnsavedAlarms: d.driver.unsavedAlarms.loadAlarms(), HasCellWorkers: true,
 	})
 	if err != nil {
 		return err
@@ -129,14 +136,18 @@ func (d *daemon) openComponents(ctx context.Context, logs *logQueue) error {
 	if member.self.IsCentre {
 		d.driver.engine.SetActionHistory(d.driver.centre)
 	}
+	if host := d.driver.engine.GetCellHost(); host != nil {
+		useAllProcessors()
+		d.driver.cells = newCellDriver(host, d.driver.socket, d.options.Clock, func() { _ = d.driver.callEngineAheadOfQueue(func(clock.Now) error { return nil }) })
+	}
 
 	d.logger.Info("started", "version", getVersion(), "udp_address", d.driver.socket.getLocalAddress(),
 		"api_address", d.server.getLocalAddress(), "token_file", d.config.GetTokenFile(), "unfinished_decisions", len(recovered.Unfinished))
 	if recovered.DiskLost && !member.self.IsCentre {
 		d.logger.Warn("the data directory is new or a restored copy; earlier outcomes come from the other members")
 	}
-	if granted := d.driver.socket.receiveBufferBytes; granted < socketBufferBytes {
-		d.logger.Warn("the kernel capped the UDP receive buffer; raise net.core.rmem_max", "granted_bytes", granted, "requested_bytes", socketBufferBytes)
+	if granted := d.driver.socket.receiveBufferBytes; granted < requestedBytes {
+		d.logger.Warn("the kernel capped the UDP receive buffer; raise net.core.rmem_max", "granted_bytes", granted, "requested_bytes", requestedBytes)
 	}
 	return nil
 }

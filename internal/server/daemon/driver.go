@@ -45,6 +45,8 @@ type driver struct {
 	unsavedAlarms unsavedAlarmFile
 	// centre is nil at a station.
 	centre *centre.Centre
+	// cells is nil unless the process has started as a wired relay.
+	cells *cellDriver
 	// batches has room for the engine's one outstanding batch.
 	batches chan *decision.Batch
 	// reads has room for its one outstanding read.
@@ -145,6 +147,9 @@ func (d *driver) unlockOrCrash() {
 }
 
 func (d *driver) runReceiver() error {
+	if d.cells != nil {
+		return d.cells.run()
+	}
 	return d.socket.receiveBatches(func(count int) bool {
 		return nil == d.callEngineAheadOfQueue(func(now clock.Now) error {
 			// The kernel's timestamps are on the system clock, which now may not follow. A step of it falsifies one batch.

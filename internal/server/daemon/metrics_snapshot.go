@@ -3,6 +3,7 @@ package daemon
 import (
 	"context"
 	"net/http"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
@@ -12,7 +13,10 @@ import (
 	"github.com/pelham-grid/gonogo/internal/domain/fleet"
 )
 
-var openAlarmsDescription = prometheus.NewDesc(metricPrefix+"open_alarms", "Decisions with an open alarm.", []string{"alarm"}, nil)
+var (
+	openAlarmsDescription = prometheus.NewDesc(metricPrefix+"open_alarms", "Decisions with an open alarm.", []string{"alarm"}, nil)
+	cellBusyDescription   = prometheus.NewDesc(metricPrefix+"cell_busy_seconds_total", "Time that all processors have spent on cells.", nil, nil)
+)
 
 // newHandler adds the values that are read at each scrape.
 func (m *metrics) newHandler(d *driver, self fleet.StationID, logs *logQueue) http.Handler {
@@ -85,6 +89,16 @@ func (c snapshotCollector) Collect(out chan<- prometheus.Metric) {
 	sendCounter("levels_refused_total", counters.LevelsRefused, "Received levels that the saved level proves false.")
 	sendCounter("udp_send_errors_total", d.socket.sendErrors.Load(), "Datagrams that the kernel refused to send.")
 	sendCounter("log_lines_dropped_total", c.logs.droppedLines.Load(), "Log lines dropped because standard error was blocked.")
+	if cells := status.Cells; cells.CellCount > 0 {
+		sendGauge("cells", float64(cells.CellCount), "Primary and secondary cells that this wired relay runs.")
+		sendCounter("frames_in_memory_total", cells.Counters.FramesInMemory, "Frames passed between cells of this wired relay.")
+		sendCounter("frames_bundled_total", cells.Counters.FramesBundled, "Frames sent to other wired relays, which share datagrams.")
+		sendCounter("frames_dropped_total", cells.Counters.FramesDropped, "Frames dropped because too many waited for their cell.")
+	}
+	if d.cells != nil {
+		sendGauge("cell_workers", float64(cap(d.cells.wakeups)+1), "Processors that can run cells.")
+		out <- prometheus.MustNewConstMetric(cellBusyDescription, prometheus.CounterValue, time.Duration(d.cells.busyNanoseconds.Load()).Seconds())
+	}
 	if drops, err := d.socket.readKernelDrops(); err == nil {
 		sendCounter("udp_kernel_drops_total", uint64(drops), "Datagrams that the kernel dropped at the socket.")
 	}

@@ -170,7 +170,13 @@ func (d *daemon) setMembershipAndRebind(member membership) error {
 	if err != nil {
 		return newFieldError("fleet_file", "the new address of station %s: %w", d.config.Station, err)
 	}
-	if err = d.driver.setMembership(member); err == nil {
+	if d.driver.cells != nil {
+		err = spare.prepareForPolling()
+	}
+	if err == nil {
+		err = d.driver.setMembership(member)
+	}
+	if err == nil {
 		err = d.driver.callEngine(func(clock.Now) error {
 			d.driver.socket.swapBinding(spare)
 			return nil
