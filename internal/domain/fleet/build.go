@@ -25,6 +25,7 @@ func Build(list io.Reader, previous *Fleet) (f *Fleet, ignoredColumns []string, 
 	for index := range t.rows {
 		cells := &t.rows[index]
 		cells[columnTower], cells[columnLinkClass] = normalizeName(cells[columnTower]), normalizeName(cells[columnLinkClass])
+		cells[columnBackupTower] = normalizeName(cells[columnBackupTower])
 		stations[index] = rowParser{cells, &names, index, &t.problems}.parseStation()
 	}
 	if t.isGeographic() {

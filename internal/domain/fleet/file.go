@@ -80,12 +80,19 @@ func Write(output io.Writer, f *Fleet) error {
 
 func writeStations(output io.Writer, f *Fleet) error {
 	writer := csv.NewWriter(output)
-	if err := writer.Write(columnNames[:]); err != nil {
+	_, columns := f.selectFormat()
+	record := make([]string, len(columns))
+	writeRow := func(cells row) error {
+		for index, column := range columns {
+			record[index] = cells[column]
+		}
+		return writer.Write(record)
+	}
+	if err := writeRow(columnNames); err != nil {
 		return err
 	}
 	for index := range f.stations {
-		cells := formatRow(&f.stations[index])
-		if err := writer.Write(cells[:]); err != nil {
+		if err := writeRow(formatRow(&f.stations[index])); err != nil {
 			return err
 		}
 	}

@@ -26,7 +26,7 @@ func TestLoadReadsEarlierVersions(t *testing.T) {
 
 func TestParseSkipsUnknownAttributesAndColumns(t *testing.T) {
 	expected := mustBuild(t, sampleList, nil)
-	extended := strings.NewReplacer("version=2", "version=3", "serial=1", "serial=1,signature=00ff", ",centre", ",backup_tower,centre", ",false\n", ",,false\n").Replace(formatFleet(t, expected))
+	extended := strings.NewReplacer("version=2", "version=3", "serial=1", "serial=1,signature=00ff", ",centre", ",owner,centre", ",false\n", ",,false\n").Replace(formatFleet(t, expected))
 	parsed, err := Parse(strings.NewReader(extended))
 	require.NoError(t, err)
 	require.Equal(t, expected, parsed)

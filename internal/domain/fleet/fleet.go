@@ -56,6 +56,8 @@ type Station struct {
 	Location    Location
 	HasLocation bool
 	Link        Link
+	// Backup is the zero value for a station with one link.
+	Backup Uplink
 	// RelayOnly marks a wired relay, which is never a member of a decision.
 	RelayOnly bool
 	// IsCentre marks a control centre, which is never a member and never a relay.

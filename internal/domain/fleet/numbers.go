@@ -6,7 +6,7 @@ import (
 )
 
 var (
-	numericColumns = [...]int{columnTowerRate, columnX, columnY, columnLinkRate, columnLinkDelay}
+	numericColumns = [...]int{columnTowerRate, columnX, columnY, columnLinkRate, columnLinkDelay, columnBackupTowerRate, columnBackupLinkRate, columnBackupLinkDelay}
 	// In "1,234" and "1.234" the mark may be a decimal mark or a thousands separator.
 	ambiguousNumberPattern = regexp.MustCompile(`^[-+]?[1-9]\d{0,2}[.,]\d{3}$`)
 	numberReplacer         = strings.NewReplacer(",", ".", "\u2212", "-")

@@ -18,19 +18,26 @@ import (
 // it does not know. An absent column that is not in requiredColumnsByVersion has its default.
 const FileVersion = 3
 
-// declaredVersion is the lowest version whose readers can use what Write writes, so that a key can be revoked during an upgrade.
-// Readers of version 2 skip the attributes after next_id, but need exactly version2Columns. A file with another column must declare 3.
-const declaredVersion = 2
-
 const fileMagic = "gonogo-fleet"
 
 var (
 	version1Columns = []int{columnID, columnName, columnAddress, columnPublicKey, columnTower, columnTowerRate,
 		columnX, columnY, columnLinkClass, columnLinkRate, columnLinkDelay, columnRelayOnly}
 	version2Columns = slices.Concat(version1Columns, []int{columnMetered, columnCentre})
+	version3Columns = slices.Concat(version1Columns, []int{columnMetered,
+		columnBackupAddress, columnBackupTower, columnBackupTowerRate, columnBackupLinkRate, columnBackupLinkDelay, columnCentre})
 	// requiredColumnsByVersion lists the readable versions.
 	requiredColumnsByVersion = map[uint64][]int{1: version1Columns, 2: version2Columns, FileVersion: version2Columns}
 )
+
+// selectFormat returns the columns that Write writes, and the lowest version whose readers can use them, so that a key can be
+// revoked during an upgrade. Readers of version 2 skip the attributes after next_id, but need exactly version2Columns.
+func (f *Fleet) selectFormat() (version int, columns []int) {
+	if f.HasBackups() {
+		return FileVersion, version3Columns
+	}
+	return 2, version2Columns
+}
 
 // preamble is what the first two lines of a fleet file declare.
 type preamble struct {
@@ -44,7 +51,8 @@ type preamble struct {
 }
 
 func writeAttributes(output io.Writer, f *Fleet) error {
-	line := fmt.Appendf(nil, "%s,version=%d,stations=%d,next_id=%d,serial=%d", fileMagic, declaredVersion, len(f.stations), f.nextID, f.serial)
+	version, _ := f.selectFormat()
+	line := fmt.Appendf(nil, "%s,version=%d,stations=%d,next_id=%d,serial=%d", fileMagic, version, len(f.stations), f.nextID, f.serial)
 	for _, removed := range f.removed {
 		line = fmt.Appendf(line, ",removed=%d:%016x", removed.id, removed.keyFingerprint)
 	}

@@ -27,6 +27,11 @@ const (
 	columnLinkDelay
 	columnRelayOnly
 	columnMetered
+	columnBackupAddress
+	columnBackupTower
+	columnBackupTowerRate
+	columnBackupLinkRate
+	columnBackupLinkDelay
 	columnCentre
 	columnCount
 )
@@ -34,7 +39,10 @@ const (
 // row is one station as text. An empty optional cell means its default.
 type row [columnCount]string
 
-var columnNames = row{"id", "name", "address", "public_key", "tower", "tower_rate", "x", "y", "link_class", "link_rate", "link_delay", "relay_only", "metered", "centre"}
+var columnNames = row{
+	"id", "name", "address", "public_key", "tower", "tower_rate", "x", "y", "link_class", "link_rate", "link_delay", "relay_only", "metered",
+	"backup_address", "backup_tower", "backup_tower_rate", "backup_link_rate", "backup_link_delay", "centre",
+}
 
 // Values of the centre column.
 const (
@@ -47,11 +55,8 @@ func formatRow(s *Station) row {
 	cells := row{
 		columnID:        strconv.FormatUint(uint64(s.ID), 10),
 		columnName:      s.Name,
-		columnAddress:   s.Address.String(),
 		columnPublicKey: s.PublicKey.String(),
 		columnLinkClass: s.Link.Class,
-		columnLinkRate:  s.Link.Rate.String(),
-		columnLinkDelay: s.Link.Delay.String(),
 		columnRelayOnly: strconv.FormatBool(s.RelayOnly),
 		columnMetered:   strconv.FormatBool(s.Link.Metered),
 		columnCentre:    centreNone,
@@ -61,13 +66,24 @@ func formatRow(s *Station) row {
 	} else if s.IsCentre {
 		cells[columnCentre] = centreObserve
 	}
-	if s.Tower.Name != "" {
-		cells[columnTower], cells[columnTowerRate] = s.Tower.Name, s.Tower.Rate.String()
+	formatUplink(&cells, columnsByUplink[Primary], s.GetUplink(Primary))
+	if s.HasBackup() {
+		formatUplink(&cells, columnsByUplink[Backup], s.Backup)
 	}
 	if s.HasLocation {
 		cells[columnX], cells[columnY] = strconv.FormatFloat(s.Location.X, 'g', -1, 64), strconv.FormatFloat(s.Location.Y, 'g', -1, 64)
 	}
 	return cells
+}
+
+func formatUplink(cells *row, columns uplinkColumns, uplink Uplink) {
+	cells[columns.linkRate], cells[columns.linkDelay] = uplink.Link.Rate.String(), uplink.Link.Delay.String()
+	if uplink.Address.IsValid() {
+		cells[columns.address] = uplink.Address.String()
+	}
+	if uplink.Tower.Name != "" {
+		cells[columns.tower], cells[columns.towerRate] = uplink.Tower.Name, uplink.Tower.Rate.String()
+	}
 }
 
 // rowParser reads the cells of the station at index, and records their defects.
@@ -105,7 +121,21 @@ func (p rowParser) parseStation() Station {
 	parseCell(p, columnLinkRate, ParseBitRate, &s.Link.Rate)
 	parseCell(p, columnLinkDelay, parseDelay, &s.Link.Delay)
 	parseCell(p, columnMetered, parseBool, &s.Link.Metered)
+	s.Backup = p.parseBackup()
 	return s
+}
+
+// parseBackup returns the zero value if all backup columns are empty.
+func (p rowParser) parseBackup() Uplink {
+	if strings.Join(p.cells[columnBackupAddress:columnBackupLinkDelay+1], "") == "" {
+		return Uplink{}
+	}
+	backup := Uplink{Tower: Tower{Name: p.cells[columnBackupTower]}, Link: defaultRadioLink}
+	parseCell(p, columnBackupAddress, parseAddress, &backup.Address)
+	parseCell(p, columnBackupTowerRate, ParseBitRate, &backup.Tower.Rate)
+	parseCell(p, columnBackupLinkRate, ParseBitRate, &backup.Link.Rate)
+	parseCell(p, columnBackupLinkDelay, parseDelay, &backup.Link.Delay)
+	return backup
 }
 
 // parseCell sets *value unless the cell is empty or defective.

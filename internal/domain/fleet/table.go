@@ -25,6 +25,8 @@ var columnsByHeading = map[string]int{
 	"y": columnY, "latitude": columnY, "lat": columnY,
 	"linkclass": columnLinkClass, "linkrate": columnLinkRate, "linkdelay": columnLinkDelay,
 	"relayonly": columnRelayOnly, "metered": columnMetered,
+	"backupaddress": columnBackupAddress, "backuptower": columnBackupTower, "backuptowerrate": columnBackupTowerRate,
+	"backuplinkrate": columnBackupLinkRate, "backuplinkdelay": columnBackupLinkDelay,
 	"centre": columnCentre, "center": columnCentre, "controlcentre": columnCentre, "controlcenter": columnCentre,
 }
 

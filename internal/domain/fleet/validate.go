@@ -17,12 +17,14 @@ const (
 
 const defaultTowerRate = 4 * Mbit
 
-// getDefaultLink assumes a slow link for a station, because overestimating capacity causes congestion.
+// defaultRadioLink is slow, because overestimating capacity causes congestion.
+var defaultRadioLink = Link{Class: "default", Rate: 256 * Kbit, Delay: 45 * time.Millisecond}
+
 func getDefaultLink(s *Station) Link {
 	if s.RelayOnly || s.IsCentre && s.Tower.Name == "" {
 		return Link{Class: "wired", Rate: Gbit, Delay: 5 * time.Millisecond}
 	}
-	return Link{Class: "default", Rate: 256 * Kbit, Delay: 45 * time.Millisecond}
+	return defaultRadioLink
 }
 
 // New validates a copy of stations and indexes it. A zero Link, link class, link rate or tower rate
@@ -42,7 +44,7 @@ func assemble(stations []Station, problems *problemList) (*Fleet, error) {
 	}
 	checkUnique(stations, problems, columnName, func(s *Station) string { return s.Name })
 	checkUnique(stations, problems, columnID, func(s *Station) StationID { return s.ID })
-	checkUnique(stations, problems, columnAddress, func(s *Station) netip.AddrPort { return s.Address })
+	checkUniqueAddresses(stations, problems)
 	checkUnique(stations, problems, columnPublicKey, func(s *Station) PublicKey { return s.PublicKey })
 	resolveTowerRates(stations, problems)
 	if err := problems.toError(); err != nil {
@@ -73,6 +75,12 @@ func applyDefaults(s *Station) {
 		s.Link.Delay = link.Delay
 	}
 	s.Link.Class, s.Link.Rate = cmp.Or(s.Link.Class, link.Class), cmp.Or(s.Link.Rate, link.Rate)
+	if backup := &s.Backup; s.HasBackup() {
+		backup.Address = netip.AddrPortFrom(backup.Address.Addr().Unmap(), backup.Address.Port())
+		// The file has no columns for the class of a backup link, or for how it is billed.
+		declared := cmp.Or(backup.Link, defaultRadioLink)
+		backup.Link = Link{Class: defaultRadioLink.Class, Rate: cmp.Or(declared.Rate, defaultRadioLink.Rate), Delay: declared.Delay}
+	}
 	// Adding zero turns -0 into 0, so that equal locations give equal revisions.
 	s.Location = Location{X: s.Location.X + 0, Y: s.Location.Y + 0}
 }
@@ -84,14 +92,13 @@ func validateStation(s *Station, index int, problems *problemList) {
 	if s.Name == "" {
 		problems.addCell(index, columnName, "name is empty")
 	}
-	for column, name := range (row{columnName: s.Name, columnTower: s.Tower.Name, columnLinkClass: s.Link.Class}) {
+	for column, name := range (row{columnName: s.Name, columnLinkClass: s.Link.Class}) {
 		if err := validateName(name); err != nil {
 			problems.addCell(index, column, "%s %.80q %v", columnNames[column], name, err)
 		}
 	}
-	if host := s.Address.Addr(); !host.IsValid() || host.IsUnspecified() || host.IsMulticast() || s.Address.Port() == 0 {
-		problems.addCell(index, columnAddress, "address %q must be a unicast IP address with a nonzero port", s.Address)
-	}
+	validateUplink(s.GetUplink(Primary), Primary, index, problems)
+	validateUplink(s.Backup, Backup, index, problems)
 	if s.PublicKey == (PublicKey{}) {
 		problems.addCell(index, columnPublicKey, "public_key is all zeros")
 	}
@@ -104,24 +111,37 @@ func validateStation(s *Station, index int, problems *problemList) {
 	if s.CanOperate && !s.IsCentre {
 		problems.addCell(index, columnCentre, "CanOperate is set, but IsCentre is not")
 	}
-	validateLink(s, index, problems)
-}
-
-func validateLink(s *Station, index int, problems *problemList) {
-	if s.Link.Rate < 0 || s.Link.Rate > maxBitRate {
-		problems.addCell(index, columnLinkRate, "link_rate %v is outside the range 1bit to %v", s.Link.Rate, maxBitRate)
-	}
-	if s.Link.Delay < 0 || s.Link.Delay > maxLinkDelay {
-		problems.addCell(index, columnLinkDelay, "link_delay %v is outside the range 0s to %v", s.Link.Delay, maxLinkDelay)
-	}
-	if s.Tower.Rate < 0 || s.Tower.Rate > maxBitRate {
-		problems.addCell(index, columnTowerRate, "tower_rate %v is outside the range 1bit to %v", s.Tower.Rate, maxBitRate)
-	}
-	if s.Tower.Name == "" && s.Tower.Rate != 0 {
-		problems.addCell(index, columnTowerRate, "tower_rate is %v, but tower is empty", s.Tower.Rate)
-	}
 	if s.RelayOnly && s.Tower.Name != "" {
 		problems.addCell(index, columnTower, "tower is %.80q, but a relay_only station is wired and has no tower", s.Tower.Name)
+	}
+	if s.RelayOnly && s.HasBackup() {
+		problems.addCell(index, columnBackupTower, "a backup column is set, but a relay_only station is wired and has no backup link")
+	}
+}
+
+func validateUplink(uplink Uplink, id UplinkID, index int, problems *problemList) {
+	columns := columnsByUplink[id]
+	addProblem := func(column int, format string, args ...any) {
+		problems.addCell(index, column, "%s %s", columnNames[column], fmt.Sprintf(format, args...))
+	}
+	isLearned := id == Backup && uplink.Address == netip.AddrPort{}
+	if host := uplink.Address.Addr(); !isLearned && (!host.IsValid() || host.IsUnspecified() || host.IsMulticast() || uplink.Address.Port() == 0) {
+		addProblem(columns.address, "%q must be a unicast IP address with a nonzero port", uplink.Address)
+	}
+	if err := validateName(uplink.Tower.Name); err != nil {
+		addProblem(columns.tower, "%.80q %v", uplink.Tower.Name, err)
+	}
+	if uplink.Link.Rate < 0 || uplink.Link.Rate > maxBitRate {
+		addProblem(columns.linkRate, "%v is outside the range 1bit to %v", uplink.Link.Rate, maxBitRate)
+	}
+	if uplink.Link.Delay < 0 || uplink.Link.Delay > maxLinkDelay {
+		addProblem(columns.linkDelay, "%v is outside the range 0s to %v", uplink.Link.Delay, maxLinkDelay)
+	}
+	if uplink.Tower.Rate < 0 || uplink.Tower.Rate > maxBitRate {
+		addProblem(columns.towerRate, "%v is outside the range 1bit to %v", uplink.Tower.Rate, maxBitRate)
+	}
+	if uplink.Tower.Name == "" && uplink.Tower.Rate != 0 {
+		addProblem(columns.towerRate, "is %v, but %s is empty", uplink.Tower.Rate, columnNames[columns.tower])
 	}
 }
 
@@ -140,27 +160,47 @@ func checkUnique[K comparable](stations []Station, problems *problemList, column
 	}
 }
 
-// resolveTowerRates gives all stations of a tower the rate that any of them declares.
-func resolveTowerRates(stations []Station, problems *problemList) {
-	declaredAt := make(map[string]int)
+// checkUniqueAddresses covers the addresses of both links.
+func checkUniqueAddresses(stations []Station, problems *problemList) {
+	firstIndex := make(map[netip.AddrPort]int, len(stations))
 	for index := range stations {
-		tower := stations[index].Tower
-		if tower.Rate == 0 {
-			continue
+		for id := range UplinkCount {
+			address, column := stations[index].GetUplink(id).Address, columnsByUplink[id].address
+			if first, exists := firstIndex[address]; exists {
+				_, original := problems.locate(first)
+				problems.addCell(index, column, "%s %q duplicates %s", columnNames[column], address, original)
+			} else if address.IsValid() {
+				firstIndex[address] = index
+			}
 		}
-		if first, exists := declaredAt[tower.Name]; !exists {
-			declaredAt[tower.Name] = index
-		} else if rate := stations[first].Tower.Rate; rate != tower.Rate {
-			_, original := problems.locate(first)
-			problems.addCell(index, columnTowerRate, "tower %q has tower_rate %v, but %s gives it %v", tower.Name, tower.Rate, original, rate)
+	}
+}
+
+// resolveTowerRates gives all links on a tower the rate that any of them declares.
+func resolveTowerRates(stations []Station, problems *problemList) {
+	type declaration struct {
+		rate  BitRate
+		index int
+	}
+	declarations := make(map[string]declaration)
+	for index := range stations {
+		for id := range UplinkCount {
+			tower, column := stations[index].GetUplink(id).Tower, columnsByUplink[id].towerRate
+			switch first, exists := declarations[tower.Name]; {
+			case tower.Rate == 0:
+			case !exists:
+				declarations[tower.Name] = declaration{tower.Rate, index}
+			case first.rate != tower.Rate:
+				_, original := problems.locate(first.index)
+				problems.addCell(index, column, "tower %q has %s %v, but %s gives it %v", tower.Name, columnNames[column], tower.Rate, original, first.rate)
+			}
 		}
 	}
 	for index := range stations {
-		tower := &stations[index].Tower
-		if first, exists := declaredAt[tower.Name]; exists {
-			tower.Rate = stations[first].Tower.Rate
-		} else if tower.Name != "" {
-			tower.Rate = defaultTowerRate
+		for _, tower := range [...]*Tower{&stations[index].Tower, &stations[index].Backup.Tower} {
+			if tower.Name != "" {
+				tower.Rate = cmp.Or(declarations[tower.Name].rate, defaultTowerRate)
+			}
 		}
 	}
 }
