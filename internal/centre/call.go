@@ -109,7 +109,7 @@ func (c *Centre) saveReply(ctx context.Context, timeout time.Duration, reply rec
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), timeout)
 	defer cancel()
 	return runUntilCancelled(ctx, func() error {
-		return c.updateDatabase(func(t *database.Transaction) { t.AddEntry(reply.from, reply.Entry) })
+		return c.updateInGroup(func(t *database.Transaction) { t.AddEntry(reply.from, reply.Entry) })
 	})
 }
 

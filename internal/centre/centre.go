@@ -72,6 +72,8 @@ type Centre struct {
 	droppedReportCount atomic.Uint64
 	ownAlarmRaisedAt   atomic.Pointer[time.Time]
 
+	groupCommit groupCommit
+
 	namesMutex sync.Mutex
 	// namedFleet is the last fleet whose names are in the database.
 	namedFleet *fleet.Fleet

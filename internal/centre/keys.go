@@ -67,7 +67,7 @@ func (c *Centre) findReportedKeyOwner(key string, tags ...decision.Tag) (*decisi
 // previous is the spec of request.RetryOf, or nil. stored is the binding of the key at this centre, or nil.
 func (c *Centre) findKeyOwner(ctx context.Context, request *decision.Request, previous *decision.Spec) (owner *decision.View, stored *database.Opening, err error) {
 	var id decision.ID
-	if err := c.db.UpdateOpening(request.IdempotencyKey, func(found *database.Opening) *database.Opening {
+	if err := c.updateOpening(request.IdempotencyKey, func(found *database.Opening) *database.Opening {
 		if stored = found; found != nil {
 			id = found.ID
 		}
@@ -109,7 +109,7 @@ func checkSameRequest(stations *fleet.Fleet, first *decision.Spec, request *deci
 // that the key returns with a disjoint group. The digest of an invalid request is zero, and matches any.
 func (c *Centre) bindKey(key string, digest uint64, id decision.ID) (isFirstUse bool, err error) {
 	var conflict error
-	err = c.db.UpdateOpening(key, func(stored *database.Opening) *database.Opening {
+	err = c.updateOpening(key, func(stored *database.Opening) *database.Opening {
 		switch isFirstUse = stored == nil; {
 		case isFirstUse:
 			return &database.Opening{Digest: digest, ID: id, UsedAt: c.config.ReadClock()}
@@ -125,7 +125,7 @@ func (c *Centre) bindKey(key string, digest uint64, id decision.ID) (isFirstUse 
 
 // releaseKey frees the key of a refused request, unless a concurrent request has bound it to another decision than id.
 func (c *Centre) releaseKey(key string, id decision.ID) error {
-	return c.db.UpdateOpening(key, func(stored *database.Opening) *database.Opening {
+	return c.updateOpening(key, func(stored *database.Opening) *database.Opening {
 		if stored != nil && stored.ID == id {
 			return nil
 		}

@@ -3,18 +3,21 @@ package centre
 import (
 	"context"
 	"slices"
+	"time"
 
 	"github.com/pelham-grid/gonogo/internal/centre/database"
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
 	"github.com/pelham-grid/gonogo/internal/domain/fleet"
 )
 
+// Filter selects decisions by the fields of their view.
+type Filter = database.Filter
+
 // Hint lets a listing use an index. The listing may also hold decisions that do not match it.
 type Hint struct {
 	// Members selects the decisions of any of these stations.
 	Members []fleet.StationID
-	// IsPending selects the decisions with no outcome.
-	IsPending bool
+	Filter  Filter
 }
 
 // List is api.Backend.List.
@@ -27,7 +30,7 @@ func (c *Centre) ListWithHint(hint Hint, from decision.ID, limit int, isDescendi
 	views, now := make([]decision.View, 0, limit), c.config.ReadClock()
 	for {
 		span := database.Span{From: from, IsDescending: isDescending, Limit: limit - len(views)}
-		summaries, err := c.listSummaries(hint, span)
+		summaries, err := c.listSummaries(now, hint, span)
 		for _, summary := range summaries {
 			if !c.isAwaitingSpec(now, summary) {
 				views = append(views, summary.BuildView(now))
@@ -42,11 +45,9 @@ func (c *Centre) ListWithHint(hint Hint, from decision.ID, limit int, isDescendi
 	}
 }
 
-func (c *Centre) listSummaries(hint Hint, span database.Span) (summaries []*database.Summary, err error) {
-	if hint.IsPending {
-		return c.db.ListPending(span)
-	} else if len(hint.Members) == 0 {
-		return c.db.ListAll(span)
+func (c *Centre) listSummaries(now time.Time, hint Hint, span database.Span) (summaries []*database.Summary, err error) {
+	if len(hint.Members) == 0 {
+		return c.db.ListSelected(database.Selection{Filter: hint.Filter, Now: now}, span)
 	}
 	compare := func(a, b *database.Summary) int {
 		if span.IsDescending {
@@ -57,7 +58,7 @@ func (c *Centre) listSummaries(hint Hint, span database.Span) (summaries []*data
 	// After an error, the merged list is complete only up to the last summary that each failed listing has returned.
 	var lastSummaries []*database.Summary
 	for _, member := range hint.Members {
-		found, memberErr := c.db.ListByMember(member, span)
+		found, memberErr := c.db.ListSelected(database.Selection{Member: member, Filter: hint.Filter, Now: now}, span)
 		if memberErr != nil {
 			if len(found) == 0 {
 				return nil, memberErr

@@ -1,6 +1,7 @@
 package database
 
 import (
+	"errors"
 	"flag"
 	"math/rand/v2"
 	"os"
@@ -32,7 +33,7 @@ const (
 
 var benchmarkStart = time.Date(2027, time.January, 1, 0, 0, 0, 0, time.UTC)
 
-// generateEntries returns the final entry of each member of a completed decision of 5 to 40 stations.
+// generateEntries returns the final entry of each member of a decision of 5 to 40 stations. 2% are NO-GO, and the rest completed.
 func generateEntries(random *rand.Rand, createdAt time.Time) (members []fleet.StationID, entries []*feed.Entry) {
 	for size := 5 + random.IntN(36); len(members) < size; {
 		if station := fleet.StationID(1 + random.IntN(benchmarkStations)); !slices.Contains(members, station) {
@@ -49,6 +50,7 @@ func generateEntries(random *rand.Rand, createdAt time.Time) (members []fleet.St
 		ID: id, Members: members, Action: "open breaker " + strconv.Itoa(random.IntN(100_000)), Rounds: 50,
 		VoteBy: 2 * time.Second, CommitAt: 2 * time.Second, Deadline: 20 * time.Second, PredictedGo: 0.997,
 	}
+	isNoGo := random.IntN(50) == 0
 	threshold := protocol.Level(1 + random.IntN(spec.Rounds))
 	for _, member := range members {
 		entry := &feed.Entry{
@@ -59,6 +61,10 @@ func generateEntries(random *rand.Rand, createdAt time.Time) (members []fleet.St
 				VotedAt:  id.CreatedAt().Add(time.Duration(100+random.IntN(900)) * time.Millisecond),
 				ResultAt: spec.ExecuteAt().Add(time.Duration(random.IntN(200)) * time.Millisecond),
 			},
+		}
+		if isNoGo {
+			entry.GroupState = feed.GroupState{Group: protocol.GroupAllNoGo}
+			entry.Own = decision.MemberState{Vote: protocol.VoteNo, Status: decision.StatusNoGo, Reason: decision.ReasonCancelled}
 		}
 		if member == id.Initiator() {
 			entry.Spec, entry.OpenedBy = spec, "controller"
@@ -100,8 +106,8 @@ func evictFiles(b *testing.B, directory string) {
 	}
 }
 
-// BenchmarkHistory measures a start, and then one station's decisions of one day, both with a cold cache.
-func BenchmarkHistory(b *testing.B) {
+// ensureHistory returns the directory of a generated history.
+func ensureHistory(b *testing.B) string {
 	directory := *historyDirectory
 	if directory == "" {
 		directory = filepath.Join(b.TempDir(), "centre")
@@ -109,6 +115,39 @@ func BenchmarkHistory(b *testing.B) {
 	if _, err := os.Stat(directory); err != nil {
 		fillHistory(b, directory)
 	}
+	return directory
+}
+
+// BenchmarkFilteredList measures the first batch of a filtered list, with a cold cache.
+func BenchmarkFilteredList(b *testing.B) {
+	directory := ensureHistory(b)
+	for name, selection := range map[string]Selection{
+		"split":            {Filter: Filter{Group: protocol.GroupSplit}},
+		"no_go":            {Filter: Filter{Status: decision.StatusNoGo}},
+		"split_and_member": {Filter: Filter{Group: protocol.GroupSplit}, Member: 7},
+		"no_go_and_member": {Filter: Filter{Status: decision.StatusNoGo}, Member: 7},
+		"go_and_member":    {Filter: Filter{Status: decision.StatusGo}, Member: 7},
+	} {
+		b.Run(name, func(b *testing.B) {
+			var maxQuery time.Duration
+			for b.Loop() {
+				evictFiles(b, directory)
+				d, err := Open(Options{Directory: directory})
+				require.NoError(b, err)
+				startedAt := time.Now()
+				found, err := d.ListSelected(selection, Span{IsDescending: true, Limit: 256})
+				maxQuery = max(maxQuery, time.Since(startedAt))
+				require.NoError(b, errors.Join(err, d.Close()))
+				b.ReportMetric(float64(len(found)), "decisions")
+			}
+			b.ReportMetric(maxQuery.Seconds(), "worst-s")
+		})
+	}
+}
+
+// BenchmarkHistory measures a start, and then one station's decisions of one day, both with a cold cache.
+func BenchmarkHistory(b *testing.B) {
+	directory := ensureHistory(b)
 	dayCount := max(int(time.Duration(*historySize)*benchmarkInterval/(24*time.Hour)), 1)
 	var maxStart, maxQuery time.Duration
 	var foundCount int

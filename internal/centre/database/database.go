@@ -93,6 +93,8 @@ type header struct {
 	format2Before decision.ID
 	// fingerprint is that of the directory that the database was last known to be current in. Earlier formats have none.
 	fingerprint [16]byte
+	// stateIndexVersion is that of the index by state, from unindexedBefore on.
+	stateIndexVersion int
 }
 
 func (h *header) codeFields(c *codec.Coder) {
@@ -108,6 +110,9 @@ func (h *header) codeFields(c *codec.Coder) {
 	}
 	if h.version > 3 && (!c.IsDecoding() || c.HasInput()) {
 		c.Fixed(h.fingerprint[:])
+	}
+	if h.version > 3 && (!c.IsDecoding() || c.HasInput()) {
+		codec.Unsigned(c, &h.stateIndexVersion, math.MaxInt32)
 	}
 }
 
@@ -187,7 +192,9 @@ func (d *Database) lockDirectory() error {
 func (d *Database) loadState(isReadOnly bool) error {
 	d.header = header{version: formatVersion}
 	isFound, err := d.readValue([]byte{headerKey}, &d.header)
-	d.isNew.Store(!isFound && err == nil)
+	if d.isNew.Store(!isFound && err == nil); d.isNew.Load() {
+		d.header.stateIndexVersion = stateIndexVersion
+	}
 	d.header.fingerprint = cmp.Or(d.header.fingerprint, d.directory.Fingerprint)
 	if pebble.IsCorruptionError(err) && !isReadOnly {
 		return errHeaderDamaged
@@ -224,6 +231,9 @@ func (d *Database) prepareForWrites() (err error) {
 	}
 	if err == nil && d.header.version == 3 {
 		err = d.migrateFormat3()
+	}
+	if err == nil && d.header.stateIndexVersion != stateIndexVersion {
+		err = d.resetStateIndex()
 	}
 	if err == nil {
 		err = d.tolerateDamage(d.backfillTagIndex())

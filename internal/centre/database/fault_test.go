@@ -46,7 +46,7 @@ func TestEveryConfirmedWriteSurvivesAnErrorAtAnyOperation(t *testing.T) {
 		remainingCount.Store(1001 + failingIndex%8)
 		var confirmed []string
 		for index := range 40 {
-			if key := fmt.Sprint(index); useKey(d, key, benchmarkStart) == nil {
+			if key := fmt.Sprint(index); useKeys(d, benchmarkStart, key) == nil {
 				confirmed = append(confirmed, key)
 			} else {
 				require.ErrorIs(t, d.GetFault(), syscall.EIO, "fault")
@@ -80,7 +80,7 @@ func TestOpenOnFullDiskServesReadsAndResumes(t *testing.T) {
 	for range 20 {
 		require.ErrorContains(t, d.CheckDisk(), "the disk is full")
 	}
-	require.ErrorIs(t, useKey(d, "key", benchmarkStart), syscall.ENOSPC, "error of a write")
+	require.ErrorIs(t, useKeys(d, benchmarkStart, "key"), syscall.ENOSPC, "error of a write")
 	newIncident(t, d, 0).requireOpenAlarms("failed 001")
 	if count := refusalCount.Load(); count > 3*21 {
 		t.Errorf("21 attempts made %d writes to the full disk", count)
@@ -101,14 +101,14 @@ func TestLostDirectoryConfirmsNothingUntilItIsBack(t *testing.T) {
 		if isReplaced {
 			require.NoError(t, os.CopyFS(path, os.DirFS(path+".moved")))
 		}
-		require.ErrorIs(t, useKey(d, "key", benchmarkStart), store.ErrDirectoryLost, "error of a write")
+		require.ErrorIs(t, useKeys(d, benchmarkStart, "key"), store.ErrDirectoryLost, "error of a write")
 		require.ErrorIs(t, d.CheckDisk(), store.ErrDirectoryLost, "fault")
 		_, err = d.ListAlarmed(alarm.Failed, Span{})
 		require.ErrorIs(t, err, store.ErrDirectoryLost, "error of a read")
 		require.NoError(t, os.RemoveAll(path))
 		require.NoError(t, os.Rename(path+".moved", path))
 		require.NoError(t, d.CheckDisk())
-		require.NoError(t, useKey(d, "key", benchmarkStart))
+		require.NoError(t, useKeys(d, benchmarkStart, "key"))
 		require.NoError(t, d.Close())
 	}
 }
@@ -116,11 +116,11 @@ func TestLostDirectoryConfirmsNothingUntilItIsBack(t *testing.T) {
 func TestBackupThatIsMixedWithNewerFilesIsRefused(t *testing.T) {
 	disk := vfs.NewCrashableMem()
 	d := reopenDatabase(t, nil, disk)
-	require.NoError(t, useKey(d, "before the backup", benchmarkStart))
+	require.NoError(t, useKeys(d, benchmarkStart, "before the backup"))
 	backup := disk.CrashClone(vfs.CrashCloneCfg{})
 	// These fill the first memtable, so that a second log starts.
 	for index := range 300 {
-		require.NoError(t, useKey(d, fmt.Sprintf("%1000d", index), benchmarkStart))
+		require.NoError(t, useKeys(d, benchmarkStart, fmt.Sprintf("%1000d", index)))
 	}
 	require.NoError(t, d.Close())
 	names, err := backup.List("centre")
@@ -144,9 +144,9 @@ func TestStalledWriteIsAFault(t *testing.T) {
 		synctest.Wait()
 		isStalled.Store(true)
 		result := make(chan error)
-		go func() { result <- useKey(d, "first", benchmarkStart) }()
+		go func() { result <- useKeys(d, benchmarkStart, "first") }()
 		synctest.Wait()
-		require.ErrorIs(t, useKey(d, "second", benchmarkStart), errStalled, "error of the second write")
+		require.ErrorIs(t, useKeys(d, benchmarkStart, "second"), errStalled, "error of the second write")
 		require.ErrorIs(t, d.GetFault(), errStalled, "fault")
 		require.NoError(t, <-result)
 		require.NoError(t, d.GetFault())
@@ -202,7 +202,7 @@ func TestFlippedBitInALogLosesNoOperation(t *testing.T) {
 	acknowledged, resolved := newIncident(t, d, 0), newIncident(t, d, 1)
 	acknowledged.reportRecord(0, setFailed)
 	resolved.reportRecord(0, setFailed)
-	require.NoError(t, useKey(d, "key", benchmarkStart))
+	require.NoError(t, useKeys(d, benchmarkStart, "key", "key of the same transaction"))
 	acknowledged.acknowledgeAlarms()
 	resolved.resolveDecision("a", 0b110, 0)
 	original := disk.CrashClone(vfs.CrashCloneCfg{})
@@ -213,7 +213,7 @@ func TestFlippedBitInALogLosesNoOperation(t *testing.T) {
 			d = reopenDatabase(t, d, damaged)
 			undelivered, err := d.ListUndelivered(Span{})
 			require.NoError(t, err)
-			require.Equal(t, []any{true, 2, alarm.Counts{}, 1}, []any{hasKey(t, d, "key"), countDecisions(t, d), d.GetAlarmCounts(), len(undelivered)}, fmt.Sprintf("key, decisions, open alarms and undelivered resolutions after damage at %d%% of %s", percent, suffix))
+			require.Equal(t, []any{true, 2, alarm.Counts{}, 1}, []any{hasKey(t, d, "key") && hasKey(t, d, "key of the same transaction"), countDecisions(t, d), d.GetAlarmCounts(), len(undelivered)}, fmt.Sprintf("key, decisions, open alarms and undelivered resolutions after damage at %d%% of %s", percent, suffix))
 		}
 	}
 	require.NoError(t, d.Close())

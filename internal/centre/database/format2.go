@@ -80,8 +80,8 @@ func (d *Database) refillErasedHistory(now time.Time) error {
 	return err
 }
 
-// IndexMigratedSummaries adds the next summaries of an earlier format to the alarm history and the index by tag, newest
-// first. The start does that only for the recent ones. It also raises the alarms that an earlier version left out.
+// IndexMigratedSummaries adds the next summaries of an earlier format to the alarm history and the indexes by tag and by state,
+// newest first. The start does that only for the recent ones. It also raises the alarms that an earlier version left out.
 func (d *Database) IndexMigratedSummaries(now time.Time) (isComplete bool, err error) {
 	if err := d.lockWrites(); err != nil {
 		return false, err
@@ -103,6 +103,7 @@ func (d *Database) IndexMigratedSummaries(now time.Time) (isComplete bool, err e
 			if err := d.addMigratedTagKeys(batch, summary); err != nil {
 				return err
 			}
+			_ = batch.Set(makeKey([]byte(makeStatePrefix(summary)), summary.ID), nil, nil)
 			if decision.CompareIDs(summary.ID, next.format2Before) >= 0 {
 				continue
 			}

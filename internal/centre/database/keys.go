@@ -13,6 +13,8 @@ import (
 const (
 	// alarmPrefix + alarm.Type + ID is the index of open alarms.
 	alarmPrefix = 'a'
+	// statePrefix + day + formatState + stateTerminator + ID is the index by state.
+	statePrefix = 'c'
 	// summaryPrefix + ID maps to a Summary. IDs sort by creation time, so this is also the time index.
 	summaryPrefix = 'd'
 	// refillPrefix + station maps to a refill.
@@ -32,7 +34,7 @@ const (
 	memberPrefix = 'm'
 	// specLackingPrefix + ID is the index of the summaries with no spec.
 	specLackingPrefix = 'n'
-	// pendingPrefix + ID is the index of the summaries with a spec and no outcome.
+	// pendingPrefix + ID was the index of the summaries with a spec and no outcome, which statePrefix replaces.
 	pendingPrefix = 'p'
 	// stationAlarmPrefix + station + type maps to an open StationAlarm.
 	stationAlarmPrefix = 'o'
@@ -102,7 +104,7 @@ func findFirstID(millisecond int64) decision.ID {
 
 // listIDIndexPrefixes returns the indexes whose keys are a fixed prefix and an ID.
 func listIDIndexPrefixes() [][]byte {
-	prefixes := [][]byte{{specLackingPrefix}, {pendingPrefix}, {timerPrefix}, {undeliveredPrefix}}
+	prefixes := [][]byte{{specLackingPrefix}, {timerPrefix}, {undeliveredPrefix}}
 	for alarmType := range alarm.DecisionTypeCount {
 		prefixes = append(prefixes, makeAlarmPrefix(alarmType))
 	}
@@ -111,11 +113,11 @@ func listIDIndexPrefixes() [][]byte {
 
 // listIndexPrefixes returns the indexes, other than that by member, in which summary belongs.
 func listIndexPrefixes(summary *Summary) (prefixes []string) {
-	switch {
-	case summary.Spec == nil && len(summary.Stations) > 0:
+	if len(summary.Stations) == 0 {
+		return nil
+	}
+	if prefixes = []string{makeStatePrefix(summary)}; summary.Spec == nil {
 		prefixes = append(prefixes, string(rune(specLackingPrefix)))
-	case summary.Spec != nil && summary.GetStatus() == decision.StatusPending:
-		prefixes = append(prefixes, string(rune(pendingPrefix)))
 	}
 	if !summary.GetTimerStart().IsZero() {
 		prefixes = append(prefixes, string(rune(timerPrefix)))

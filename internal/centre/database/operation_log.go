@@ -53,11 +53,14 @@ func (d *Database) getOperationLogPath() string {
 	return d.options.FS.PathJoin(d.options.Directory, operationLogName)
 }
 
-// logOperation follows the writeBatch that set key to value, or deleted it.
-func (d *Database) logOperation(key, value []byte) error {
-	return d.useDisk(func(current *instance) error {
-		log := current.operations
-		size, err := log.writer.WriteRecord(encodeValue(&operation{d.header.sequence, string(key), string(value)}))
+// logOperations follows the writeBatch that held them, and fills in their sequence.
+func (d *Database) logOperations(operations []operation) error {
+	return d.useDisk(func(current *instance) (err error) {
+		log, size := current.operations, int64(0)
+		for index := 0; index < len(operations) && err == nil; index++ {
+			operations[index].sequence = d.header.sequence
+			size, err = log.writer.WriteRecord(encodeValue(&operations[index]))
+		}
 		if err = errors.Join(err, log.writer.Flush(), log.file.SyncData()); err != nil || size < maxOperationLogBytes {
 			return err
 		}
@@ -113,10 +116,15 @@ func (d *Database) restoreOperations() error {
 	if len(lost) > 0 {
 		d.options.Logger.Error("the log of the centre's database is damaged; restoring operators' writes, and stations send the rest again", "operation_count", len(lost))
 	}
-	for index := 0; index < len(lost) && err == nil; index++ {
-		next := d.header
-		next.sequence = lost[index].sequence - 1
-		err = d.writeBatchWithHeader(&next, func(batch *pebble.Batch) error { return d.restoreOperation(batch, &lost[index]) })
+	for len(lost) > 0 && err == nil {
+		next, sequence := d.header, lost[0].sequence
+		next.sequence = sequence - 1
+		err = d.writeBatchWithHeader(&next, func(batch *pebble.Batch) (err error) {
+			for ; len(lost) > 0 && lost[0].sequence == sequence && err == nil; lost = lost[1:] {
+				err = d.restoreOperation(batch, &lost[0])
+			}
+			return err
+		})
 	}
 	return err
 }

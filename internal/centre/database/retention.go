@@ -98,6 +98,7 @@ func listDayRanges(day int64) []pebble.KeyRange {
 	return []pebble.KeyRange{
 		makeIDRange([]byte{summaryPrefix}, day),
 		{Start: makeDayPrefix(day), End: makeDayPrefix(day + 1)},
+		{Start: makeStateDayPrefix(day), End: makeStateDayPrefix(day + 1)},
 		{Start: makeTagDayPrefix(day), End: makeTagDayPrefix(day + 1)},
 		{Start: makeHistoryPrefix(getDayStart(day), 0), End: makeHistoryPrefix(getDayStart(day+1), 0)},
 	}

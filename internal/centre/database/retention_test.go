@@ -1,6 +1,7 @@
 package database
 
 import (
+	"cmp"
 	"testing"
 	"time"
 
@@ -31,8 +32,14 @@ func reopenDatabase(t *testing.T, d *Database, fs vfs.FS) *Database {
 	return d
 }
 
-func useKey(d *Database, key string, usedAt time.Time) error {
-	return d.UpdateOpening(key, func(*Opening) *Opening { return &Opening{Digest: 1, UsedAt: usedAt} })
+func useKeys(d *Database, usedAt time.Time, keys ...string) error {
+	var readErr error
+	_, err := d.Update(usedAt, func(transaction *Transaction) {
+		for _, key := range keys {
+			readErr = cmp.Or(readErr, transaction.UpdateOpening(key, func(*Opening) *Opening { return &Opening{Digest: 1, UsedAt: usedAt} }))
+		}
+	})
+	return cmp.Or(err, readErr)
 }
 
 func hasKey(t *testing.T, d *Database, key string) bool {
@@ -55,10 +62,10 @@ func TestRetentionNeedsBothTheClockAndTheUptime(t *testing.T) {
 		fs := vfs.NewMem()
 		d := reopenDatabase(t, nil, fs)
 		newIncident(t, d, 0).reportRecord(0, setFailed)
-		require.NoError(t, useKey(d, "old", benchmarkStart))
+		require.NoError(t, useKeys(d, benchmarkStart, "old"))
 		for range 2 {
 			d.uptimeAtLoad += test.uptimePerStart
-			require.NoError(t, useKey(d, "new", benchmarkStart.Add(test.clockAge)))
+			require.NoError(t, useKeys(d, benchmarkStart.Add(test.clockAge), "new"))
 			d = reopenDatabase(t, d, fs)
 		}
 		require.NoError(t, d.DeleteExpired(t.Context(), benchmarkStart.Add(test.clockAge)))

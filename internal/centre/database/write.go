@@ -3,13 +3,11 @@ package database
 import (
 	"cmp"
 	"maps"
-	"math"
 	"slices"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 
-	"github.com/pelham-grid/gonogo/internal/base/codec"
 	"github.com/pelham-grid/gonogo/internal/domain/alarm"
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
 	"github.com/pelham-grid/gonogo/internal/domain/fleet"
@@ -41,12 +39,14 @@ type Transaction struct {
 	stations map[fleet.StationID]Station
 	// refills has the zero time for one that has ended.
 	refills map[fleet.StationID]time.Time
+	// openings has nil for a deleted one.
+	openings map[string]*Opening
 	// names is nil unless the transaction changes them.
 	names nameTable
 	err   error
 }
 
-// Update runs change, saves its result with one sync, and returns the summaries that differ from before.
+// Update runs change, saves its result with one sync, or two if it holds an operation, and returns the summaries that differ from before.
 func (d *Database) Update(now time.Time, change func(*Transaction)) ([]Change, error) {
 	if err := d.lockWrites(); err != nil {
 		return nil, err
@@ -55,18 +55,24 @@ func (d *Database) Update(now time.Time, change func(*Transaction)) ([]Change, e
 	t := &Transaction{
 		database: d, now: decision.TruncateTime(now), header: d.header,
 		indexes: map[decision.ID]int{}, stations: map[fleet.StationID]Station{}, refills: map[fleet.StationID]time.Time{},
+		openings: map[string]*Opening{},
 	}
 	if change(t); t.err != nil {
 		return nil, t.err
 	}
 	alarmCounts := d.alarmCounts
 	changes := slices.DeleteFunc(t.changes, Change.isEmpty)
+	var operations []operation
 	err := d.writeBatchWithHeader(&t.header, func(batch *pebble.Batch) error {
+		operations = t.saveOpenings(batch)
 		for _, c := range changes {
 			c.After.ChangedAt = t.now
 			c.After.updateAlarms(t.now, c.Before)
-			_ = batch.Set(makeSummaryKey(c.After.ID), encodeValue(c.After), nil)
-			d.updateIndexes(batch, c, &alarmCounts)
+			key, value := makeSummaryKey(c.After.ID), encodeValue(c.After)
+			_ = batch.Set(key, value, nil)
+			if d.updateIndexes(batch, c, &alarmCounts); c.isOperation {
+				operations = append(operations, operation{key: string(key), value: string(value)})
+			}
 		}
 		t.saveRefills(batch)
 		for id, station := range t.stations {
@@ -77,10 +83,8 @@ func (d *Database) Update(now time.Time, change func(*Transaction)) ([]Change, e
 		}
 		return nil
 	})
-	for _, c := range changes {
-		if c.isOperation && err == nil {
-			err = d.logOperation(makeSummaryKey(c.After.ID), encodeValue(c.After))
-		}
+	if err == nil && len(operations) > 0 {
+		err = d.logOperations(operations)
 	}
 	if err != nil {
 		return nil, err
@@ -201,50 +205,4 @@ func (t *Transaction) SetStation(id fleet.StationID, station Station) {
 		station.contactStart = previous.findContactStart(station.LastContact)
 	}
 	t.stations[id] = station
-}
-
-// Opening is the use of an idempotency key at this centre.
-type Opening struct {
-	// Digest identifies the request.
-	Digest uint64
-	// ID is zero until a member has confirmed the decision.
-	ID     decision.ID
-	UsedAt time.Time
-}
-
-func (o *Opening) codeFields(c *codec.Coder) {
-	codec.Unsigned(c, &o.Digest, math.MaxUint64)
-	c.Fixed(o.ID[:])
-	c.Time(&o.UsedAt)
-}
-
-// UpdateOpening replaces the opening of key, which is nil if there is none, by the result of change.
-func (d *Database) UpdateOpening(key string, change func(stored *Opening) *Opening) error {
-	if err := d.lockWrites(); err != nil {
-		return err
-	}
-	defer d.unlockWrites()
-	stored := new(Opening)
-	if isFound, err := d.readValue(makeOpeningKey(key), stored); err != nil {
-		return err
-	} else if !isFound {
-		stored = nil
-	}
-	next := change(stored)
-	if next == stored {
-		return nil
-	}
-	var value []byte
-	err := d.writeBatch(func(batch *pebble.Batch) error {
-		if next == nil {
-			return batch.Delete(makeOpeningKey(key), nil)
-		}
-		value = encodeValue(next)
-		d.markDay(batch, next.UsedAt)
-		return batch.Set(makeOpeningKey(key), value, nil)
-	})
-	if err != nil {
-		return err
-	}
-	return d.logOperation(makeOpeningKey(key), value)
 }

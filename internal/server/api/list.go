@@ -10,6 +10,7 @@ import (
 	"github.com/pelham-grid/gonogo/client"
 	"github.com/pelham-grid/gonogo/internal/centre"
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
+	"github.com/pelham-grid/gonogo/internal/domain/protocol"
 )
 
 const (
@@ -43,11 +44,7 @@ type listInput struct {
 type filter struct {
 	from decision.ID
 	// until is zero for no upper bound.
-	until        time.Time
-	status       decision.Status
-	group        client.Group
-	execution    decision.Execution
-	confirmation decision.Confirmation
+	until time.Time
 	// hasMember is nil for any members.
 	hasMember func(*decision.Spec) bool
 	hint      centre.Hint
@@ -58,12 +55,11 @@ func (s *server) parseFilter(input FilterInput) (filter, error) {
 	if err != nil {
 		return filter{}, err
 	}
-	result := filter{
-		confirmation: decision.Confirmation(input.Confirmation),
-		from:         findFirstID(since), until: until,
-		status: decision.Status(input.Outcome), group: client.Group(input.Group), execution: decision.Execution(input.Execution),
+	result := filter{from: findFirstID(since), until: until}
+	result.hint.Filter = centre.Filter{
+		Status: decision.Status(input.Outcome), Group: protocol.Group(input.Group),
+		Execution: decision.Execution(input.Execution), Confirmation: decision.Confirmation(input.Confirmation),
 	}
-	result.hint.IsPending = result.status == decision.StatusPending
 	if input.Member != "" {
 		result.hasMember, result.hint.Members, err = s.newMemberFilter(input.Member)
 	}
@@ -71,11 +67,7 @@ func (s *server) parseFilter(input FilterInput) (filter, error) {
 }
 
 func (f *filter) matches(view *decision.View) bool {
-	return (f.status == "" || f.status == view.Status) &&
-		(f.group == "" || f.group == client.Group(view.Group)) &&
-		(f.execution == "" || f.execution == view.Execution) &&
-		(f.confirmation == "" || f.confirmation == view.Confirmation) &&
-		(f.hasMember == nil || f.hasMember(&view.Spec))
+	return f.hint.Filter.Matches(view) && (f.hasMember == nil || f.hasMember(&view.Spec))
 }
 
 func (s *server) listDecisions(ctx context.Context, input *listInput) (*response[client.Page], error) {
