@@ -2,6 +2,7 @@ package daemon
 
 import (
 	"errors"
+	"io"
 	"net"
 	"net/netip"
 	"runtime"
@@ -30,6 +31,8 @@ type udpBinding struct {
 	connection *net.UDPConn
 	raw        syscall.RawConn
 	descriptor int
+	// closer owns descriptor.
+	closer io.Closer
 }
 
 // udpSocket moves batches of datagrams without allocating.
@@ -51,7 +54,7 @@ func listenUDP(address netip.AddrPort) (*udpSocket, error) {
 	if err != nil {
 		return nil, err
 	}
-	socket := &udpSocket{udpBinding: udpBinding{connection: connection}, incoming: udpbatch.NewReceiver(receiveSlotBytes)}
+	socket := &udpSocket{udpBinding: udpBinding{connection: connection, closer: connection}, incoming: udpbatch.NewReceiver(receiveSlotBytes)}
 	socket.source.Store(&netip.Addr{})
 	if err := socket.configureOptions(); err != nil {
 		return nil, errors.Join(err, connection.Close())
@@ -140,15 +143,20 @@ func (s *udpSocket) getDatagram(index int) udpbatch.Datagram { return s.incoming
 // sendDatagrams drops and counts what the kernel refuses, as the network might. It is not safe for
 // concurrent use, nor after close.
 func (s *udpSocket) sendDatagrams(datagrams []engine.Datagram) {
+	s.sendThrough(&s.outgoing, s.descriptor, datagrams)
+}
+
+// sendThrough is sendDatagrams for a caller with its own Sender, which keeps descriptor open.
+func (s *udpSocket) sendThrough(outgoing *udpbatch.Sender, descriptor int, datagrams []engine.Datagram) {
 	sources := [...]netip.Addr{transport.SourceFleet: *s.source.Load(), transport.SourceRouted: {}}
 	for index, datagram := range datagrams {
 		if datagram.IsPeerSilent && s.isSendBufferHalfFull() {
 			s.sendErrors.Add(1)
 		} else {
-			s.outgoing.AddDatagram(sources[datagram.Source], datagram.Address, datagram.Payload)
+			outgoing.AddDatagram(sources[datagram.Source], datagram.Address, datagram.Payload)
 		}
-		if s.outgoing.IsFull() || index == len(datagrams)-1 {
-			s.sendErrors.Add(uint64(s.outgoing.SendBatch(s.descriptor)))
+		if outgoing.IsFull() || index == len(datagrams)-1 {
+			s.sendErrors.Add(uint64(outgoing.SendBatch(descriptor)))
 		}
 	}
 }
@@ -179,4 +187,4 @@ func (s *udpSocket) readMemoryInfo() (values [unix.SK_MEMINFO_VARS]uint32, err e
 	return values, err
 }
 
-func (s *udpSocket) close() error { return s.getBinding().connection.Close() }
+func (s *udpSocket) close() error { return s.getBinding().closer.Close() }
