@@ -114,10 +114,15 @@ func (c *Client) Vote(ctx context.Context, id string, vote Vote) (Decision, erro
 
 // VoteWithNote is Vote with the reason for a NO, which every member sees.
 func (c *Client) VoteWithNote(ctx context.Context, id string, vote Vote, note string) (Decision, error) {
-	if err := checkUTF8("note", note); err != nil {
+	return c.CastVote(ctx, id, VoteRequest{Vote: vote, Note: note})
+}
+
+// CastVote is Vote with every field of the request. Only it can say YES to a decision that has a MaxSkew.
+func (c *Client) CastVote(ctx context.Context, id string, request VoteRequest) (Decision, error) {
+	if err := checkUTF8("note", request.Note); err != nil {
 		return Decision{}, err
 	}
-	return c.updateDecision(ctx, id, "/vote", VoteRequest{Vote: vote, Note: note})
+	return c.updateDecision(ctx, id, "/vote", request)
 }
 
 // Cancel stops every attempt of the action of the decision id, also after this station's YES. Only a retry that names the

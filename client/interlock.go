@@ -72,8 +72,13 @@ func (l *Interlocks) DeclareRechecks() { l.client.hasRechecks.Store(true) }
 // Approve votes YES for a check that began no earlier than checkedAt. If the controller has been absent since then,
 // the station saves the vote and still waits for a later check.
 func (l *Interlocks) Approve(ctx context.Context, id string, checkedAt ClockReading) (Decision, error) {
+	return l.ApproveWithSkew(ctx, id, 0, checkedAt)
+}
+
+// ApproveWithSkew is Approve for equipment that allows a Decision.MaxSkew of up to maxSkew.
+func (l *Interlocks) ApproveWithSkew(ctx context.Context, id string, maxSkew time.Duration, checkedAt ClockReading) (Decision, error) {
 	header := http.Header{checkedAtHeader: {fmt.Sprintf("%s %dns", checkedAt.Process, int64(checkedAt.Uptime))}}
-	return fetch[Decision](ctx, l.client, call{method: http.MethodPost, path: formatDecisionPath(id) + "/vote", header: header, body: VoteRequest{Vote: VoteYes}})
+	return fetch[Decision](ctx, l.client, call{method: http.MethodPost, path: formatDecisionPath(id) + "/vote", header: header, body: VoteRequest{Vote: VoteYes, MaxSkew: Duration(maxSkew)}})
 }
 
 // Vote answers a proposal. It reserves equipment, calls check, and votes YES if both succeed. Otherwise it votes NO,
@@ -82,8 +87,13 @@ func (l *Interlocks) Approve(ctx context.Context, id string, checkedAt ClockRead
 //
 // If proposal precedes the decision that holds the equipment, Vote cancels that one or, if it is too late, waits for
 // another member's veto. It also waits for the confirmation of a holder that has executed. So call it from a goroutine
-// of its own, and keep passing events to Update. check may be called more than once.
+// of its own, and keep passing events to Update. check may be called more than once. A proposal with a MaxSkew gets NO.
 func (l *Interlocks) Vote(ctx context.Context, proposal Decision, equipment []string, check func(context.Context) error) (refusal string, err error) {
+	return l.VoteWithSkew(ctx, proposal, 0, equipment, check)
+}
+
+// VoteWithSkew is Vote for equipment that allows a Decision.MaxSkew of up to maxSkew.
+func (l *Interlocks) VoteWithSkew(ctx context.Context, proposal Decision, maxSkew time.Duration, equipment []string, check func(context.Context) error) (refusal string, err error) {
 	// A resumed stream repeats old proposals, whose equipment may have been released since.
 	if current, err := l.client.Get(ctx, proposal.ID, 0); err == nil && !current.Outcome.IsInProgress() {
 		return "", l.Update(current)
@@ -91,7 +101,12 @@ func (l *Interlocks) Vote(ctx context.Context, proposal Decision, equipment []st
 	if proposal.Test {
 		equipment = nil
 	}
-	cause := l.acquireEquipment(ctx, proposal, equipment, check)
+	var cause error
+	if proposed := time.Duration(proposal.MaxSkew); proposed > maxSkew {
+		cause = fmt.Errorf("max_skew is %v, and the equipment allows %v", proposed, maxSkew)
+	} else {
+		cause = l.acquireEquipment(ctx, proposal, equipment, check)
+	}
 	var checkedAt ClockReading
 	hasRechecks := l.client.hasRechecks.Load()
 	if cause == nil && hasRechecks {
@@ -107,9 +122,9 @@ func (l *Interlocks) Vote(ctx context.Context, proposal Decision, equipment []st
 	var current Decision
 	switch {
 	case cause == nil && hasRechecks:
-		current, err = l.Approve(ctx, proposal.ID, checkedAt)
+		current, err = l.ApproveWithSkew(ctx, proposal.ID, maxSkew, checkedAt)
 	case cause == nil:
-		current, err = l.client.Vote(ctx, proposal.ID, VoteYes)
+		current, err = l.client.CastVote(ctx, proposal.ID, VoteRequest{Vote: VoteYes, MaxSkew: Duration(maxSkew)})
 	case proposal.Vote == VoteYes:
 		current, err = l.client.Cancel(ctx, proposal.ID, refusal)
 	default:

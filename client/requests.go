@@ -13,6 +13,9 @@ const (
 	ExecutionEarliest ExecutionMode = "earliest"
 )
 
+// MaxSkewLimit is the highest max_skew of a request.
+const MaxSkewLimit = 2 * time.Second
+
 // Priority orders requests in overload. The empty value means PriorityNormal.
 type Priority string
 
@@ -33,6 +36,7 @@ type PlanRequest struct {
 	VoteTime    Duration      `json:"vote_time,omitempty" format:"duration" doc:"Least time that each controller gets to vote; 1s if absent."`
 	RideThrough Duration      `json:"ride_through,omitempty" format:"duration" doc:"Length of an outage of links or relays that must not split the group."`
 	Execution   ExecutionMode `json:"execution,omitempty" enum:"fixed,earliest" doc:"fixed, the default, switches at the returned execute_at; earliest as soon as possible, and at the latest then."`
+	MaxSkew     Duration      `json:"max_skew,omitempty" format:"duration" doc:"With execution earliest: how long before the others a member may switch once it knows that all have GO. At most 2s; 0s if absent. Every yes must name it."`
 	CancelTime  *Duration     `json:"cancel_time,omitempty" format:"duration" doc:"Least time before commit_at. If absent: all but the last minute with execute_at and no risk, else 0s."`
 	Priority    Priority      `json:"priority,omitempty" enum:"normal,urgent" doc:"In overload, urgent requests are refused last and served first."`
 	MinGo       *float64      `json:"min_go,omitempty" doc:"0 to 1; 0.9 if absent. A request with a lower predicted_go is refused."`
@@ -52,6 +56,7 @@ type OpenRequest struct {
 	VoteTime       Duration      `json:"vote_time,omitempty" format:"duration" doc:"Least time that each controller gets to vote; 1s if absent."`
 	RideThrough    Duration      `json:"ride_through,omitempty" format:"duration" doc:"Length of an outage of links or relays that must not split the group."`
 	Execution      ExecutionMode `json:"execution,omitempty" enum:"fixed,earliest" doc:"fixed, the default, switches at the returned execute_at; earliest as soon as possible, and at the latest then."`
+	MaxSkew        Duration      `json:"max_skew,omitempty" format:"duration" doc:"With execution earliest: how long before the others a member may switch once it knows that all have GO. At most 2s; 0s if absent. Every yes must name it."`
 	CancelTime     *Duration     `json:"cancel_time,omitempty" format:"duration" doc:"Least time before commit_at. If absent: all but the last minute with execute_at and no risk, else 0s."`
 	Priority       Priority      `json:"priority,omitempty" enum:"normal,urgent" doc:"In overload, urgent requests are refused last and served first."`
 	MinGo          *float64      `json:"min_go,omitempty" doc:"0 to 1; 0.9 if absent. A request with a lower predicted_go is refused."`
@@ -67,8 +72,9 @@ type OpenRequest struct {
 
 // VoteRequest carries a controller's vote.
 type VoteRequest struct {
-	Vote Vote   `json:"vote" enum:"yes,no"`
-	Note string `json:"note,omitempty" doc:"With vote no: the reason, which every member sees. At most 120 bytes."`
+	Vote    Vote     `json:"vote" enum:"yes,no"`
+	Note    string   `json:"note,omitempty" doc:"With vote no: the reason, which every member sees. At most 120 bytes."`
+	MaxSkew Duration `json:"max_skew,omitempty" format:"duration" doc:"With vote yes: the highest max_skew that the equipment allows; 0s if absent. A yes that names less than the decision has is invalid."`
 }
 
 // CancelRequest stops the action of a decision.

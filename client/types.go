@@ -171,7 +171,8 @@ type Decision struct {
 	VoteBy          time.Time     `json:"vote_by,omitzero"`
 	CommitAt        time.Time     `json:"commit_at,omitzero" doc:"When the levels start. Until then any member can cancel."`
 	ExecutionMode   ExecutionMode `json:"execution_mode,omitempty" enum:"fixed,earliest" doc:"The execution field of the opening request."`
-	ExecuteAt       time.Time     `json:"execute_at,omitzero" doc:"With earliest execution: the latest possible time until the outcome is go, then the actual time."`
+	MaxSkew         Duration      `json:"max_skew,omitempty" doc:"How far apart the members' execution windows may open. A yes must name at least this."`
+	ExecuteAt       time.Time     `json:"execute_at,omitzero" doc:"With earliest execution: the latest possible time until the outcome is go, then this station's own time. A control centre gives the latest time of any member."`
 	ExecuteNotAfter time.Time     `json:"execute_not_after,omitzero"`
 
 	Repeated bool `json:"repeated,omitempty" doc:"Only in the answer to an opening request: an earlier request with this idempotency key opened the decision."`

@@ -22,13 +22,14 @@ const (
 
 func newVoteCommand() *cobra.Command {
 	command := &cobra.Command{Use: "vote ID yes|no", Short: "Cast this station's vote", Args: requireArguments("ID", "yes|no")}
-	note := command.Flags().String("note", "", "the reason for a no, which every member sees")
-	return newClientCommand(command, func(ctx context.Context, station *stationSession, args []string) error {
-		vote, err := parseVoteArgument(args[1])
-		if err != nil {
+	var request client.VoteRequest
+	command.Flags().StringVar(&request.Note, "note", "", "the reason for a no, which every member sees")
+	command.Flags().DurationVar((*time.Duration)(&request.MaxSkew), "max-skew", 0, "for a yes: the highest max_skew that the equipment allows")
+	return newClientCommand(command, func(ctx context.Context, station *stationSession, args []string) (err error) {
+		if request.Vote, err = parseVoteArgument(args[1]); err != nil {
 			return err
 		}
-		return station.updateProposal(ctx, func() (client.Decision, error) { return station.VoteWithNote(ctx, args[0], vote, *note) })
+		return station.updateProposal(ctx, func() (client.Decision, error) { return station.CastVote(ctx, args[0], request) })
 	})
 }
 

@@ -28,6 +28,7 @@ func addPlanFlags(command *cobra.Command) func() (client.PlanRequest, error) {
 	flags.DurationVar((*time.Duration)(&request.VoteTime), "vote-time", 0, "least time that each member gets to vote (default 1s)")
 	flags.DurationVar((*time.Duration)(&request.RideThrough), "ride-through", 0, "length of an outage of links or relays that must not split the group")
 	flags.StringVar((*string)(&request.Execution), "execution", "", "`mode`: fixed switches at the deadline, earliest as soon as possible before it (default fixed)")
+	flags.DurationVar((*time.Duration)(&request.MaxSkew), "max-skew", 0, "with --execution earliest: how long before the others a member may switch, at most 2s")
 	cancelTime := flags.Duration("cancel-time", 0, "least time in which members can cancel (default: all but the last minute with --execute-at and no risk, else 0s)")
 	flags.StringVar((*string)(&request.Priority), "priority", "", "`priority` in overload: normal or urgent (default normal)")
 	minGo := flags.Float64("min-go", decision.DefaultMinGo, "lowest acceptable predicted GO probability")
@@ -127,6 +128,7 @@ GO comes before the equipment switches. For a step that depends on this one, use
 		request.Action, request.Members, request.Rounds, request.MaxRisk = args[0], plan.Members, plan.Rounds, plan.MaxRisk
 		request.Deadline, request.ExecuteAt, request.VoteTime, request.RideThrough = plan.Deadline, plan.ExecuteAt, plan.VoteTime, plan.RideThrough
 		request.Execution, request.CancelTime, request.Priority, request.MinGo = plan.Execution, plan.CancelTime, plan.Priority, plan.MinGo
+		request.MaxSkew = plan.MaxSkew
 		if request.Vote, err = chooseOwnVote(*votes, request.Test); err != nil {
 			return err
 		}

@@ -417,7 +417,9 @@ func (r *scriptRun) runNodeCommand(node *virtualNode, command scriptCommand) {
 		node.result = decision.Result(cmp.Or(command.options["result"], "switched"))
 	case "vote":
 		id := r.findID(words[2])
-		node.startCall(func(now clock.Now) error { return node.engine.CastVote(now, id, protocol.Vote(words[3]), "") })
+		node.startCall(func(now clock.Now) error {
+			return node.engine.CastVote(now, id, decision.Ballot{Vote: protocol.Vote(words[3])})
+		})
 	case "show":
 		view := r.getView(r.getAPI(node), r.findID(words[2]))
 		shown := map[string]string{"status": string(view.Status), "reason": string(view.Reason), "group": string(view.Group), "noted": fmt.Sprint(view.Note == cancellationNote)}

@@ -33,7 +33,7 @@ func (c *Centre) Get(ctx context.Context, id decision.ID) (decision.View, error)
 	if summary != nil {
 		now := c.config.ReadClock()
 		view := summary.BuildView(now)
-		isAwaitingResults := view.Confirmation == decision.ConfirmationPending && now.After(view.ExecuteAt())
+		isAwaitingResults := view.Confirmation == decision.ConfirmationPending && now.After(view.ExecuteAt().Add(-view.Spec.GetMaxSkew()))
 		if view.Status == decision.StatusNoGo {
 			// GO implies every vote. After a NO-GO only a member's own entry has it.
 			c.requestReports(summary, lacksOutcome)

@@ -6,7 +6,6 @@ import (
 
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
 	"github.com/pelham-grid/gonogo/internal/domain/fleet"
-	"github.com/pelham-grid/gonogo/internal/domain/protocol"
 	"github.com/pelham-grid/gonogo/internal/station/feed"
 )
 
@@ -25,7 +24,7 @@ const codeTimeout = decision.CodeTimeout
 var errNotMember = decision.NewError(decision.CodeInvalid, "", "a control centre is never a member; votes and results go to a member's own API")
 
 // Vote always fails.
-func (c *Centre) Vote(context.Context, decision.ID, protocol.Vote, string) (decision.View, error) {
+func (c *Centre) Vote(context.Context, decision.ID, decision.Ballot) (decision.View, error) {
 	return decision.View{}, errNotMember
 }
 

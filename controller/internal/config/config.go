@@ -13,6 +13,8 @@ import (
 	"time"
 
 	"go.yaml.in/yaml/v3"
+
+	"github.com/pelham-grid/gonogo/client"
 )
 
 // Defaults.
@@ -42,9 +44,19 @@ type Config struct {
 // Action is this station's part of a decision.
 type Action struct {
 	Members Members `yaml:"members" json:"-"`
+	// MaxSkew is how far apart the members' execution windows may open.
+	MaxSkew time.Duration `yaml:"max_skew" json:"-"`
 	// Set and Require map names of equipment to positions.
 	Set     map[string]string `yaml:"set" json:"set,omitempty"`
 	Require map[string]string `yaml:"require" json:"require,omitempty"`
+}
+
+// CheckTerms returns an error unless the action may run with the group and the max_skew of decision.
+func (a Action) CheckTerms(decision client.Decision) error {
+	if maxSkew := time.Duration(decision.MaxSkew); maxSkew > a.MaxSkew {
+		return fmt.Errorf("max_skew is %v, and the action allows %v", maxSkew, a.MaxSkew)
+	}
+	return a.Members.CheckGroup(decision.Members)
 }
 
 // Equipment is one switching device. Exactly one of Simulated and Modbus is set.

@@ -12,6 +12,8 @@ import (
 	"time"
 
 	"go.yaml.in/yaml/v3"
+
+	"github.com/pelham-grid/gonogo/client"
 )
 
 const (
@@ -71,6 +73,7 @@ func validateValuesPresent(problems *problemList, key string, node *yaml.Node) {
 
 func (c *Config) validateAction(problems *problemList, key string, action Action) {
 	problems.require(len(action.Set)+len(action.Require) > 0, key, "needs set or require")
+	problems.require(action.MaxSkew >= 0 && action.MaxSkew <= client.MaxSkewLimit, key+".max_skew", "%v is outside the range 0s to %v", action.MaxSkew, client.MaxSkewLimit)
 	action.Members.validate(problems, key+".members")
 	requirePosition := func(key, name, position string) bool {
 		equipment, isDefined := c.Equipment[name]

@@ -224,7 +224,8 @@ func (c *controller) castVote(ctx context.Context, proposal client.Decision, log
 	c.waitForFirstReview(ctx)
 	c.recordProposal(proposal.CreatedAt)
 	c.releaseSupersededHolders(ctx, action)
-	refusal, err := c.interlocks.Vote(ctx, proposal, listEquipment(action), func(ctx context.Context) error {
+	// actionErr covers the skew.
+	refusal, err := c.interlocks.VoteWithSkew(ctx, proposal, time.Duration(proposal.MaxSkew), listEquipment(action), func(ctx context.Context) error {
 		if actionErr != nil {
 			return actionErr
 		}

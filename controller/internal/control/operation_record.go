@@ -49,7 +49,12 @@ func (c *controller) adoptUnrecordedOperations(ctx context.Context, stream clien
 		eventID := holder.ID + "." + string(client.EventExecute)
 		_, isHandled := stream.HandledExecutes[eventID]
 		wasDelivered := holder.Execution == client.ExecutionExecuted || holder.Execution == client.ExecutionUnknown
-		isTooEarly := !stationClock.Time.IsZero() && stationClock.Time.Sub(holder.ExecuteAt) < minRecordWait
+		openedAt := holder.ExecuteAt
+		if holder.Execution == client.ExecutionUnknown {
+			// The station may have lost the record of an earlier window.
+			openedAt = openedAt.Add(-time.Duration(holder.MaxSkew))
+		}
+		isTooEarly := !stationClock.Time.IsZero() && stationClock.Time.Sub(openedAt) < minRecordWait
 		if wasDelivered && !isHandled && !isTooEarly && holder.Result == "" {
 			stream.HandledExecutes[eventID] = time.Now()
 			c.startOperation(ctx, client.Event{Type: eventInterrupted, Decision: holder}, func(*state) {})

@@ -216,16 +216,16 @@ func (c *controller) estimateClockReading() (reading client.ClockReading) {
 }
 
 // startRenewal does not wait for the station, which would delay the next check.
-func (c *controller) startRenewal(ctx context.Context, decisionID string, checkedAt client.ClockReading) {
+func (c *controller) startRenewal(ctx context.Context, decisionID string, maxSkew time.Duration, checkedAt client.ClockReading) {
 	c.tasks.Go(func() error {
-		c.renewApproval(ctx, decisionID, checkedAt)
+		c.renewApproval(ctx, decisionID, maxSkew, checkedAt)
 		return nil
 	})
 }
 
 // renewApproval lets the station go on after an absence of this controller. checkedAt is the station's clock
 // at the start of the check.
-func (c *controller) renewApproval(ctx context.Context, decisionID string, checkedAt client.ClockReading) {
+func (c *controller) renewApproval(ctx context.Context, decisionID string, maxSkew time.Duration, checkedAt client.ClockReading) {
 	// A later arrival would vouch for an old check.
 	ctx, cancel := context.WithTimeout(ctx, maxApprovedCheckAge)
 	defer cancel()
@@ -233,7 +233,7 @@ func (c *controller) renewApproval(ctx context.Context, decisionID string, check
 	if stationClock, err := c.station.ReadClock(ctx); err != nil || stationClock.Time.Sub(checkedAt.Time).Abs() > maxApprovedCheckAge {
 		return
 	}
-	if _, err := c.interlocks.Approve(ctx, decisionID, checkedAt); err != nil {
+	if _, err := c.interlocks.ApproveWithSkew(ctx, decisionID, maxSkew, checkedAt); err != nil {
 		c.logger.Warn("cannot repeat the vote", "decision", decisionID, "error", err)
 	}
 }
@@ -248,7 +248,7 @@ func (c *controller) cancelIfUnsafe(ctx context.Context, holder client.Decision,
 	checkedAt := c.estimateClockReading()
 	action, cause := c.switchgear.findAction(holder.ID, holder.Action)
 	if cause == nil {
-		cause = cmp.Or(action.Members.CheckGroup(holder.Members), c.checkInterlock(holder.ID, action))
+		cause = cmp.Or(action.CheckTerms(holder), c.checkInterlock(holder.ID, action))
 	}
 	isAfterCommit := timeToCommit <= 0 || holder.Outcome != client.OutcomePending
 	if isAfterCommit {
@@ -285,7 +285,7 @@ func (c *controller) cancelIfUnsafe(ctx context.Context, holder client.Decision,
 		cause = c.checkCapacity(holder, action)
 	}
 	if cause == nil && holder.Outcome == client.OutcomePending {
-		c.startRenewal(ctx, holder.ID, checkedAt)
+		c.startRenewal(ctx, holder.ID, action.MaxSkew, checkedAt)
 	}
 	// The next round of superviseHolders could start an overdue check after overdueCheckLead.
 	isCommitNear := c.isCommitNear(time.Until(commitAt)) ||
@@ -302,7 +302,7 @@ func (c *controller) cancelIfUnsafe(ctx context.Context, holder client.Decision,
 			c.checkTimes.recordCheck(holder.ID, readAt)
 		}
 		if cause = cmp.Or(cause, c.checkNotStopping()); cause == nil && c.mayHaveReconnected() {
-			c.startRenewal(ctx, holder.ID, checkedAt)
+			c.startRenewal(ctx, holder.ID, action.MaxSkew, checkedAt)
 		}
 	}
 	cause = cmp.Or(context.Cause(checkCtx), cause)

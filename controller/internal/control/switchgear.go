@@ -55,7 +55,7 @@ func (s *switchgear) listNames() []string { return slices.Sorted(maps.Keys(s.dev
 
 func (s *switchgear) findAction(decisionID, text string) (config.Action, error) {
 	if s.actions == nil {
-		return config.Action{Members: config.Members{IsAny: true}, Set: map[string]string{trialDevice: fmt.Sprintf("%s %q", decisionID, text)}}, nil
+		return config.Action{Members: config.Members{IsAny: true}, MaxSkew: client.MaxSkewLimit, Set: map[string]string{trialDevice: fmt.Sprintf("%s %q", decisionID, text)}}, nil
 	}
 	action, found := s.actions[config.NormalizeAction(text)]
 	if !found {
@@ -69,7 +69,7 @@ func (s *switchgear) findAction(decisionID, text string) (config.Action, error) 
 func (s *switchgear) findPermittedAction(decision client.Decision) (config.Action, error) {
 	action, err := s.findAction(decision.ID, decision.Action)
 	if err == nil {
-		err = action.Members.CheckGroup(decision.Members)
+		err = action.CheckTerms(decision)
 	} else if decision.Test && config.NormalizeAction(decision.Action) == config.LinkTestAction {
 		err = nil
 	} else if decision.Test {

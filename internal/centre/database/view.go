@@ -129,7 +129,7 @@ func (s *Summary) describeExecution(now time.Time, positions decision.Positions,
 		view.Execution = decision.ExecutionMissed
 	case view.Confirmation == decision.ConfirmationCompleted || executed.Count() == len(s.States):
 		view.Execution = decision.ExecutionExecuted
-	case now.Before(view.ExecuteAt()):
+	case now.Before(view.ExecuteAt().Add(-s.Spec.GetMaxSkew())):
 		view.Execution = decision.ExecutionScheduled
 	}
 }

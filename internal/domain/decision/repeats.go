@@ -44,5 +44,6 @@ func (s *Spec) MeetsTerms(request *Request) bool {
 	isExtended := !s.RetryOf.IsZero() && request.Deadline != 0 && deadline < s.Deadline && s.Deadline-deadline < s.VoteBy
 	return (deadline == 0 || deadline == s.Deadline || isExtended) && (s.CutoffSpan == 0 || request.Timing == TimingEarliest) &&
 		(request.Rounds == 0 || request.Rounds == s.Rounds) && (request.MaxRisk == 0 || s.SplitBound() <= request.MaxRisk*(1+1e-9)) &&
+		(s.CutoffSpan == 0 || s.GetMaxSkew() == request.MaxSkew.Truncate(time.Millisecond)) &&
 		(request.CancelTime == nil || *request.CancelTime < s.CommitAt+time.Millisecond)
 }

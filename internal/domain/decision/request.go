@@ -61,7 +61,9 @@ type Request struct {
 	VoteTime    time.Duration
 	RideThrough time.Duration
 	Timing      Timing
-	Priority    Priority
+	// MaxSkew is Spec.GetMaxSkew, and requires TimingEarliest. A YES in Vote consents to it.
+	MaxSkew  time.Duration
+	Priority Priority
 	// CancelTime, unless nil, is the least time before commit_at.
 	CancelTime *time.Duration
 	// MinGo is the predicted GO probability below which the request is refused. Nil means DefaultMinGo.
@@ -82,6 +84,15 @@ type Request struct {
 
 // MayBeRepeat reports whether an earlier send of the request may have opened a decision.
 func (r *Request) MayBeRepeat() bool { return r.IdempotencyKey != "" && r.KeyUse != KeyUseFirst }
+
+// Ballot is a controller's vote with its terms.
+type Ballot struct {
+	Vote protocol.Vote
+	// Note is the reason for a NO.
+	Note string
+	// MaxSkew is the highest Spec.GetMaxSkew to which a YES consents.
+	MaxSkew time.Duration
+}
 
 // Plan is one trade-off between deadline and risk.
 type Plan struct {

@@ -40,8 +40,9 @@ type View struct {
 	HeldUpBy  []fleet.StationID
 	Group     protocol.Group
 	Execution Execution
-	// Lead is how long before the spec's deadline the group executes. It is zero unless Status is StatusGo.
-	Lead time.Duration
+	// Lead is how long before the spec's deadline the group executes at the latest, and Skew how much earlier
+	// this member does. Both are zero unless Status is StatusGo.
+	Lead, Skew time.Duration
 	// MissedBy lists the members that are known to have missed execution.
 	MissedBy []fleet.StationID
 	// WasUncertain and WasUnconfirmed are those of Record. With them, an event may have followed long after the execution.
@@ -74,11 +75,14 @@ type View struct {
 	AcknowledgedBy string
 }
 
-// ExecuteAt returns the time of execution, or the latest possible one until that may be shown.
-func (v *View) ExecuteAt() time.Time { return v.Spec.ExecuteAt().Add(-v.Lead) }
+// ExecuteAt returns this member's time of execution, or the latest possible one until that may be shown.
+func (v *View) ExecuteAt() time.Time { return v.Spec.ExecuteAt().Add(-v.Lead - v.Skew) }
 
 // ExecuteNotAfter returns the end of the execution window that starts at ExecuteAt.
 func (v *View) ExecuteNotAfter() time.Time { return v.ExecuteAt().Add(ExecuteWindow) }
+
+// GetLastWindowEnd returns when the last member's execution window closes at the latest.
+func (v *View) GetLastWindowEnd() time.Time { return v.ExecuteNotAfter().Add(v.Skew) }
 
 // NewView describes a saved record, as seen at the station self.
 func NewView(record *Record, self fleet.StationID) View {
@@ -95,7 +99,7 @@ func NewView(record *Record, self fleet.StationID) View {
 	}
 	// A GO can be recovered from the group before its threshold.
 	if record.Outcome == protocol.OutcomeGo && record.Threshold != 0 {
-		view.Lead = record.GetLead()
+		view.Lead, view.Skew = record.GetLead(), record.Skew
 	}
 	if record.Confirmation == ConfirmationFailed || record.Confirmation == ConfirmationUnconfirmed {
 		view.FailedBy = record.Spec.ListMembers(record.GetNotSwitched())

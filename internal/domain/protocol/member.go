@@ -103,6 +103,9 @@ func (m *Member) LearnLevel(now time.Duration, level Level) bool {
 	}
 	if m.isActive() {
 		m.latest.Level = max(m.latest.Level, level)
+		if level > m.threshold {
+			m.latest.Skew = m.getSkewAt(now)
+		}
 	}
 	if level > m.threshold {
 		m.certain = GroupAllGo
@@ -130,9 +133,31 @@ func (m *Member) GetCloseTime() time.Duration {
 	return m.schedule.GetCloseTime(m.latest.Level, m.threshold)
 }
 
+// GetLatestExecuteTime returns when the members with GO execute at the latest, if this member has GO. Like
+// GetCloseTime, it does not show K.
+func (m *Member) GetLatestExecuteTime() time.Duration {
+	return m.schedule.GetExecuteTime(m.latest.Level, m.threshold)
+}
+
+// GetSkew returns how long before GetLatestExecuteTime this member's window opens. It is zero until level K+1 is on disk,
+// and never above the saved value, so a restart cannot extend a window.
+func (m *Member) GetSkew() time.Duration { return min(m.saved.Skew, m.latest.Skew) }
+
+// getSkewAt returns, in whole milliseconds, the skew of a window that opens at now, or as near to it as the schedule allows.
+func (m *Member) getSkewAt(now time.Duration) time.Duration {
+	return min(max(m.GetLatestExecuteTime()-now+time.Millisecond-1, 0), m.schedule.MaxSkew).Truncate(time.Millisecond)
+}
+
+// postponeUnsavedWindow keeps a slow sync of level K+1 from using up the window.
+func (m *Member) postponeUnsavedWindow(now time.Duration) {
+	if m.saved.Level <= m.threshold && m.latest.Skew > 0 && now >= m.GetLatestExecuteTime()-max(m.latest.Skew-m.schedule.Margin, 0) {
+		m.latest.Skew = m.getSkewAt(now)
+	}
+}
+
 // CloseIfDue closes the member from GetCloseTime on.
 func (m *Member) CloseIfDue(now time.Duration) {
-	if now >= m.GetCloseTime() {
+	if m.postponeUnsavedWindow(now); now >= m.GetCloseTime() {
 		m.close()
 	}
 }
@@ -166,7 +191,10 @@ func (m *Member) GetSaved() Durable { return m.saved }
 func (m *Member) IsSaved() bool { return m.latest == m.saved }
 
 // ConfirmSaved records that state, a value from GetLatest, has been synced.
-func (m *Member) ConfirmSaved(state Durable) { m.saved = state }
+func (m *Member) ConfirmSaved(now time.Duration, state Durable) {
+	m.postponeUnsavedWindow(now)
+	m.saved = state
+}
 
 // ClaimKind is the type of a Claim.
 type ClaimKind uint8
@@ -247,6 +275,8 @@ func (m *Member) CheckInvariants() error {
 		violation = "the outcome contradicts the level"
 	case m.certain == GroupAllGo && saved.Level < m.threshold || m.certain == GroupAllNoGo && latest.Level > 0:
 		violation = "the group result contradicts the level"
+	case latest.Skew < 0 || latest.Skew > m.schedule.MaxSkew || latest.Skew > 0 && latest.Level <= m.threshold:
+		violation = "the skew exceeds what the level and the schedule allow"
 	default:
 		return nil
 	}

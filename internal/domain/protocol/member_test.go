@@ -12,11 +12,11 @@ func TestInvariantsRejectImpossibleStates(t *testing.T) {
 	fixed := protocol.Schedule{Last: 9, Rounds: 4}
 	confirmOnNewMember := func(state protocol.Durable) protocol.Member {
 		member := protocol.NewMember(threshold, fixed)
-		member.ConfirmSaved(state)
+		member.ConfirmSaved(0, state)
 		return member
 	}
 	lostYes := protocol.RestoreMember(threshold, fixed, protocol.Durable{Vote: protocol.VoteYes})
-	lostYes.ConfirmSaved(protocol.Durable{})
+	lostYes.ConfirmSaved(0, protocol.Durable{})
 	for name, member := range map[string]protocol.Member{
 		"level without a vote":    protocol.RestoreMember(threshold, fixed, protocol.Durable{Level: 1}),
 		"GO below the threshold":  protocol.RestoreMember(threshold, fixed, protocol.Durable{Vote: protocol.VoteYes, Level: threshold - 1, Outcome: protocol.OutcomeGo}),

@@ -1,5 +1,7 @@
 package protocol
 
+import "time"
+
 // Vote is a controller's vote. The empty value means that it has not voted.
 type Vote string
 
@@ -39,6 +41,8 @@ type Durable struct {
 	Level Level
 	// Outcome is set when the member closes. Level >= K means GO even without it.
 	Outcome Outcome
+	// Skew is how long before Schedule.GetExecuteTime the member's execution window opens. It is zero below level K+1.
+	Skew time.Duration
 }
 
 // InferGroup returns what a closed member's own state proves about the group. Levels differ by at

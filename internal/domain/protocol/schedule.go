@@ -12,6 +12,10 @@ type Schedule struct {
 	Rounds     int
 	// Settle is the time from C(l+1) until a member at level l closes. No two clocks may differ by more.
 	Settle time.Duration
+	// Margin is the planned time for the sync of the outcome.
+	Margin time.Duration
+	// MaxSkew is how long before the others a member with level K+1 on its disk may execute.
+	MaxSkew time.Duration
 }
 
 // isKnown is false while the cutoffs are only the latest permitted ones.
@@ -28,4 +32,9 @@ func (s Schedule) GetCutoff(level Level) time.Duration {
 // GetCloseTime returns T(min(level, threshold)), at which a member that holds level closes.
 func (s Schedule) GetCloseTime(level, threshold Level) time.Duration {
 	return s.GetCutoff(min(level, threshold)+1) + s.Settle
+}
+
+// GetExecuteTime returns GetCloseTime plus Margin: when a member with GO executes at the latest.
+func (s Schedule) GetExecuteTime(level, threshold Level) time.Duration {
+	return s.GetCloseTime(level, threshold) + s.Margin
 }

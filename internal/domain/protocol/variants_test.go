@@ -42,7 +42,7 @@ func newProductionRules() *variant {
 
 func confirmIfOnDisk(s *station) {
 	if s.disk == s.written {
-		s.member.ConfirmSaved(s.written)
+		s.member.ConfirmSaved(0, s.written)
 	}
 }
 
@@ -61,7 +61,7 @@ func replaceClaimedLevel(getLevel func(*station) protocol.Level) func(*station) 
 func forceCancel(s *station) {
 	if saved := s.member.GetSaved(); !s.member.IsClosed() && s.member.IsSaved() && saved.Level == 0 {
 		s.member = protocol.NewMember(s.threshold, s.savedSchedule)
-		s.member.ConfirmSaved(saved)
+		s.member.ConfirmSaved(0, saved)
 		s.member.Cancel()
 	}
 }
@@ -133,7 +133,7 @@ func TestSearchRejectsBrokenVariants(t *testing.T) {
 			}
 			rules.confirmSync = func(s *station) {
 				if !rules.mayWrite(s) {
-					s.member.ConfirmSaved(s.member.GetLatest())
+					s.member.ConfirmSaved(0, s.member.GetLatest())
 				} else if s.written.Level >= s.member.GetSaved().Level {
 					confirmIfOnDisk(s)
 				}
@@ -176,7 +176,7 @@ func TestSearchRejectsBrokenVariants(t *testing.T) {
 		{name: "rule 6: report before the sync", expectedViolation: violationFlip, breakRule: func(rules *variant) {
 			rules.getResult = func(s *station) (protocol.Outcome, protocol.Group) {
 				member := s.member
-				member.ConfirmSaved(s.member.GetLatest())
+				member.ConfirmSaved(0, s.member.GetLatest())
 				return member.GetResult()
 			}
 		}},

@@ -11,7 +11,6 @@ import (
 
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
 	"github.com/pelham-grid/gonogo/internal/domain/fleet"
-	"github.com/pelham-grid/gonogo/internal/domain/protocol"
 	"github.com/pelham-grid/gonogo/internal/station/engine"
 )
 
@@ -22,7 +21,7 @@ type Backend interface {
 	// Open, Vote, Cancel and ReportResult return the decision once the change is on disk. isRepeat means
 	// that an earlier request with the same idempotency key opened it.
 	Open(ctx context.Context, request decision.Request) (view decision.View, isRepeat bool, err error)
-	Vote(ctx context.Context, id decision.ID, vote protocol.Vote, note string) (decision.View, error)
+	Vote(ctx context.Context, id decision.ID, ballot decision.Ballot) (decision.View, error)
 	Cancel(ctx context.Context, id decision.ID, note, caller string) (decision.View, decision.CancelResult, error)
 	ReportResult(ctx context.Context, id decision.ID, result decision.Result) (decision.View, error)
 	Get(ctx context.Context, id decision.ID) (decision.View, error)
@@ -45,7 +44,7 @@ type Backend interface {
 // Executor is the part of a Backend that a station has and a control centre lacks.
 type Executor interface {
 	// ApproveVote calls Engine.ApproveVote.
-	ApproveVote(ctx context.Context, id decision.ID) error
+	ApproveVote(ctx context.Context, id decision.ID, maxSkew time.Duration) error
 	// DeliverExecute calls write if the execution window is open, with the end of the window on the
 	// monotonic clock, and returns its error. The decision counts as executed only if write succeeds.
 	DeliverExecute(ctx context.Context, id decision.ID, write func(expiresAt time.Time) error) error

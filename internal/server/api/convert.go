@@ -19,16 +19,22 @@ func ConvertOpenRequest(request client.OpenRequest) decision.Request {
 		Members: request.Members, Action: request.Action, Vote: protocol.Vote(request.Vote), Note: request.Note,
 		Rounds: request.Rounds, MaxRisk: request.MaxRisk, Deadline: time.Duration(request.Deadline), ExecuteAt: request.ExecuteAt,
 		VoteTime: time.Duration(request.VoteTime), RideThrough: time.Duration(request.RideThrough),
-		Timing: decision.Timing(request.Execution), CancelTime: (*time.Duration)(request.CancelTime), Priority: decision.Priority(request.Priority), MinGo: request.MinGo,
+		Timing: decision.Timing(request.Execution), MaxSkew: time.Duration(request.MaxSkew),
+		CancelTime: (*time.Duration)(request.CancelTime), Priority: decision.Priority(request.Priority), MinGo: request.MinGo,
 		RetryOf: retryOf, Test: request.Test, IdempotencyKey: request.IdempotencyKey,
 	}
+}
+
+func convertVoteRequest(request client.VoteRequest) decision.Ballot {
+	return decision.Ballot{Vote: protocol.Vote(request.Vote), Note: request.Note, MaxSkew: time.Duration(request.MaxSkew)}
 }
 
 func convertPlanRequest(request client.PlanRequest) decision.Request {
 	return decision.Request{
 		Members: request.Members, Rounds: request.Rounds, MaxRisk: request.MaxRisk, Deadline: time.Duration(request.Deadline),
 		ExecuteAt: request.ExecuteAt, VoteTime: time.Duration(request.VoteTime), RideThrough: time.Duration(request.RideThrough),
-		Timing: decision.Timing(request.Execution), CancelTime: (*time.Duration)(request.CancelTime), Priority: decision.Priority(request.Priority), MinGo: request.MinGo,
+		Timing: decision.Timing(request.Execution), MaxSkew: time.Duration(request.MaxSkew),
+		CancelTime: (*time.Duration)(request.CancelTime), Priority: decision.Priority(request.Priority), MinGo: request.MinGo,
 	}
 }
 
@@ -57,7 +63,7 @@ func (n stationNames) convertView(view *decision.View) client.Decision {
 	result.VoteBy, result.CommitAt = getVoteBy(spec), createdAt.Add(spec.CommitAt)
 	result.ExecutionMode, result.ExecuteAt, result.ExecuteNotAfter = client.ExecutionFixed, view.ExecuteAt(), view.ExecuteNotAfter()
 	if spec.CutoffSpan > 0 {
-		result.ExecutionMode = client.ExecutionEarliest
+		result.ExecutionMode, result.MaxSkew = client.ExecutionEarliest, client.Duration(spec.GetMaxSkew())
 	}
 	result.ActionID = spec.FormatActionID()
 	result.RetryOf = formatOptionalID(spec.RetryOf)

@@ -6,7 +6,6 @@ import (
 
 	"github.com/pelham-grid/gonogo/client"
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
-	"github.com/pelham-grid/gonogo/internal/domain/protocol"
 	"github.com/pelham-grid/gonogo/internal/server/access"
 )
 
@@ -78,12 +77,13 @@ func (s *server) openDecision(ctx context.Context, input *openInput) (*response[
 
 func (s *server) castVote(ctx context.Context, input *voteInput) (*response[client.Decision], error) {
 	return s.updateDecision(ctx, input.ID, func(ctx context.Context, id decision.ID) (decision.View, error) {
+		ballot := convertVoteRequest(input.Body)
 		if executor, isStation := s.Backend.(Executor); isStation && input.HasInterlock && input.Body.Vote == client.VoteYes && s.Hub.isCheckCurrent(input.CheckedAt) {
-			if err := executor.ApproveVote(ctx, id); err != nil {
+			if err := executor.ApproveVote(ctx, id, ballot.MaxSkew); err != nil {
 				return decision.View{}, err
 			}
 		}
-		return s.Backend.Vote(ctx, id, protocol.Vote(input.Body.Vote), input.Body.Note)
+		return s.Backend.Vote(ctx, id, ballot)
 	})
 }
 

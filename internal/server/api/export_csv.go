@@ -22,7 +22,7 @@ var csvHeader = []string{
 	"voted_at", "result", "result_at", "confirmation", "failed_by", "unreported",
 	"members_voted_at", "members_result_at", "acknowledged_by",
 	"resolved_by", "resolved_at", "resolution_note", "manual_switched", "manual_failed",
-	"action_id", "conflicting_result_by", "time_unverified_by",
+	"action_id", "conflicting_result_by", "time_unverified_by", "max_skew",
 }
 
 func formatRow(d *client.Decision) []string {
@@ -38,7 +38,7 @@ func formatRow(d *client.Decision) []string {
 		formatMemberTimesCell(d.MemberStates, func(state *client.MemberState) time.Time { return state.ResultAt }), escapeFormula(d.AcknowledgedBy),
 		escapeFormula(resolution.ResolvedBy), formatTimeCell(resolution.ResolvedAt), escapeFormula(resolution.Note),
 		formatManualCell(resolution, client.ResultSwitched), formatManualCell(resolution, client.ResultFailed),
-		d.ActionID, formatNamesCell(d.ConflictingResultBy), formatNamesCell(d.TimeUnverifiedBy),
+		d.ActionID, formatNamesCell(d.ConflictingResultBy), formatNamesCell(d.TimeUnverifiedBy), time.Duration(d.MaxSkew).String(),
 	}
 }
 

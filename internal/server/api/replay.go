@@ -72,7 +72,7 @@ func (e *eventStream) writeReplayed(ctx context.Context, views []decision.View, 
 // It never returns proposed or execute, which only the running engine can raise.
 func regenerateEvents(view *decision.View, since time.Time) []decision.Event {
 	var events []decision.Event
-	wasLive := !view.ExecuteNotAfter().Before(since.Add(-clockMargin))
+	wasLive := !view.GetLastWindowEnd().Before(since.Add(-clockMargin))
 	// A centre may hear of a decision long after its end.
 	wasLive = wasLive || view.ChangedAt.After(since.Add(-clockMargin))
 	decidedAfterRestart := view.Status == decision.StatusAbstained || view.Reason == decision.ReasonRecovered
@@ -95,7 +95,7 @@ func regenerateEvents(view *decision.View, since time.Time) []decision.Event {
 		events = append(events, decision.Event{Type: decision.EventMissed, View: *view, Member: member})
 	}
 	isAlarm := view.Confirmation == decision.ConfirmationFailed || view.Confirmation == decision.ConfirmationUnconfirmed
-	wasGathering := wasLive || view.WasUnconfirmed || view.ExecuteNotAfter().Add(maxConfirmTime).After(since)
+	wasGathering := wasLive || view.WasUnconfirmed || view.GetLastWindowEnd().Add(maxConfirmTime).After(since)
 	if isAlarm || wasGathering && view.Confirmation == decision.ConfirmationCompleted {
 		events = append(events, decision.Event{Type: decision.EventType(view.Confirmation), View: *view})
 	}

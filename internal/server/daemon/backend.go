@@ -132,9 +132,9 @@ func (d *driver) DeliverExecute(ctx context.Context, id decision.ID, write func(
 	}))
 }
 
-func (d *driver) ApproveVote(_ context.Context, id decision.ID) error {
+func (d *driver) ApproveVote(_ context.Context, id decision.ID, maxSkew time.Duration) error {
 	return d.callEngine(func(now clock.Now) error {
-		d.engine.ApproveVote(now, id)
+		d.engine.ApproveVote(now, id, maxSkew)
 		return nil
 	})
 }

@@ -8,7 +8,6 @@ import (
 
 	"github.com/pelham-grid/gonogo/internal/base/clock"
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
-	"github.com/pelham-grid/gonogo/internal/domain/protocol"
 	"github.com/pelham-grid/gonogo/internal/station/engine"
 )
 
@@ -82,8 +81,8 @@ func (d *driver) updateDecision(ctx context.Context, id decision.ID, write func(
 	return view, err
 }
 
-func (d *driver) Vote(ctx context.Context, id decision.ID, vote protocol.Vote, note string) (decision.View, error) {
-	return d.updateDecision(ctx, id, func(now clock.Now) error { return d.engine.CastVote(now, id, vote, note) })
+func (d *driver) Vote(ctx context.Context, id decision.ID, ballot decision.Ballot) (decision.View, error) {
+	return d.updateDecision(ctx, id, func(now clock.Now) error { return d.engine.CastVote(now, id, ballot) })
 }
 
 // ReportResult waits for the disk before it refuses a conflicting result, because no controller repeats a refused one.

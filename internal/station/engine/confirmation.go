@@ -101,8 +101,9 @@ func (m *liveDecision) mergeResults(switched, failed protocol.MemberSet) {
 	}
 }
 
+// getOverdueAt counts from the last window that any member can have.
 func (m *liveDecision) getOverdueAt() time.Duration {
-	return m.getExecuteNotAfter() + m.engine.settings.ConfirmTimeout
+	return m.getExecuteNotAfter() + m.member.GetSkew() + m.engine.settings.ConfirmTimeout
 }
 
 // advanceConfirmation announces what the results prove, for a GO past its deadline.
@@ -127,7 +128,7 @@ func (m *liveDecision) isGatheringResults(now clock.Now) bool {
 
 // askForResults keeps a failed route from causing a false alarm, and returns when to call it again.
 func (m *liveDecision) askForResults(now clock.Now) time.Duration {
-	if m.askResultsAt = max(m.askResultsAt, m.getExecuteAt()+routeResultTime); now.Mono >= m.askResultsAt {
+	if m.askResultsAt = max(m.askResultsAt, m.getLatestExecuteAt()+routeResultTime); now.Mono >= m.askResultsAt {
 		m.askResultsAt = now.Mono + askResultsInterval
 		m.engine.reconciler.AskLiveResults(m.engine.correctClock(now), m.record.Spec.ID)
 	}

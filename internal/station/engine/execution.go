@@ -115,8 +115,8 @@ func (m *liveDecision) chooseExecution(now clock.Now) decision.Execution {
 		return decision.ExecutionScheduled
 	case now.Mono <= m.getExecuteNotAfter() && !m.record.WasUnsaved && !isUnsafe:
 		return decision.ExecutionDue
-	case m.isRestored && !m.record.WasUnsaved && (isUnsafe || startedAt > m.getExecuteAt()-m.timers.GetMargin()):
-		// Executing needs no write, so the previous process may have done it.
+	case m.isRestored && !m.record.WasUnsaved && (isUnsafe || startedAt > m.getLatestExecuteAt()-m.record.Spec.GetMaxSkew()-m.timers.GetMargin()):
+		// Executing needs no write, so the previous process may have done it, and a rolled-back disk may lack its level K+1.
 		return decision.ExecutionUnknown
 	case m.handoverCount > 0:
 		return decision.ExecutionUnknown

@@ -120,7 +120,7 @@ func (f *testFleet) handleEvent(at time.Duration, station int, event *decision.E
 	if id := event.View.Spec.ID; event.Type == decision.EventProposed && vote != protocol.VoteNone {
 		f.Call(at, station, func(now clock.Now, e sim.Engine) {
 			if e != nil {
-				_ = e.CastVote(now, id, vote, "") // A refused vote shows in the outcome.
+				_ = e.CastVote(now, id, decision.Ballot{Vote: vote}) // A refused vote shows in the outcome.
 			}
 		})
 	}
@@ -250,7 +250,7 @@ func (f *testFleet) waitForAnswer(id decision.ID) error {
 
 func (f *testFleet) castVote(station int, id decision.ID, vote protocol.Vote) (err error) {
 	f.t.Helper()
-	f.callEngine(station, func(now clock.Now, e *engine.Engine) { err = e.CastVote(now, id, vote, "") })
+	f.callEngine(station, func(now clock.Now, e *engine.Engine) { err = e.CastVote(now, id, decision.Ballot{Vote: vote}) })
 	return err
 }
 

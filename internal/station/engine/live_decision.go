@@ -104,9 +104,14 @@ func (e *Engine) listLive() []*liveDecision {
 	})
 }
 
-// getExecuteAt returns the time of execution with GO, and else when the decision is over for this member.
+// getExecuteAt returns this member's time of execution with GO, and else when the decision is over for it.
 func (m *liveDecision) getExecuteAt() time.Duration {
-	return m.createdAt + m.member.GetCloseTime() + m.getCloseMargin()
+	return m.getLatestExecuteAt() - m.member.GetSkew()
+}
+
+// getLatestExecuteAt is getExecuteAt for a member that lacks level K+1.
+func (m *liveDecision) getLatestExecuteAt() time.Duration {
+	return m.createdAt + m.member.GetLatestExecuteTime()
 }
 
 // getCloseMargin returns the planned time for the sync of the outcome.

@@ -73,6 +73,7 @@ func (c *openCall) startDecision(now clock.Now, id decision.ID, plan *planner.Pl
 	record := decision.Record{Spec: plan.Spec, OpenedBy: request.OpenedBy, HasNewKey: request.KeyUse == decision.KeyUseFirst}
 	spec := &record.Spec
 	spec.ID, spec.Action, spec.Test, spec.KeyScope = id, request.Action, request.Test, request.KeyScope
+	spec.SetMaxSkew(request.MaxSkew)
 	if request.IdempotencyKey != "" {
 		record.RequestDigest = addKeyToDigest(digestRequest(request, spec.Members), request.IdempotencyKey)
 	}

@@ -88,6 +88,7 @@ func (m *liveDecision) announceFurtherFailures(now clock.Now) {
 
 func (m *liveDecision) buildPublishedView() decision.View {
 	record := m.record
+	record.Skew = m.member.GetSkew()
 	record.Group = cmp.Or(m.facts.published.group, m.facts.saved.group, protocol.GroupUncertain)
 	if record.Confirmation != decision.ConfirmationNone {
 		record.Confirmation = cmp.Or(m.facts.published.confirmation, decision.ConfirmationPending)

@@ -8,7 +8,7 @@ import (
 // refreshLive runs a live decision's timers and returns it, or nil.
 func (e *Engine) refreshLive(now clock.Now, id decision.ID) *liveDecision {
 	e.now = now
-	if m := e.live[id]; m != nil && now.Mono >= m.getCloseAt() {
+	if m := e.live[id]; m != nil && now.Mono >= min(m.getCloseAt(), m.getExecuteAt()) {
 		m.advance(now)
 	}
 	return e.live[id]
@@ -36,7 +36,7 @@ func (e *Engine) Inspect(now clock.Now, id decision.ID) (decision.Inspection, er
 	if m := e.refreshLive(now, id); m != nil {
 		view := m.buildView(now)
 		return decision.Inspection{}, decision.NewError(decision.CodeTooEarly, "", "the decision can be inspected once its results are known, by %s",
-			formatTime(view.ExecuteNotAfter().Add(e.settings.ConfirmTimeout)))
+			formatTime(view.GetLastWindowEnd().Add(e.settings.ConfirmTimeout)))
 	}
 	return e.reconciler.Inspect(e.correctClock(now), id)
 }

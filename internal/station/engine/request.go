@@ -79,6 +79,10 @@ func validateOptions(request *decision.Request) error {
 	switch {
 	case request.Timing != "" && request.Timing != decision.TimingFixed && request.Timing != decision.TimingEarliest:
 		return newInvalidError("execution", "%.20q is neither %q nor %q", request.Timing, decision.TimingFixed, decision.TimingEarliest)
+	case request.MaxSkew < 0 || request.MaxSkew > decision.MaxSkewLimit:
+		return newInvalidError("max_skew", "%v is outside the range 0s to %v", request.MaxSkew, decision.MaxSkewLimit)
+	case request.MaxSkew > 0 && request.Timing != decision.TimingEarliest:
+		return newInvalidError("max_skew", "%v requires the execution %q", request.MaxSkew, decision.TimingEarliest)
 	case request.Priority != "" && request.Priority != decision.PriorityNormal && request.Priority != decision.PriorityUrgent:
 		return newInvalidError("priority", "%.20q is neither %q nor %q", request.Priority, decision.PriorityNormal, decision.PriorityUrgent)
 	case request.CancelTime != nil && (*request.CancelTime < 0 || *request.CancelTime > decision.MaxDeadline):
@@ -197,6 +201,9 @@ func digestRequest(request *decision.Request, members []fleet.StationID) uint64 
 	}
 	if request.MinGo != nil && *request.MinGo != decision.DefaultMinGo {
 		encoded = fmt.Appendf(encoded, "\x00min_go %v", *request.MinGo)
+	}
+	if request.MaxSkew != 0 {
+		encoded = fmt.Appendf(encoded, "\x00max_skew %d", request.MaxSkew)
 	}
 	digest := sha256.Sum256(encoded)
 	return binary.BigEndian.Uint64(digest[:])

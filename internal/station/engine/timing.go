@@ -125,7 +125,7 @@ func (m *liveDecision) startTimers(now clock.Now) {
 }
 
 func (m *liveDecision) getProgress() timing.Progress {
-	progress := timing.Progress{DueAge: m.member.GetCloseTime() + m.getCloseMargin()}
+	progress := timing.Progress{DueAge: m.member.GetLatestExecuteTime() - m.member.GetSkew(), Skew: m.member.GetSkew()}
 	switch {
 	case m.record.Group == protocol.GroupAllGo && m.record.Execution == decision.ExecutionScheduled:
 		progress.Stage = timing.StageAllGo

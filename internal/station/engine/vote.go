@@ -22,17 +22,23 @@ func formatTime(at time.Time) string { return at.UTC().Format(time.RFC3339Nano) 
 
 // CastVote records the controller's vote, and for a NO its reason. Unless IsSaved(id), an Answer
 // follows. Repeating a vote is harmless. A YES that waits for another attempt's outcome is not recorded yet.
-func (e *Engine) CastVote(now clock.Now, id decision.ID, vote protocol.Vote, note string) error {
+func (e *Engine) CastVote(now clock.Now, id decision.ID, ballot decision.Ballot) error {
+	vote, note := ballot.Vote, ballot.Note
 	if vote == protocol.VoteNone {
 		return newInvalidError("vote", "expected %q or %q", protocol.VoteYes, protocol.VoteNo)
 	}
 	if err := validateVote(vote, note); err != nil {
 		return err
 	}
-	m, current, err := e.loadVote(now, id)
+	if ballot.MaxSkew < 0 {
+		return newInvalidError("max_skew", "%v is negative", ballot.MaxSkew)
+	}
+	m, current, maxSkew, err := e.loadVote(now, id)
 	switch {
 	case err != nil:
 		return err
+	case vote == protocol.VoteYes && ballot.MaxSkew < maxSkew:
+		return newInvalidError("max_skew", "the decision lets its members switch up to %v apart, and the vote allows %v", maxSkew, ballot.MaxSkew)
 	case current == vote:
 	case current == protocol.VoteNo && m != nil && m.record.Reason != decision.ReasonVetoed:
 		return decision.NewError(decision.CodeConflict, "vote", "the station has voted %q itself, for the reason %q", current, m.record.Reason)
@@ -73,14 +79,14 @@ func newClosedError(field string) error {
 	return decision.NewError(decision.CodeTooLate, field, "the decision has closed, or the station has restarted since its proposal")
 }
 
-// loadVote returns the station's latest vote, saved or not, and the decision if it is live.
-func (e *Engine) loadVote(now clock.Now, id decision.ID) (*liveDecision, protocol.Vote, error) {
-	if m := e.refreshLive(now, id); m != nil {
+// loadVote returns the decision if it is live, the station's latest vote, saved or not, and the spec's max_skew.
+func (e *Engine) loadVote(now clock.Now, id decision.ID) (m *liveDecision, vote protocol.Vote, maxSkew time.Duration, err error) {
+	if m = e.refreshLive(now, id); m != nil {
 		latest := m.buildRecord()
-		return m, latest.GetPublishedVote(), nil
+		return m, latest.GetPublishedVote(), latest.Spec.GetMaxSkew(), nil
 	}
 	view, err := e.Get(now, id)
-	return nil, view.Vote, err
+	return nil, view.Vote, view.Spec.GetMaxSkew(), err
 }
 
 // voteYes requires that the attempt is runnable, and an advance after it.

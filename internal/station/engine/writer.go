@@ -67,7 +67,7 @@ func (e *Engine) takeBatch(now clock.Now) *decision.Batch {
 	for _, m := range w.queue {
 		state, saved := m.member.GetLatest(), m.member.GetSaved()
 		// The first cutoff must be on disk with level 1.
-		isRecord := m.isRecordDirty || state.Vote != saved.Vote || saved.Level == 0 && m.record.FirstCutoff != 0
+		isRecord := m.isRecordDirty || state.Vote != saved.Vote || state.Skew != saved.Skew || saved.Level == 0 && m.record.FirstCutoff != 0
 		if isRecord {
 			w.batch.Records = append(w.batch.Records, m.buildRecord())
 		} else {
@@ -123,7 +123,7 @@ func (e *Engine) CompleteSync(now clock.Now, err error) {
 }
 
 func (m *liveDecision) confirmWrite(now clock.Now, write write) {
-	m.member.ConfirmSaved(write.state)
+	m.member.ConfirmSaved(now.Mono-m.createdAt, write.state)
 	m.facts.saved = write.facts
 	if write.result.result != decision.ResultNone {
 		m.applyResult(&m.record, write.result)

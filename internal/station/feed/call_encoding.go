@@ -79,6 +79,7 @@ func (call *Call) codeFields(c *codec.Coder) {
 		codeRequest(c, &call.Request)
 		codec.Enumeration(c, &call.Request.KeyUse, []decision.KeyUse{"", decision.KeyUseFirst, decision.KeyUseRepeat})
 		decision.CodeCancellationIDs(c, &call.Request.AfterCancellations)
+		codec.Signed(c, &call.Request.MaxSkew)
 	}
 }
 
@@ -89,6 +90,9 @@ func (call *Call) DigestRequest() uint64 {
 	c := codec.Coder{Output: []byte{0x42, 0, 3, 0, 0}}
 	decision.CodeMembers(&c, &call.Members)
 	codeRequest(&c, &call.Request)
+	if call.Request.MaxSkew != 0 {
+		codec.Signed(&c, &call.Request.MaxSkew)
+	}
 	hash := sha256.Sum256(c.Output)
 	return binary.BigEndian.Uint64(hash[:])
 }

@@ -101,6 +101,8 @@ func TestRequestKeepsItsStoredDigest(t *testing.T) {
 		Action: "a", MaxRisk: 0.02, ExecuteAt: testTime, VoteTime: time.Minute, RetryOf: testID, IdempotencyKey: "k", KeyUse: decision.KeyUseFirst,
 	}}
 	require.Equal(t, binary.BigEndian.Uint64(hash[:]), call.DigestRequest())
+	call.Request.MaxSkew = time.Second
+	require.NotEqual(t, binary.BigEndian.Uint64(hash[:]), call.DigestRequest())
 }
 
 // callTest is a Host that the test controls, the Station around it, and the endpoints of its peers.

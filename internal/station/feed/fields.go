@@ -41,7 +41,7 @@ const (
 // A later version appends its fields to the extension.
 func CodeSpec(c *codec.Coder, spec *decision.Spec, id decision.ID) {
 	isRetry, isEarliest, hasScope := !spec.RetryOf.IsZero(), spec.CutoffSpan != 0, spec.KeyScope != decision.KeyScopeInitiator
-	isFormat4, hasExtension := true, !spec.Lineage.IsZero()
+	isFormat4, hasExtension := true, !spec.Lineage.IsZero() || spec.Extensions != ""
 	if c.Flags(&spec.Test, &isRetry, &isEarliest, &hasScope, &isFormat4, &hasExtension); isEarliest {
 		c.Milliseconds(&spec.CutoffSpan, decision.MaxDeadline)
 	}
@@ -72,6 +72,9 @@ func CodeSpec(c *codec.Coder, spec *decision.Spec, id decision.ID) {
 			hasLineage := !spec.Lineage.IsZero()
 			if c.Flags(&hasLineage); hasLineage {
 				spec.Lineage.Code(c)
+			}
+			if !c.IsDecoding() || c.HasInput() {
+				c.Fields(&spec.Extensions, decision.MaxExtensionBytes)
 			}
 		})
 	}

@@ -200,7 +200,7 @@ func (p *process) handleEvent(event decision.Event) {
 	p.events = append(p.events, event)
 	switch id := event.View.Spec.ID; event.Type {
 	case decision.EventProposed:
-		p.startCall(func(now clock.Now) error { return p.CastVote(now, id, protocol.VoteYes, "") })
+		p.startCall(func(now clock.Now) error { return p.CastVote(now, id, decision.Ballot{Vote: protocol.VoteYes}) })
 	case decision.EventExecute:
 		p.startCall(func(now clock.Now) error {
 			p.ConfirmExecute(now, id)

@@ -272,7 +272,7 @@ func (r *Reconciler) settleExecution(now clock.Now, e *entry) {
 	if record.Execution == decision.ExecutionNone {
 		// Executing needs no write, so an earlier process may have done it without a trace.
 		record.Execution = decision.ExecutionUnknown
-		if record.ExecuteAt().After(r.config.JoinAfter) {
+		if record.GetEarliestExecuteAt().After(r.config.JoinAfter) {
 			record.Execution = decision.ExecutionMissed
 		}
 	}

@@ -152,7 +152,7 @@ func (m *Monitor) buildReply(now clock.Now, peer fleet.StationID, request *messa
 				t.removeLaterPauses(now)
 				next := t.describe(now, reply)
 				next.mayLackPause = next.hasClock && t.mayLackPause()
-				next.holdsResult = t.audit.reported&member != 0 && now.Mono <= t.getDueAt()+decision.ExecuteWindow+m.getTolerance()
+				next.holdsResult = t.audit.reported&member != 0 && now.Mono <= t.getLastWindowEnd()
 				runs.add(next)
 			}
 		}

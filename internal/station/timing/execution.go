@@ -115,7 +115,7 @@ func (t *Timers) RecordResults(now clock.Now, members protocol.MemberSet) {
 		return
 	}
 	pending := t.getPending()
-	if a.reported |= members; now.Mono <= t.GetWindowEnd()+m.getTolerance() {
+	if a.reported |= members; now.Mono <= t.getLastWindowEnd()-t.margin {
 		a.timely |= members
 	}
 	// After a restart of the station or its relay, no report of a pause would follow them.
@@ -143,7 +143,7 @@ func (m *Monitor) ObserveRecord(now clock.Now, record *decision.Record) {
 	switch {
 	case (t == nil || t.state == stateClosed) && record.Timers.ClockID == m.clockID:
 		t = m.newTimers(now, &record.Spec)
-		t.progress = Progress{StageLevels, record.ExecuteAt().Sub(t.id.CreatedAt())}
+		t.progress = Progress{Stage: StageLevels, DueAge: record.ExecuteAt().Sub(t.id.CreatedAt()) - record.Skew, Skew: record.Skew}
 		t.loadRecord(now, record)
 		m.join.noteDecision(t.id, m.towers.self.ID)
 		switch {

@@ -64,8 +64,8 @@ const (
 // Progress is the part of a member's state that its timers depend on.
 type Progress struct {
 	Stage Stage
-	// DueAge is the decision's age at which this member executes if it has GO.
-	DueAge time.Duration
+	// DueAge is the decision's age at which this member executes if it has GO. Other members may execute up to Skew later.
+	DueAge, Skew time.Duration
 }
 
 // Timers ties one decision to the monotonic clock.
@@ -226,6 +226,11 @@ func (t *Timers) GetMargin() time.Duration { return t.margin }
 // GetWindowEnd returns the last time at which execute may be handed over.
 func (t *Timers) GetWindowEnd() time.Duration {
 	return t.getDueAt() + decision.ExecuteWindow - t.margin
+}
+
+// getLastWindowEnd returns when the window of any member has closed, if its timers agree with these.
+func (t *Timers) getLastWindowEnd() time.Duration {
+	return t.getDueAt() + t.progress.Skew + decision.ExecuteWindow + t.monitor.getTolerance()
 }
 
 // IsRebooted reports whether the decision is from before the boot.

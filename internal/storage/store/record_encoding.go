@@ -72,6 +72,7 @@ func (c fieldCodec) codeOptionalFields(record *decision.Record) {
 			codec.Optional(c.Coder, &record.Resolution, func(resolution *decision.Resolution) { resolution.Code(c.Coder) })
 		}},
 		{spec.Extensions != "", func() { c.Fields(&spec.Extensions, decision.MaxExtensionBytes) }},
+		{record.Skew != 0, func() { c.codeDuration(&record.Skew) }},
 	}
 	var presentBits uint64
 	for index := range fields {

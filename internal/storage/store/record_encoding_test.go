@@ -29,9 +29,10 @@ func visitLeafFields(value reflect.Value, path string, visit func(field reflect.
 func TestEveryRecordFieldIsStored(t *testing.T) {
 	record := makeFullRecord(1)
 	record.WasUnsaved, record.WasUnconfirmed, record.WasLate, record.IsTimeUnverified, record.HasConflictingResult = true, true, true, true, true
+	record.Skew = 1500 * time.Millisecond
 	visitLeafFields(reflect.ValueOf(record), "Record", func(field reflect.Value, path string) {
-		// The store derives MaxWallTime at each scan.
-		if field.IsZero() && path != "Record.MaxWallTime" {
+		// The store derives MaxWallTime at each scan, and no member reports its skew.
+		if field.IsZero() && path != "Record.MaxWallTime" && path != "Record.Reports[0].Durable.Skew" {
 			t.Errorf("%s is zero: set it in this test, and store it in codeOptionalFields", path)
 		}
 	})

@@ -156,7 +156,7 @@ func TestRule4StalledYesIsNotReplacedByNo(t *testing.T) {
 	}
 	r.waitUntil("the YES is handed to the store", func() bool { return isStalled })
 	r.callEngine(victim, func(now clock.Now, e sim.Engine) {
-		if refusal, _ := errors.AsType[*decision.Error](e.CastVote(now, r.spec.ID, protocol.VoteNo, "")); refusal == nil || refusal.Code != decision.CodeConflict {
+		if refusal, _ := errors.AsType[*decision.Error](e.CastVote(now, r.spec.ID, decision.Ballot{Vote: protocol.VoteNo})); refusal == nil || refusal.Code != decision.CodeConflict {
 			t.Errorf("a NO after an unsynced YES returned %v, expected a conflict", refusal)
 		}
 	})
@@ -262,7 +262,7 @@ func TestRule7EmptyDiskDoesNotVoteTwice(t *testing.T) {
 	for r.Now() < r.toTime(r.spec.Deadline) {
 		r.advanceTo(r.Now() + 50*time.Millisecond)
 		r.callEngine(victim, func(now clock.Now, e sim.Engine) {
-			if e.CastVote(now, r.spec.ID, protocol.VoteNo, "") == nil {
+			if e.CastVote(now, r.spec.ID, decision.Ballot{Vote: protocol.VoteNo}) == nil {
 				t.Fatalf("a NO was accepted %v after the restart, following a YES on the lost disk", r.Now()-restartAt)
 			}
 			if e.GetStatus(now).Ready && r.Now() < restartAt+2*maxClockError {

@@ -57,7 +57,7 @@ func (g *groupCheck) checkExecution(summary *Decision) {
 func (g *groupCheck) checkFailureClaims() {
 	cause := g.findMember(func(m *memberCheck) bool {
 		// A wrong clock widens executedOnTime, and not the real window.
-		isInWindow := m.executedAt >= g.executeAt-g.earlyTolerance && m.executedAt <= g.notAfter
+		isInWindow := m.executedAt >= m.executeAt-g.earlyTolerance && m.executedAt <= m.notAfter
 		return !isInWindow || m.switchedAt == never || m.hasFailedToSwitch()
 	})
 	if claimant := g.findMember(func(m *memberCheck) bool { return m.findNote(noteFailureClaim) != never }); claimant != nil && cause == nil && g.request != nil {
@@ -80,14 +80,14 @@ func (g *groupCheck) checkCompletion() {
 	}
 }
 
-// checkExecuteSkew requires the members' execution windows to open together, whatever their clocks say. Each
+// checkExecuteSkew requires the members' execution windows to open within max_skew, whatever their clocks say. Each
 // clock may be max_clock_error off. Inside its window a member may be late.
 func (g *groupCheck) checkExecuteSkew() {
 	if g.findMember(func(m *memberCheck) bool { return m.hasExecuted() && !m.executedOnTime() }) != nil {
 		return // That is a violation of its own.
 	}
 	first, _ := g.findTimeRange(func(m *memberCheck) time.Duration { return m.executedAt })
-	limit := 2*g.header.MaxClockError + g.result.Tolerance
+	limit := g.state.getMaxSkew() + 2*g.header.MaxClockError + g.result.Tolerance
 	if late := g.findMember(func(m *memberCheck) bool { return m.hasExecuted() && m.inferWindowStart() > first+limit }); late != nil {
 		late.fail(RuleExecuteSkew, "a wrong clock made it execute %v after the first member, above the limit of %v", late.executedAt-first, limit)
 	}
@@ -95,12 +95,11 @@ func (g *groupCheck) checkExecuteSkew() {
 
 // inferWindowStart returns when the execution window of a member that executed opened, on the test machine's clock.
 func (m *memberCheck) inferWindowStart() time.Duration {
-	g := m.group
 	if m.hadCondition(down|drained|paused|diskFaulty|unrecorded, m.executedAt) {
 		// The fault, and not a slow clock, may have made it late.
-		return max(m.executedAt-(g.notAfter-g.executeAt), g.executeAt-m.highestOffset)
+		return max(m.executedAt-(m.notAfter-m.executeAt), m.executeAt-m.highestOffset)
 	}
-	return min(m.executedAt, g.executeAt-m.lowestOffset)
+	return min(m.executedAt, m.executeAt-m.lowestOffset)
 }
 
 func (m *memberCheck) hasFailedToSwitch() bool { return m.findNote(noteSwitchFailed) != never }
@@ -124,7 +123,7 @@ func (m *memberCheck) lacksExecute() bool {
 
 // lacksAlarm reports whether the member switched, kept running, and had no alarm in time.
 func (m *memberCheck) lacksAlarm() bool {
-	due := m.getLatest(m.group.executeAt + history.AlarmTimeout)
+	due := m.getLatest(m.executeAt + history.AlarmTimeout)
 	return m.hasExecuted() && !m.hasFailedToSwitch() && m.findNote(noteAlarm) > due &&
-		m.timeline.end >= m.group.executeAt+history.AlarmTimeout && !m.timeline.hasCondition(down|drained|paused|unrecorded, m.executedAt, due)
+		m.timeline.end >= m.executeAt+history.AlarmTimeout && !m.timeline.hasCondition(down|drained|paused|unrecorded, m.executedAt, due)
 }

@@ -14,12 +14,12 @@ type groupCheck struct {
 	state *decisionState
 	// request is nil if the opening call is not in the history.
 	request *request
-	// plan has the latest possible execution window, and lead is how much earlier the group executes.
-	plan plan
-	lead time.Duration
+	// plan has the latest possible execution window. The members' windows open lastLead to firstLead earlier.
+	plan                plan
+	lastLead, firstLead time.Duration
 	// startedAt is on the test machine's clock.
 	startedAt time.Duration
-	// executeAt and notAfter are the execution window, and deadline is the latest possible executeAt. They
+	// executeAt and notAfter are the last member's execution window, and deadline is the latest possible executeAt. They
 	// are on the stations' clocks.
 	executeAt, notAfter, deadline time.Duration
 	// createdAt is the earliest time at which the decision can have existed. It is after startedAt if
@@ -32,9 +32,9 @@ type groupCheck struct {
 
 func (c *checker) checkDecision(state *decisionState, r *request) Decision {
 	createdAt := state.id.CreatedAt().Sub(c.header.Start)
-	latest, lead := state.findPlan()
+	latest, lead, firstLead := state.findPlan()
 	g := groupCheck{
-		checker: c, state: state, request: r, plan: latest, lead: lead, startedAt: createdAt, createdAt: createdAt,
+		checker: c, state: state, request: r, plan: latest, lastLead: lead, firstLead: firstLead, startedAt: createdAt, createdAt: createdAt,
 		executeAt: createdAt + latest.executeAt - lead, notAfter: createdAt + latest.executeNotAfter - lead, deadline: createdAt + latest.executeAt,
 	}
 	g.checkOrigin()

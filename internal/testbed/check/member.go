@@ -26,6 +26,8 @@ type memberCheck struct {
 	status decision.Status
 	// lowestOffset and highestOffset bound the station's clock error during the decision.
 	lowestOffset, highestOffset time.Duration
+	// executeAt and notAfter are the member's own execution window, on its clock.
+	executeAt, notAfter time.Duration
 }
 
 func newMemberCheck(g *groupCheck, observed *member) memberCheck {
@@ -37,6 +39,7 @@ func newMemberCheck(g *groupCheck, observed *member) memberCheck {
 	}
 	slices.SortStableFunc(m.notes, func(a, b note) int { return cmp.Compare(a.at, b.at) })
 	m.lowestOffset, m.highestOffset = m.timeline.getOffsetRange(g.startedAt, max(g.notAfter, g.startedAt))
+	m.setWindow()
 	m.recordVeto()
 	m.recordDiskStatus()
 	m.status = m.inferStatus()
@@ -160,7 +163,7 @@ func (m *memberCheck) getLatest(stationTime time.Duration) time.Duration {
 }
 
 func (m *memberCheck) executedOnTime() bool {
-	return m.executedAt >= m.getEarliest(m.group.executeAt) && m.executedAt <= m.getLatest(m.group.notAfter)
+	return m.executedAt >= m.getEarliest(m.executeAt) && m.executedAt <= m.getLatest(m.notAfter)
 }
 
 func (m *memberCheck) fail(rule Rule, format string, args ...any) {
@@ -398,16 +401,16 @@ func (m *memberCheck) checkExecuteTime() {
 	if m.executedAt == never {
 		return
 	}
-	g, lastAt := m.group, m.executedAt
+	lastAt := m.executedAt
 	for _, n := range m.notes {
 		if n.kind == noteExecuteRepeated {
 			lastAt = n.at
 		}
 	}
-	if m.executedAt < m.getEarliest(g.executeAt) {
-		m.fail(RuleExecuteEarly, "it was told to execute at %s, %v before execute_at", formatTime(m.executedAt), g.executeAt-m.executedAt)
+	if m.executedAt < m.getEarliest(m.executeAt) {
+		m.fail(RuleExecuteEarly, "it was told to execute at %s, %v before execute_at", formatTime(m.executedAt), m.executeAt-m.executedAt)
 	}
-	if lastAt > m.getLatest(g.notAfter) {
-		m.fail(RuleExecuteLate, "it was told to execute at %s, %v after execute_not_after", formatTime(lastAt), lastAt-g.notAfter)
+	if lastAt > m.getLatest(m.notAfter) {
+		m.fail(RuleExecuteLate, "it was told to execute at %s, %v after execute_not_after", formatTime(lastAt), lastAt-m.notAfter)
 	}
 }

@@ -52,19 +52,33 @@ func (d *decisionState) addPlan(entry *history.Entry) {
 	}
 }
 
-// findPlan returns the plan with the latest possible execution window, and how long before it the
-// members with GO execute.
-func (d *decisionState) findPlan() (latest plan, lead time.Duration) {
+// findPlan returns the plan with the latest possible execution window, and how long before it the last and the
+// first window of a member with GO open. It leaves out windows that open over max_skew after the first.
+func (d *decisionState) findPlan() (latest plan, lastLead, firstLead time.Duration) {
 	if len(d.statements) == 0 {
-		return plan{}, 0
+		return plan{}, 0, 0
 	}
 	latest = slices.MaxFunc(d.statements, func(a, b statement) int { return cmp.Compare(a.executeAt, b.executeAt) }).plan
 	for _, stated := range d.statements {
 		if stated.isGo && d.mayExecuteEarly() {
-			lead = max(lead, latest.executeAt-stated.executeAt)
+			firstLead = max(firstLead, latest.executeAt-stated.executeAt)
 		}
 	}
-	return latest, lead
+	lastLead = firstLead
+	for _, stated := range d.statements {
+		if lead := latest.executeAt - stated.executeAt; stated.isGo && lead >= firstLead-d.getMaxSkew() {
+			lastLead = min(lastLead, lead)
+		}
+	}
+	return latest, lastLead, firstLead
+}
+
+// getMaxSkew returns that of the request, or the limit if the request is not in the history.
+func (d *decisionState) getMaxSkew() time.Duration {
+	if d.request == nil || len(d.request.open.Members) == 0 {
+		return decision.MaxSkewLimit
+	}
+	return d.request.open.MaxSkew
 }
 
 // mayExecuteEarly reports whether the request is for earliest execution, or is not in the history.
@@ -72,12 +86,17 @@ func (d *decisionState) mayExecuteEarly() bool {
 	return d.request == nil || len(d.request.open.Members) == 0 || d.request.open.Timing == decision.TimingEarliest
 }
 
-// checkStatements requires one execution window in all answers with GO, and the latest one in all others.
+// checkStatements requires execution windows within max_skew in all answers with GO, and the latest one in all others.
 func (g *groupCheck) checkStatements() {
-	actual := plan{g.plan.rounds, g.plan.executeAt - g.lead, g.plan.executeNotAfter - g.lead}
 	for _, stated := range g.state.statements {
-		isValid := stated.isGo && stated.plan == actual || (!stated.isGo || stated.isRecovered) && stated.plan == g.plan
-		if !isValid {
+		lead := g.plan.executeAt - stated.executeAt
+		isShifted := stated.plan == plan{g.plan.rounds, g.plan.executeAt - lead, g.plan.executeNotAfter - lead}
+		switch {
+		case isShifted && stated.isGo && lead >= g.lastLead && lead <= g.firstLead, (!stated.isGo || stated.isRecovered) && stated.plan == g.plan:
+		case isShifted && stated.isGo && g.state.getMaxSkew() > 0:
+			g.fail(RuleExecuteSkew, stated.station, "the execution window stated at %s opens %v after another member's, above the max_skew of %v",
+				formatTime(stated.at), g.firstLead-lead, g.state.getMaxSkew())
+		default:
 			g.fail(RuleWrongBound, stated.station, "the rounds or execution window stated at %s differ from another answer's", formatTime(stated.at))
 		}
 	}
@@ -119,8 +138,20 @@ func (m *memberCheck) getEarliestClose() time.Duration {
 
 // getResultDeadline returns the time, on its own clock, by which the member must have a result.
 func (m *memberCheck) getResultDeadline() time.Duration {
+	g := m.group
 	if m.outcome == outcomeGo {
-		return m.group.executeAt
+		// If every member executed early, no answer shows the time by which it had to.
+		return g.deadline - max(g.firstLead-g.state.getMaxSkew(), 0)
 	}
-	return m.group.deadline
+	return g.deadline
+}
+
+// setWindow takes the window that the member's first execute stated, or else the group's last one.
+func (m *memberCheck) setWindow() {
+	g := m.group
+	lead := g.lastLead
+	if m.hasExecuted() {
+		lead = min(max(g.plan.executeAt-time.Duration(m.windowMilliseconds)*time.Millisecond, g.lastLead), g.firstLead)
+	}
+	m.executeAt, m.notAfter = g.executeAt+g.lastLead-lead, g.notAfter+g.lastLead-lead
 }

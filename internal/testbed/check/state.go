@@ -118,6 +118,8 @@ type member struct {
 	switchedAt, completedAt time.Duration
 	station                 int32
 	executeIDHash           uint32
+	// windowMilliseconds is the execute_at of the execute at executedAt, after the creation time.
+	windowMilliseconds int32
 	// outcome, reason and firstGroup are those of the result at resultAt.
 	outcome    outcome
 	reason     reasonIndex
@@ -298,6 +300,9 @@ func (d *decisionState) addExecute(m *member, entry *history.Entry) {
 		d.addNote(entry, noteExecuteWithoutGo)
 	}
 	hash := crc32.ChecksumIEEE([]byte(entry.EventID))
+	if entry.Time < m.executedAt {
+		m.windowMilliseconds = int32(entry.View.ExecuteAt.Sub(d.id.CreatedAt()).Milliseconds())
+	}
 	if m.executedAt == never {
 		m.executedAt, m.executeIDHash = entry.Time, hash
 		return

@@ -192,6 +192,7 @@ type Open struct {
 	VoteTime    time.Duration     `json:"vote_time_ns,omitempty"`
 	Test        bool              `json:"test,omitempty"`
 	Timing      decision.Timing   `json:"execution,omitempty"`
+	MaxSkew     time.Duration     `json:"max_skew_ns,omitempty"`
 	Priority    decision.Priority `json:"priority,omitempty"`
 	CancelTime  *time.Duration    `json:"cancel_time_ns,omitempty"`
 	MinGo       float64           `json:"min_go,omitempty"`

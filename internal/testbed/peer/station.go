@@ -140,7 +140,7 @@ func (s *Station) openDecision(now clock.Now, request decision.Request) (decisio
 	spec.ID = decision.NewID(now.Wall, s.config.Self, suffix)
 	d := s.addDecision(now, decision.Record{Spec: spec}, false)
 	d.Save()
-	return spec.ID, s.CastVote(now, spec.ID, request.Vote, "")
+	return spec.ID, s.CastVote(now, spec.ID, decision.Ballot{Vote: request.Vote})
 }
 
 // Cancel implements sim.Engine. A comparison protocol commits from its start.
@@ -157,7 +157,8 @@ func (s *Station) ReportResult(clock.Now, decision.ID, decision.Result) error { 
 func (s *Station) SetControllerConnected(clock.Now, bool) {}
 
 // CastVote implements sim.Engine.
-func (s *Station) CastVote(now clock.Now, id decision.ID, vote protocol.Vote, _ string) error {
+func (s *Station) CastVote(now clock.Now, id decision.ID, ballot decision.Ballot) error {
+	vote := ballot.Vote
 	d := s.decisions[id]
 	switch {
 	case d == nil:

@@ -84,7 +84,8 @@ func (c *controller) openDecision(ctx context.Context, script *scenario.Decision
 		Members: request.Members, Action: request.Action, Vote: client.Vote(request.Vote), Rounds: request.Rounds,
 		MaxRisk: request.MaxRisk, Deadline: client.Duration(request.Deadline), RideThrough: client.Duration(request.RideThrough),
 		VoteTime: client.Duration(request.VoteTime), IdempotencyKey: request.IdempotencyKey, IsNewKey: true,
-		Execution: client.ExecutionMode(request.Timing), Priority: client.Priority(request.Priority), CancelTime: (*client.Duration)(request.CancelTime), MinGo: request.MinGo,
+		Execution: client.ExecutionMode(request.Timing), MaxSkew: client.Duration(request.MaxSkew),
+		Priority: client.Priority(request.Priority), CancelTime: (*client.Duration)(request.CancelTime), MinGo: request.MinGo,
 	})
 	entry := &history.Entry{Kind: history.KindOpened, Request: script.GetRequestNumber(), Error: toErrorCode(err)}
 	if err != nil {
@@ -154,7 +155,9 @@ func (c *controller) handleEvent(ctx context.Context, event *client.Event) {
 	case entry.Event == decision.EventProposed && entry.Request > 0:
 		script := &c.run.world.Decisions[entry.Request-1]
 		if vote, delay := c.run.world.GetVote(script, c.Index); vote != protocol.VoteNone && script.Initiator != c.Index {
-			c.run.tasks.Go(func() { c.castVote(ctx, call, vote, delay, executeAt) })
+			c.run.tasks.Go(func() {
+				c.castVote(ctx, call, client.VoteRequest{Vote: client.Vote(vote), MaxSkew: client.Duration(script.MaxSkew)}, delay, executeAt)
+			})
 		}
 		if delay, isCancelling := c.run.world.GetCancelTime(script, c.Index, executeAt.Sub(c.readClock())); isCancelling {
 			c.run.tasks.Go(func() { c.cancelDecision(ctx, call, delay) })
@@ -175,9 +178,9 @@ func (c *controller) makeCall(ctx context.Context, entry history.Entry, delay ti
 	return entry.Error
 }
 
-func (c *controller) castVote(ctx context.Context, entry history.Entry, vote protocol.Vote, delay time.Duration, executeAt time.Time) {
-	entry.Kind, entry.Vote = history.KindVote, vote
-	call := func(id string) (client.Decision, error) { return c.Client.Vote(ctx, id, client.Vote(vote)) }
+func (c *controller) castVote(ctx context.Context, entry history.Entry, vote client.VoteRequest, delay time.Duration, executeAt time.Time) {
+	entry.Kind, entry.Vote = history.KindVote, protocol.Vote(vote.Vote)
+	call := func(id string) (client.Decision, error) { return c.Client.CastVote(ctx, id, vote) }
 	for scenario.ShouldRetryVote(c.makeCall(ctx, entry, delay, call), c.readClock(), executeAt) {
 		delay = scenario.RetryInterval
 	}

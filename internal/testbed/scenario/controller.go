@@ -17,7 +17,7 @@ import (
 //   - The initiator's controller opens a decision once, with its own vote. It never retries, so every
 //     refusal and every call to a stopped station counts against the GO rate.
 //   - Any other member's controller votes once it sees the proposed event, after the delay of GetVote.
-//     It repeats the call while ShouldRetryVote holds.
+//     It names the request's max_skew, and repeats the call while ShouldRetryVote holds.
 //   - The member that GetCancelTime selects calls cancel once, whether or not that is too late.
 //   - SwitchTime after execute, a controller reports switched, or failed under a switch_failure fault.
 //     It repeats the call while ShouldRetryReport holds.
@@ -61,7 +61,7 @@ func (w *World) BuildRequest(d *Decision) decision.Request {
 	return decision.Request{
 		Members: w.GetStationNames(d.Members), Action: action, Vote: vote, IdempotencyKey: action, KeyUse: decision.KeyUseFirst,
 		Rounds: d.Rounds, MaxRisk: d.MaxRisk, Deadline: d.Deadline, RideThrough: d.RideThrough, VoteTime: d.VoteTime,
-		Timing: d.Timing, Priority: d.Priority, CancelTime: d.CancelTime, MinGo: d.MinGo,
+		Timing: d.Timing, MaxSkew: d.MaxSkew, Priority: d.Priority, CancelTime: d.CancelTime, MinGo: d.MinGo,
 	}
 }
 

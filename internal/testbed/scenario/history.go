@@ -65,7 +65,7 @@ func (w *World) BuildOpenEntry(d *Decision) history.Entry {
 		Members: d.Members, Vote: vote, Dissent: !d.IsAllYes(),
 		Rounds: d.Rounds, MaxRisk: d.MaxRisk, Deadline: d.Deadline, RideThrough: d.RideThrough,
 		VoteTime: cmp.Or(d.VoteTime, decision.DefaultVoteTime), Timing: d.Timing, Priority: d.Priority, CancelTime: d.CancelTime,
-		MinGo: *cmp.Or(d.MinGo, new(decision.DefaultMinGo)),
+		MaxSkew: d.MaxSkew, MinGo: *cmp.Or(d.MinGo, new(decision.DefaultMinGo)),
 	}}
 }
 

@@ -246,7 +246,7 @@ func readLoad(v value, stationCount int) Load {
 }
 
 func readTerms(m *mapping) Terms {
-	maxRisk := m.get("max_risk")
+	maxRisk, maxSkew := m.get("max_risk"), m.get("max_skew")
 	terms := Terms{
 		Rounds:      m.get("rounds").readInt(0, 1, protocol.MaxRounds),
 		MaxRisk:     maxRisk.readFloat(0, 1.0/protocol.MaxRounds, 1),
@@ -254,6 +254,7 @@ func readTerms(m *mapping) Terms {
 		RideThrough: m.get("ride_through").readDuration(0, 0, decision.MaxDeadline),
 		VoteTime:    m.get("vote_time").readDuration(decision.DefaultVoteTime, time.Millisecond, decision.MaxDeadline),
 		Timing:      readChoice(m.get("execution"), decision.TimingEarliest, decision.TimingEarliest, decision.TimingFixed),
+		MaxSkew:     maxSkew.readDuration(0, 0, decision.MaxSkewLimit),
 		Priority:    readChoice(m.get("priority"), decision.PriorityNormal, decision.PriorityNormal, decision.PriorityUrgent),
 	}
 	if cancelTime := m.get("cancel_time"); cancelTime.isSet() {
@@ -264,6 +265,9 @@ func readTerms(m *mapping) Terms {
 	}
 	if terms.Rounds != 0 && terms.MaxRisk != 0 {
 		maxRisk.fail("rounds is also set; give one of the two")
+	}
+	if terms.MaxSkew > 0 && terms.Timing != decision.TimingEarliest {
+		maxSkew.fail("%v requires the execution %s", terms.MaxSkew, decision.TimingEarliest)
 	}
 	if terms.Rounds == 0 && terms.MaxRisk == 0 && terms.Deadline == 0 {
 		terms.Rounds, terms.Deadline = 50, 20*time.Second

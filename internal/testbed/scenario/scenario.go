@@ -100,6 +100,7 @@ type Terms struct {
 	VoteTime    time.Duration
 	// Timing is the key execution. A file defaults to earliest, and the zero value means fixed, as in a request.
 	Timing   decision.Timing
+	MaxSkew  time.Duration
 	Priority decision.Priority
 	// CancelTime and MinGo are nil for the product's defaults.
 	CancelTime *time.Duration

@@ -87,7 +87,7 @@ func (c *controller) makeCall(pending call) {
 	case eventSubmit:
 		pending.started = st.engine.Open(now, c.world.BuildRequest(pending.script))
 	case eventVote:
-		err = st.engine.CastVote(now, pending.id, pending.vote, "")
+		err = st.engine.CastVote(now, pending.id, decision.Ballot{Vote: pending.vote, MaxSkew: pending.script.MaxSkew})
 	case eventCancel:
 		pending.started = st.engine.Cancel(now, engine.Subject{ID: pending.id}, "", "")
 	default:

@@ -12,7 +12,6 @@ import (
 
 	"github.com/pelham-grid/gonogo/internal/base/clock"
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
-	"github.com/pelham-grid/gonogo/internal/domain/protocol"
 	"github.com/pelham-grid/gonogo/internal/station/engine"
 	"github.com/pelham-grid/gonogo/internal/testbed/history"
 	"github.com/pelham-grid/gonogo/internal/testbed/scenario"
@@ -28,7 +27,7 @@ type Engine interface {
 	CompleteSync(now clock.Now, err error)
 	CompleteRead(now clock.Now)
 	Open(now clock.Now, request decision.Request) *engine.Call
-	CastVote(now clock.Now, id decision.ID, vote protocol.Vote, note string) error
+	CastVote(now clock.Now, id decision.ID, ballot decision.Ballot) error
 	Cancel(now clock.Now, subject engine.Subject, note, caller string) *engine.Call
 	ReportResult(now clock.Now, id decision.ID, result decision.Result) error
 	SetControllerConnected(now clock.Now, isConnected bool)

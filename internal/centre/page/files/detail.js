@@ -1,7 +1,7 @@
 import { askConfirmation } from "./dialog.js";
 import { describe, describeButton, getElement, render, showMessage } from "./dom.js";
 import { describeAdvice, describeAlarmBadge, describeAlarmTimes, describeBadges, describeFacts } from "./elements.js";
-import { formatCause, formatNames, formatRisk, formatTime, formatTimeWithCountdown, formatWords, getPosition, listBlockers, listEntered, listResolutions } from "./format.js";
+import { formatCause, formatDuration, formatNames, formatRisk, formatTime, formatTimeWithCountdown, formatWords, getPosition, listBlockers, listEntered, listResolutions } from "./format.js";
 import { needsActionState } from "./requests.js";
 import { describeResolveButton } from "./resolve.js";
 import { describeCancellations, prepareRetry } from "./retry.js";
@@ -129,6 +129,7 @@ function renderDetail() {
       ["Vote by", isOpen && formatTimeWithCountdown(decision.vote_by)],
       ["Cancel by", formatCancelLimit(decision)],
       describeExecutionTime(decision),
+      ["Skew", decision.max_skew && decision.outcome !== "no_go" && `a member may switch up to ${formatDuration(decision.max_skew)} earlier`],
       ["Split risk", decision.rounds && `${formatRisk(decision.split_bound)} (${decision.rounds} rounds)`],
       ["Retry of", decision.retry_of && `${decision.retry_of}; all attempts ${formatRisk(decision.total_split_bound)}`],
       ["Group", decision.group && formatWords(decision.group).replace("no go", "NO-GO").replace("go", "GO")],

@@ -28,7 +28,9 @@ function addMembers() {
 
 function renderGroup() {
   getElement("open-section").hidden = !canOperate();
-  getElement("deadline-label").textContent = getElement("execution").value === "earliest" ? "At the latest in, s" : "Execute in, s";
+  const isEarliest = getElement("execution").value === "earliest";
+  getElement("deadline-label").textContent = isEarliest ? "At the latest in, s" : "Execute in, s";
+  getElement("max-skew-field").hidden = getElement("max-skew").disabled = !isEarliest;
   const removeMember = (name) => {
     state.group.delete(name);
     renderPage();
@@ -45,6 +47,7 @@ function readPlanRequest() {
     members: [...state.group].sort(), max_risk: readNumber("risk", (percent) => percent / 100),
     deadline: readNumber("deadline", formatSeconds), vote_time: readNumber("vote-time", formatSeconds), cancel_time: readNumber("cancel-time", formatSeconds),
     execution: getElement("execution").value, priority: getElement("priority").value,
+    max_skew: getElement("max-skew").disabled ? undefined : readNumber("max-skew", (seconds) => (seconds > 0 ? formatSeconds(seconds) : undefined)),
   };
 }
 
@@ -81,6 +84,7 @@ function describePlan(terms) {
     ["Retry of", request.retry_of],
     ["Stations", formatNames(request.members, Infinity)],
     [verb, describeExecution(terms)],
+    ["Skew", request.max_skew && `members may switch up to ${formatDuration(request.max_skew)} apart, if every controller allows that`],
     ["Expected wait", isEarliest && formatDuration(plan.expected_wait)],
     describeCancelFact(terms),
     ["Priority", request.priority === "urgent" && "urgent"],

@@ -1,7 +1,7 @@
 // The retry of a NO-GO, and the cancellations that it overrides.
 import { sendRequest } from "./api.js";
 import { describe, describeButton, getElement, render, revealElement } from "./dom.js";
-import { formatTime } from "./format.js";
+import { formatTime, parseSeconds } from "./format.js";
 import { renderPage, state } from "./state.js";
 
 // prepareRetry fills the opening form, in which the operator can change the group and the times.
@@ -9,6 +9,7 @@ export function prepareRetry(decision) {
   Object.assign(state, { retriedDecision: decision, group: new Set(decision.members) });
   getElement("action").value = decision.action;
   getElement("test").checked = false;
+  getElement("max-skew").value = parseSeconds(decision.max_skew ?? "0s");
   renderPage();
   revealElement("action");
 }

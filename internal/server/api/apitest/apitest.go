@@ -201,8 +201,8 @@ func (s *Station) Open(_ context.Context, request decision.Request) (_ decision.
 }
 
 // Vote implements api.Backend.
-func (s *Station) Vote(ctx context.Context, id decision.ID, vote protocol.Vote, note string) (decision.View, error) {
-	return s.updateView(ctx, id, func(view *decision.View) { view.Vote, view.Note = vote, note })
+func (s *Station) Vote(ctx context.Context, id decision.ID, ballot decision.Ballot) (decision.View, error) {
+	return s.updateView(ctx, id, func(view *decision.View) { view.Vote, view.Note = ballot.Vote, ballot.Note })
 }
 
 // Cancel implements api.Backend.
@@ -295,7 +295,7 @@ func (s *Station) Plan(_ context.Context, request decision.Request) (decision.Pl
 }
 
 // ApproveVote implements api.Executor. The scripted station runs no levels, so there is nothing to release.
-func (*Station) ApproveVote(context.Context, decision.ID) error { return nil }
+func (*Station) ApproveVote(context.Context, decision.ID, time.Duration) error { return nil }
 
 // DeliverExecute implements api.Executor. The window is open while the stored execution is due.
 func (s *Station) DeliverExecute(ctx context.Context, id decision.ID, write func(expiresAt time.Time) error) error {

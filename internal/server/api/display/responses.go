@@ -62,6 +62,9 @@ func listFields(d client.Decision) table {
 	fields.addField("vote by", formatTime(d.VoteBy))
 	fields.addField("commit at", formatTime(d.CommitAt))
 	fields.addField("execution mode", string(d.ExecutionMode))
+	if d.MaxSkew > 0 {
+		fields.addField("max skew", time.Duration(d.MaxSkew).String())
+	}
 	fields.addField("execute at", formatExecuteAt(d))
 	fields.addField("execute not after", formatTime(d.ExecuteNotAfter))
 	return fields
