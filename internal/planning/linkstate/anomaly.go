@@ -147,9 +147,9 @@ func (s *Monitor) reviewRelay(now clock.Now, cell *placement.Cell, reported []wi
 		// After an outage of the tower the relay may only be the next to answer.
 		relay.Probe(now)
 		// One usual round trip may be chance. A delay of the whole cell would show in the witness's history at least twice,
-		// also in one that is too short to give its jitter.
-		history, class := &s.ensurePeer(witness.Peer().ID).delay.history, s.getClassMoments(witness.Peer())
-		isWitnessFast := max(history.getJitterExcess(class), history.median-class.mean) < anomaly.Delay.Seconds()
+		// also in one that is too short to give its jitter, or in the newest round trips of a link that is too busy to have one.
+		delay, class := &s.ensurePeer(witness.Peer().ID).delay, s.getClassMoments(witness.Peer())
+		isWitnessFast := max(delay.history.getJitterExcess(class), delay.history.median-class.mean, findMedian(slices.Clone(delay.recentExcesses[:]))) < anomaly.Delay.Seconds()
 		if witness.IsSteady(now.Mono) && (anomaly.IsUnreachable || isWitnessFast && s.ensurePeer(cell.Relay.ID).delay.isSlow()) {
 			anomaly = wire.Anomaly{Station: cell.Relay.ID, IsReplaced: true, IsUnreachable: anomaly.IsUnreachable, Delay: 2 * anomaly.Delay}
 		}

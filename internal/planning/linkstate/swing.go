@@ -14,6 +14,8 @@ type delaySwing struct {
 	floor, peak, pastPeak, lowest float64
 	// highAt is the time of the last sample near the peak. The later ones have fallen to lowest, from fallStartAt on.
 	highAt, fallStartAt time.Duration
+	// noise is how far above floor the usual jitter reaches.
+	noise float64
 	// meanChange is the mean difference of consecutive round trips, as a share of the peak.
 	meanChange float64
 	// lifetime is for how long after highAt the peak counts.
@@ -41,7 +43,7 @@ func (w *delaySwing) addSample(now time.Duration, seconds, usual, usualLimit flo
 		w.lowest, w.fallStartAt = excess, now
 	case excess < w.lowest-minFallRatio*w.peak:
 		// Only a sample on the way down shows that the fall is gradual.
-		if excess > minFallRatio*w.peak && excess < lowPeakRatio*w.peak {
+		if excess > max(minFallRatio*w.peak, w.noise) && excess < lowPeakRatio*w.peak {
 			w.extendLifetime(fallLifetimeRatio * (now - w.fallStartAt))
 		}
 		w.lowest = excess
@@ -82,5 +84,6 @@ func (d *linkDelay) updateSwing(now time.Duration, class moments, deviation, tol
 	hadPeak := d.swing.peak > 0
 	// One slow round trip is jitter.
 	d.swing.addSample(now, class.mean+min(d.recentExcesses[0], d.recentExcesses[1]), usual, tolerance+outlierDeviations*deviation)
+	d.swing.noise = jitterDeviations * deviation
 	return !hadPeak && d.swing.peak > 0
 }
