@@ -74,9 +74,7 @@ type Scheduler struct {
 	capacity Capacity
 	// linkRate is the usable part of the link's rate.
 	linkRate float64
-	// towerReserve is the part of the tower share that other stations' schedulers use.
-	towerReserve float64
-	timers       clock.Timers
+	timers   clock.Timers
 	// ready holds the flows that are due and wait for the budget.
 	ready []*Flow
 	// linkBusyUntil and towerBusyUntil are when everything sent so far conforms to those rates.
@@ -87,7 +85,6 @@ type Scheduler struct {
 	utilization          float64
 	messageShare         float64
 	deliveryShare        float64
-	towerRate            float64
 	// copyCount is about the number of frames that a value takes under the current loss.
 	copyCount           float64
 	period, periodStart time.Duration
@@ -112,9 +109,6 @@ func (s *Scheduler) SetCapacity(capacity Capacity) {
 	s.period = max(minControlPeriod, getSendTime(controlPeriodFrames*FrameBytes, slowestRate))
 }
 
-// SetTowerReserve leaves bytesPerSecond of the tower share to traffic that bypasses the relay.
-func (s *Scheduler) SetTowerReserve(bytesPerSecond float64) { s.towerReserve = bytesPerSecond }
-
 // SetLoss takes in the loss between two stations, half of which comes after the bottleneck.
 func (s *Scheduler) SetLoss(probability float64) {
 	s.deliveryShare = math.Sqrt(1 - min(probability, 0.5))
@@ -124,10 +118,6 @@ func (s *Scheduler) SetLoss(probability float64) {
 
 func getSendTime(bytes, bytesPerSecond float64) time.Duration {
 	return clock.FromSeconds(bytes / bytesPerSecond)
-}
-
-func (s *Scheduler) getTowerShare() float64 {
-	return max(s.capacity.TowerShare-s.towerReserve, s.capacity.TowerShare*minRelayedShare)
 }
 
 // GetIntervalScale returns the factor by which the station's links multiply their reserved intervals.
@@ -144,9 +134,6 @@ func (s *Scheduler) HasGuarantee() bool { return s.estimator.hasGuarantee }
 
 // GetUtilization returns the recently used share of the capacity.
 func (s *Scheduler) GetUtilization() float64 { return s.utilization }
-
-// GetTowerRate returns the bytes per second of a relay's recent traffic on its tower, in the fuller direction.
-func (s *Scheduler) GetTowerRate() float64 { return s.towerRate }
 
 // Schedule makes flow due at dueAt, or stops it for clock.Never. When several flows wait for the
 // budget, the one with the earliest dueAt+spacing goes first.
@@ -219,7 +206,7 @@ func (s *Scheduler) RecordSent(now time.Duration, wireBytes int, isInCell bool) 
 		bytes += FrameBytes // The member's answer.
 	}
 	if s.capacity.TowerShare > 0 {
-		s.towerBusyUntil = max(s.towerBusyUntil, now) + getSendTime(bytes*s.deliveryShare, s.getTowerShare()*share)
+		s.towerBusyUntil = max(s.towerBusyUntil, now) + getSendTime(bytes*s.deliveryShare, s.capacity.TowerShare*share)
 	}
 }
 
@@ -261,8 +248,7 @@ func (s *Scheduler) control(now time.Duration) {
 	utilization := max(t.sent/GetPacedRate(s.capacity.Link), t.received/s.deliveryShare/s.linkRate) / (s.estimator.share * seconds)
 	if s.capacity.TowerShare > 0 {
 		up, down := t.sent*s.deliveryShare+t.cellReceived/s.deliveryShare, t.received/s.deliveryShare+t.cellSent*s.deliveryShare
-		utilization = max(utilization, max(up, down)/(s.getTowerShare()*s.estimator.share*seconds))
-		s.towerRate += (max(up, down)/seconds - s.towerRate) * min(seconds/meanWindow.Seconds(), 1)
+		utilization = max(utilization, max(up, down)/(s.capacity.TowerShare*s.estimator.share*seconds))
 	}
 	s.utilization += (utilization - s.utilization) * min(periodCount/2, 1)
 	previousShare := s.estimator.share

@@ -20,8 +20,8 @@ func (l *Link) transmit(now clock.Now) {
 	sendAt, spacing := l.updateSendAt(now.Mono, isEstablished)
 	if sendAt <= now.Mono+earlySend {
 		// A long silence may mean that the peer restarted and lost the session.
-		isStale := l.isSuspected || l.needsHandshake || t.sessions.NeedsRekey(now.Mono, l.peer.ID)
-		l.minGap, l.needsHandshake = l.getShortestGap(), false
+		isStale := l.isSuspected || t.sessions.NeedsRekey(now.Mono, l.peer.ID)
+		l.minGap = l.getShortestGap()
 		l.chooseSource(now.Mono)
 		if !isEstablished || isStale && now.Mono-l.initiatedAt > initiationInterval {
 			l.initiatedAt = now.Mono

@@ -16,7 +16,7 @@ const (
 	MaxSampleCount = 255
 	// MaxAnomalies keeps an advert within a third of a frame.
 	MaxAnomalies   = 12
-	MaxAdvertBytes = 12 + 4*MaxClasses + 9*MaxAnomalies
+	MaxAdvertBytes = 10 + 4*MaxClasses + 9*MaxAnomalies
 )
 
 // ClassDelay is what has been measured of the stations of one link class, outliers excluded.
@@ -77,11 +77,8 @@ type Advert struct {
 	Loss float64
 	// Fade is the mean length of a loss burst, or zero for independent loss.
 	Fade time.Duration
-	// MessageShare of the relay's nominal capacity goes to offers, and DirectShare of its tower share to
-	// levels that bypass it.
-	MessageShare, DirectShare float64
-	// RelayedShare of its tower share carries the relay's own traffic.
-	RelayedShare float64
+	// MessageShare of the relay's nominal capacity goes to offers.
+	MessageShare float64
 	// PeerCount is the number of relays that it exchanges with now, and Sharing the mean number of
 	// decisions on a link to a member.
 	PeerCount int
@@ -115,7 +112,7 @@ func (a *Advert) Append(out []byte) []byte {
 		return out
 	}
 	out = append(out, compressScalar(a.Loss), compressDuration(a.Fade), compressShare(a.MessageShare),
-		compressShare(a.DirectShare), compressShare(a.RelayedShare), byte(min(a.PeerCount, 255)), compressScalar(a.Sharing/sharingUnit), compressDuration(a.Period), compressScalar(a.IntervalScale), byte(min(math.Round(a.Slowdown*slowdownSteps), math.MaxUint8)))
+		byte(min(a.PeerCount, 255)), compressScalar(a.Sharing/sharingUnit), compressDuration(a.Period), compressScalar(a.IntervalScale), byte(min(math.Round(a.Slowdown*slowdownSteps), math.MaxUint8)))
 	for _, class := range a.Classes {
 		out = append(out, compressDuration(class.Mean), compressDuration(class.Deviation), compressDuration(class.Sync), byte(min(class.SampleCount, MaxSampleCount)))
 	}
@@ -149,7 +146,7 @@ func (a *Advert) Decode(encoded []byte) error {
 		reader.Fail(codec.ErrOutOfRange)
 	} else if classCount > 0 {
 		a.Loss, a.Fade = min(expandScalar(reader.ReadUint8()), 1), readDuration()
-		a.MessageShare, a.DirectShare, a.RelayedShare = expandShare(reader.ReadUint8()), expandShare(reader.ReadUint8()), expandShare(reader.ReadUint8())
+		a.MessageShare = expandShare(reader.ReadUint8())
 		a.PeerCount, a.Sharing, a.Period = int(reader.ReadUint8()), sharingUnit*expandScalar(reader.ReadUint8()), readDuration()
 		a.IntervalScale, a.Slowdown, a.Classes = expandScalar(reader.ReadUint8()), float64(reader.ReadUint8())/slowdownSteps, make([]ClassDelay, classCount)
 	}

@@ -20,7 +20,7 @@ func makeLargestAdvert() Advert {
 	anomalies[2], anomalies[3] = Anomaly{Station: 2, IsPath: true, Delay: time.Second, RemoteDelay: time.Second / 4}, Anomaly{IsPath: true, Delay: time.Second / 2}
 	anomalies[4] = Anomaly{Station: 2, IsQuiet: true}
 	return Advert{
-		Sync: time.Second / 64, IsMeasured: true, IsQueueing: true, Loss: 0.25, Fade: time.Second / 2, MessageShare: 0.5, DirectShare: 0.125, RelayedShare: 0.25,
+		Sync: time.Second / 64, IsMeasured: true, IsQueueing: true, Loss: 0.25, Fade: time.Second / 2, MessageShare: 0.5,
 		PeerCount: 30, Sharing: 64, Period: time.Second / 4, IntervalScale: 0.25, Slowdown: 2, Classes: slices.Repeat([]ClassDelay{class}, MaxClasses), Anomalies: anomalies,
 	}
 }

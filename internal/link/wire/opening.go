@@ -18,8 +18,6 @@ type Offer struct {
 	Spec  decision.Spec
 	Pace  Pace
 	Route Route
-	// Hubs is the route of the levels. With TopologyArea it is nil, or the star of the backup hub.
-	Hubs Route
 	// Seals is indexed like the members, and is valid for those in Sealed.
 	Seals  []Seal
 	Sealed protocol.MemberSet
@@ -36,8 +34,6 @@ type Invitation struct {
 	Pace Pace
 	// Slack is added to the member's frame interval, since it is faster than the slowest member.
 	Slack time.Duration
-	// Hub is the hub of a star, or the backup hub.
-	Hub fleet.StationID
 	// Spec is nil, and Seal unset, if the member is expected to know the decision.
 	Spec *decision.Spec
 	Seal Seal
@@ -66,8 +62,6 @@ type Coverage struct {
 // Opening is the message that ties a channel to one decision.
 type Opening struct {
 	Role Role
-	// IsDirect means that the channel belongs to Offer.Hubs and not to Offer.Route.
-	IsDirect bool
 	// IsConfirmed means that the opening call has succeeded, so the receiver must not refuse the offer.
 	IsConfirmed bool
 	// IsResumed means that the route has had the offer before, so the members may hold levels that no relay knows of.
@@ -97,7 +91,7 @@ func (o *Opening) Encode() []byte {
 	}
 	w := bitWriter{out: make([]byte, 0, 128)}
 	w.writeBits(uint64(o.Role), 2)
-	w.writeBits(packFlags(o.IsDirect, o.IsConfirmed, spec != nil, o.Coverage != nil), 4)
+	w.writeBits(packFlags(o.IsConfirmed, spec != nil, o.Coverage != nil), 3)
 	if o.Role != RoleRelay {
 		w.writeBool(o.IsResumed)
 	}
@@ -125,7 +119,7 @@ func (o *Opening) Encode() []byte {
 // DecodeOpening reads and validates a message. The result does not alias it.
 func DecodeOpening(message []byte) (Opening, error) {
 	r := bitReader{rest: message}
-	o := Opening{Role: Role(r.readBits(2)), IsDirect: r.readBool(), IsConfirmed: r.readBool()}
+	o := Opening{Role: Role(r.readBits(2)), IsConfirmed: r.readBool()}
 	if o.Role > RoleInitiator {
 		return Opening{}, ErrUnknownRole
 	}
@@ -150,8 +144,7 @@ func DecodeOpening(message []byte) (Opening, error) {
 	if !r.isExhausted() {
 		o.Extensions = readFields(&r, uint64(len(message)))
 	}
-	if r.hasFailed || !r.isExhausted() || o.Role == RoleInitiator && (!hasSpec || o.IsDirect) ||
-		o.IsDirect && o.Offer != nil && o.Offer.Hubs == nil {
+	if r.hasFailed || !r.isExhausted() || o.Role == RoleInitiator && !hasSpec {
 		return o, errInvalidOpening
 	}
 	return o, nil
@@ -160,9 +153,6 @@ func DecodeOpening(message []byte) (Opening, error) {
 func (i *Invitation) write(w *bitWriter) {
 	i.Pace.write(w, false)
 	w.writeBytes([]byte{compressDuration(i.Slack)})
-	if i.Pace.HasStar() {
-		writeStation(w, i.Hub)
-	}
 	if i.Spec != nil {
 		w.alignToByte()
 		w.writeBytes(i.Seal[:])
@@ -171,9 +161,6 @@ func (i *Invitation) write(w *bitWriter) {
 
 func readInvitation(r *bitReader, spec *decision.Spec) Invitation {
 	i := Invitation{Pace: readPace(r, false), Slack: expandDuration(r.readByte()), Spec: spec}
-	if i.Pace.HasStar() {
-		i.Hub = readStation(r)
-	}
 	if spec != nil {
 		r.alignToByte()
 		r.readBytes(i.Seal[:])
@@ -185,9 +172,6 @@ func (o *Offer) write(w *bitWriter) {
 	memberCount := len(o.Spec.Members)
 	o.Pace.write(w, true)
 	o.Route.write(w, memberCount)
-	if o.Hubs != nil && o.Pace.Topology != TopologyFlood {
-		o.Hubs.write(w, memberCount)
-	}
 	o.Route.writeSubset(w, o.Sealed, memberCount)
 	w.alignToByte()
 	for index := range o.Sealed.Indexes() {
@@ -198,11 +182,6 @@ func (o *Offer) write(w *bitWriter) {
 func readOffer(r *bitReader, spec *decision.Spec) *Offer {
 	memberCount := len(spec.Members)
 	o := &Offer{Spec: *spec, Pace: readPace(r, true), Route: readRoute(r, memberCount), Seals: make([]Seal, memberCount)}
-	if o.Pace.Topology == TopologyFlood {
-		o.Hubs = NewFloodRoute(spec.Members)
-	} else if o.Pace.Topology != TopologyArea || o.Pace.HasBackup() {
-		o.Hubs = readRoute(r, memberCount)
-	}
 	o.Sealed = o.Route.readSubset(r, memberCount)
 	r.alignToByte()
 	for index := range o.Sealed.Indexes() {

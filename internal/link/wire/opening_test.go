@@ -45,9 +45,9 @@ func (g generator) drawOffer() *Offer {
 			SettleAt: deadline, CloseAt: deadline, Deadline: deadline, PredictedGo: 1,
 		},
 		Pace: Pace{
-			Topology: Topology(g.IntN(int(TopologyFlood) + 1)), IsLossy: g.drawBool(), LevelTime: drawTime(), FixedTime: drawTime(), Interval: drawTime(), Period: drawTime(),
+			IsLossy: g.drawBool(), LevelTime: drawTime(), FixedTime: drawTime(), Interval: drawTime(), Period: drawTime(),
 			AreaInterval: drawTime(), RelayFactor: 4 * g.Float64(), RoundTrip: drawTime(), OfferTime: drawTime(), Reserve: drawTime(), WaitTime: drawTime(),
-			HasRoot: g.drawBool(), IsUrgent: g.drawBool(),
+			IsUrgent: g.drawBool(),
 		},
 		Route: g.drawRoute(len(members)), Seals: make([]Seal, len(members)), Sealed: g.drawSet() & protocol.AllMembers(len(members)),
 	}
@@ -65,15 +65,7 @@ func (g generator) drawOffer() *Offer {
 	if g.drawBool() {
 		spec.KeyScope = decision.KeyScopeCentres
 	}
-	if o.Pace.Topology == TopologyArea && g.drawBool() {
-		o.Pace.Backup = Backup{FirstLevel: protocol.Level(1 + g.IntN(spec.Rounds)), LevelTime: drawTime(), Interval: drawTime()}
-	}
 	o.Pace.Quantize()
-	if o.Pace.Topology == TopologyFlood {
-		o.Hubs = NewFloodRoute(members)
-	} else if o.Pace.Topology != TopologyArea || o.Pace.HasBackup() {
-		o.Hubs = g.drawRoute(len(members))
-	}
 	for index := range o.Sealed.Indexes() {
 		o.Seals[index] = Seal{byte(index), 5: 1}
 	}
@@ -85,21 +77,14 @@ func (g generator) drawOpening() Opening {
 	offer.Spec.Extensions = g.drawFields()
 	o := Opening{Role: Role(g.IntN(int(RoleInitiator) + 1)), IsConfirmed: g.drawBool(), ID: offer.Spec.ID}
 	o.IsResumed = o.Role != RoleRelay && g.drawBool()
-	o.IsDirect = o.Role != RoleInitiator && offer.Hubs != nil && g.drawBool()
 	if o.Role == RolePeer && g.drawBool() {
 		o.Coverage = &Coverage{Served: g.drawSet(), Forwarded: g.drawSet(), Requested: g.drawSet()}
 	}
 	switch pace := offer.Pace; {
 	case o.Role == RoleRelay:
 		i := &o.Invitation
-		i.Pace = Pace{Topology: pace.Topology, IsLossy: pace.IsLossy, LevelTime: pace.LevelTime, FixedTime: pace.FixedTime, Interval: pace.Interval, Backup: pace.Backup}
+		i.Pace = Pace{IsLossy: pace.IsLossy, LevelTime: pace.LevelTime, FixedTime: pace.FixedTime, Interval: pace.Interval}
 		i.Slack = expandDuration(byte(g.Uint32()))
-		if pace.Topology != TopologyArea {
-			i.Pace.Period = pace.Period
-		}
-		if pace.HasStar() {
-			i.Hub = offer.Hubs[0].Relay
-		}
 		if g.drawBool() {
 			i.Spec, i.Seal = &offer.Spec, Seal{1, 5: 2}
 		}
@@ -178,7 +163,6 @@ func TestOpeningRejectsInvalidRolesAndRoutes(t *testing.T) {
 	for name, corrupt := range map[string]func(o *Opening){
 		"an unknown role":             func(o *Opening) { o.Role = RoleInitiator + 1 },
 		"an initiator with no offer":  func(o *Opening) { o.Offer = nil },
-		"a direct channel, no hubs":   func(o *Opening) { o.Role, o.IsDirect = RolePeer, true },
 		"no rounds":                   func(o *Opening) { o.Offer.Spec.Rounds = 0 },
 		"a vote after the levels":     func(o *Opening) { o.Offer.Spec.VoteBy = o.Offer.Spec.SettleAt + time.Millisecond },
 		"an action that is not UTF-8": func(o *Opening) { o.Offer.Spec.Action = "\xff" },
@@ -189,7 +173,7 @@ func TestOpeningRejectsInvalidRolesAndRoutes(t *testing.T) {
 		offer := newGenerator().drawOffer()
 		offer.Spec.Members, offer.Route = offer.Spec.Members[:2], Route{{Relay: 1, Members: 3}, {Relay: 2}, {Relay: 3}}
 		offer.Spec.ID = decision.NewID(time.UnixMilli(1), offer.Spec.Members[0], [decision.IDRandomBytes]byte{})
-		offer.Pace.Topology, offer.Pace.Backup, offer.Hubs, offer.Seals, offer.Sealed = TopologyArea, Backup{}, nil, make([]Seal, 2), 0
+		offer.Seals, offer.Sealed = make([]Seal, 2), 0
 		opening := Opening{Role: RoleInitiator, ID: offer.Spec.ID, Offer: offer}
 		requireOpeningRoundTrip(t, opening)
 		corrupt(&opening)
@@ -213,7 +197,7 @@ func TestLargestOfferFitsOneMessage(t *testing.T) {
 	spec.Action, spec.Rounds, spec.RetryOf, spec.PriorBound, spec.PredictedGo = strings.Repeat("a", decision.MaxActionBytes), protocol.MaxRounds, spec.ID, 1, 0
 	const span = decision.MaxDeadline / 4
 	spec.VoteBy, spec.CommitAt, spec.SettleAt, spec.CloseAt, spec.Deadline = span, 2*span, 2*span, 3*span, 4*span
-	offer.Pace.Topology, offer.Pace.Backup, offer.Hubs, offer.Seals, offer.Sealed = TopologyWired, Backup{}, offer.Route, make([]Seal, protocol.MaxMembers), math.MaxUint64
+	offer.Seals, offer.Sealed = make([]Seal, protocol.MaxMembers), math.MaxUint64
 	coverage := &Coverage{Served: math.MaxUint64, Forwarded: math.MaxUint64, Requested: math.MaxUint64}
 	if size := len(requireOpeningRoundTrip(t, Opening{Role: RolePeer, ID: spec.ID, Offer: offer, Coverage: coverage})); size > maxOfferBytes {
 		t.Errorf("the largest offer has %d bytes, expected at most %d", size, maxOfferBytes)
@@ -236,7 +220,7 @@ func FuzzOpeningDecode(f *testing.F) {
 		requireOpeningRoundTrip(t, opening)
 		if offer := opening.Offer; offer != nil {
 			for member := range offer.Spec.Members {
-				if offer.Route.FindAssignment(member) < 0 || offer.Hubs != nil && offer.Hubs.FindAssignment(member) < 0 {
+				if offer.Route.FindAssignment(member) < 0 {
 					t.Fatalf("member %d of %+v has no relay", member, offer)
 				}
 			}

@@ -29,15 +29,6 @@ func (r Route) FindAssignment(member int) int {
 	return slices.IndexFunc(r, func(a Assignment) bool { return a.Members.Has(member) })
 }
 
-// NewFloodRoute makes every member its own relay.
-func NewFloodRoute(members []fleet.StationID) Route {
-	route := make(Route, len(members))
-	for index, member := range members {
-		route[index] = Assignment{Relay: member, Members: protocol.OnlyMember(index)}
-	}
-	return route
-}
-
 // write codes the relays, then the index of each member's relay.
 func (r Route) write(w *bitWriter, memberCount int) {
 	w.writeGolomb(uint64(len(r)-1), 2)

@@ -14,8 +14,6 @@ const (
 	fixedInvitationBytes = 30
 	// relayPaceBytes is the rest of the pace, Opening.IsResumed, the length of the route and the set of seals.
 	relayPaceBytes = 10
-	// hubBytes is Invitation.Hub, and backupBytes is Pace.Backup.
-	hubBytes, backupBytes = 2, 4
 	// linkLengthBytes precede the result of Spec.EncodeLinks.
 	linkLengthBytes = 2
 	sealBytes       = len(Seal{})
@@ -23,22 +21,11 @@ const (
 
 // GetInvitationBytes returns about how long the invitation to one member of the offer is.
 func (o *Offer) GetInvitationBytes() int {
-	if o.Pace.HasStar() {
-		return o.getCommonBytes() + hubBytes
-	}
-	return o.getCommonBytes()
-}
-
-// getCommonBytes returns the part that an invitation and an offer have in common, with one seal.
-func (o *Offer) getCommonBytes() int {
 	var buffer [128]byte
 	w := bitWriter{out: buffer[:0]}
 	writeMembers(&w, o.Spec.Members)
 	writeText(&w, o.Spec.Action)
 	size := fixedInvitationBytes + len(w.finish()) + len(o.Spec.Extensions) + sealBytes
-	if o.Pace.HasBackup() {
-		size += backupBytes
-	}
 	if !o.Spec.RetryOf.IsZero() || !o.Spec.Lineage.IsZero() {
 		size += linkLengthBytes + len(o.Spec.EncodeLinks())
 	}
@@ -47,11 +34,7 @@ func (o *Offer) getCommonBytes() int {
 
 // GetOfferBytes returns about how long the offer to a relay is, with sealCount seals.
 func (o *Offer) GetOfferBytes(sealCount int) int {
-	size := o.getCommonBytes() + relayPaceBytes + o.Route.getBytes(len(o.Spec.Members)) + (sealCount-1)*sealBytes
-	if o.Hubs != nil && o.Pace.Topology != TopologyFlood {
-		size += o.Hubs.getBytes(len(o.Spec.Members))
-	}
-	return size
+	return o.GetInvitationBytes() + relayPaceBytes + o.Route.getBytes(len(o.Spec.Members)) + (sealCount-1)*sealBytes
 }
 
 func (r Route) getBytes(memberCount int) int {

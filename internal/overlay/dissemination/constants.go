@@ -7,9 +7,9 @@ import (
 )
 
 const (
-	// maxExchanges and maxMembers bound memory. Admission refuses far below them.
-	maxExchanges = 1 << 16
-	maxMembers   = 1 << 16
+	// maxRelayedDecisions and maxMembers bound memory. Admission refuses far below them.
+	maxRelayedDecisions = 1 << 16
+	maxMembers          = 1 << 16
 	// placeholderLifetime is how long a channel waits for the offer of its decision.
 	placeholderLifetime = 20 * time.Second
 	// maxEarlyChannels bounds the channels that wait for an offer: two openings from each relay.
@@ -62,8 +62,6 @@ const (
 	recoveryTime       = 2 * time.Second
 	// alternatePeerInterval is half of a probe's lifetime, so an isolated station tests two further links at once.
 	alternatePeerInterval = 2 * time.Second
-	// For refusalLifetime after a refusal, a route that does not answer in time is probably full too.
-	refusalLifetime = 10 * time.Second
 	// An offer is late after lateOfferLevels level times. It then waits until its link has fewer than
 	// lateOfferBacklog bytes of messages, and its invitations get lateAssurance.
 	lateOfferLevels  = 6
@@ -73,17 +71,12 @@ const (
 	areaProbeCount = 2
 	// overdueLevels level times without a new level make a relay probe the stations that it waits for.
 	overdueLevels = 1.5
-	// stallLevels level times without a new level make a member use its area relay beside its hub, and a
-	// relay that depends on forwarding send its whole state.
+	// stallLevels level times without a new level make a relay that depends on forwarding send its whole state.
 	stallLevels = 2.5
 	// A member that waits for that long probes its relay, at most once in minWatchInterval. It starts watchLead before
 	// commit_at, which leaves the time to resume a decision that all its relays have lost.
 	minWatchInterval = 500 * time.Millisecond
 	watchLead        = time.Second
-	// directBurstLevels is how many levels a star or a flood may run ahead of its reserved rate.
-	directBurstLevels = 3
-	// directLead is how long before the levels a hub makes contact.
-	directLead = 3 * time.Second
 
 	// callerInterval is the longest that an offer or its answer waits for a frame, while a caller needs it.
 	callerInterval = 80 * time.Millisecond

@@ -24,8 +24,6 @@ import (
 type failover struct {
 	// missing is as of the last reviewCoverage, and unreachable is the part of it that no relay forwards.
 	missing, unreachable protocol.MemberSet
-	// root is nil unless the route has one; see root.go.
-	root *peerEdge
 	// probedAt is when the relay last probed the stations that a level was waiting for.
 	probedAt time.Duration
 }
@@ -53,7 +51,7 @@ func (r *relay) getAwaited() protocol.MemberSet {
 		return r.all &^ r.switched &^ r.failed
 	case r.phase == phaseVotes && r.isResumed && (r.isSettling || r.isVotingOver):
 		return r.all &^ r.state.Seen
-	case r.areLevelsDirect() || r.state.Level == 0 && r.isVotingOver && r.voted != r.all:
+	case r.state.Level == 0 && r.isVotingOver && r.voted != r.all:
 		return 0
 	}
 	return r.getLevelAwaited()
@@ -74,9 +72,7 @@ func (r *relay) reviewCoverage(now clock.Now) {
 	var covered, forwarded protocol.MemberSet
 	hasLostPeer := false
 	for index := range r.peers {
-		if e := &r.peers[index]; e.isBehindRoot {
-			covered |= e.getAssigned()
-		} else if e.isUsable() {
+		if e := &r.peers[index]; e.isUsable() {
 			covered, forwarded = covered|e.received.Served, forwarded|e.received.Forwarded
 		} else if !e.isSelf() && e.isServing() {
 			hasLostPeer, r.needsReview = true, true
@@ -108,8 +104,6 @@ func (r *relay) handleOrphans(now clock.Now, owner *peerEdge, orphans protocol.M
 	isAreaAlive := owner.isSelf() || owner.isUsable() || r.getAwaited()&owner.getAssigned() != orphans
 	helpers := r.listHelpers(owner, isAreaAlive || r.getAssigned() == 0)
 	switch {
-	case r.isRoot() && owner.isUsable():
-		requestMembers(helpers, attempt, orphans)
 	case !owner.isSelf() && !hasLostPeer:
 		// With every relay in reach, the helpers see for themselves whom the owner has given up.
 	case isAreaAlive:
@@ -139,7 +133,7 @@ func (r *relay) restartAttempts(now clock.Now) {
 func (r *relay) checkSilence(now clock.Now) {
 	for index := range r.peers {
 		switch e := &r.peers[index]; {
-		case e.isHeard || e.isSelf() || e.isBehindRoot || e.getAssigned() == 0:
+		case e.isHeard || e.isSelf() || e.getAssigned() == 0:
 			e.silentAt = clock.Never
 		case !e.link.IsReachable() || r.node.IsCongested(now, e.link):
 			// The offer is waiting behind others, and a takeover would only add to them.
@@ -150,18 +144,14 @@ func (r *relay) checkSilence(now clock.Now) {
 	}
 }
 
-// compareHelpers orders the helpers for the members of owner: the root, relays by their IDs, starting
+// compareHelpers orders the helpers for the members of owner: relays by their IDs, starting
 // after owner's, and then the standbys. Most decisions thus choose the same one, and share its links.
 func (r *relay) compareHelpers(owner, a, b *peerEdge) int {
 	getPosition := func(e *peerEdge) uint64 {
-		switch {
-		case e.getAssigned() == 0:
-			return 1<<33 + uint64(e.index)
-		case e == r.root && e != owner:
-			return 1
-		default:
-			return 2 * uint64(uint32(e.getRelay())-uint32(owner.getRelay()))
+		if e.getAssigned() == 0 {
+			return 1<<32 + uint64(e.index)
 		}
+		return uint64(uint32(e.getRelay()) - uint32(owner.getRelay()))
 	}
 	return cmp.Compare(getPosition(a), getPosition(b))
 }

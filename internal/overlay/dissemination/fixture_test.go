@@ -196,14 +196,12 @@ func (c *cluster) setIsolated(id fleet.StationID, isIsolated bool) {
 
 // parameters is the part of a decision that tests vary.
 type parameters struct {
-	initiator   fleet.StationID
-	members     []fleet.StationID
-	route, hubs wire.Route
-	topology    wire.Topology
-	threshold   protocol.Level
-	period      time.Duration
-	commitAt    time.Duration
-	hasRoot     bool
+	initiator fleet.StationID
+	members   []fleet.StationID
+	route     wire.Route
+	threshold protocol.Level
+	period    time.Duration
+	commitAt  time.Duration
 }
 
 func (c *cluster) open(p parameters) *trial {
@@ -214,10 +212,10 @@ func (c *cluster) open(p parameters) *trial {
 			VoteBy: testDeadline / 2, CommitAt: p.commitAt, SettleAt: testDeadline - 2*time.Second, CloseAt: testDeadline, Deadline: testDeadline,
 		},
 		Pace: wire.Pace{
-			Topology: p.topology, HasRoot: p.hasRoot, LevelTime: 8 * hopTime, FixedTime: 3 * hopTime, Interval: hopTime, AreaInterval: hopTime,
+			LevelTime: 8 * hopTime, FixedTime: 3 * hopTime, Interval: hopTime, AreaInterval: hopTime,
 			RelayFactor: 1, RoundTrip: 2 * hopTime, OfferTime: 500 * time.Millisecond, Period: p.period,
 		},
-		Route: p.route, Hubs: p.hubs, Seals: make([]wire.Seal, len(p.members)), Sealed: protocol.AllMembers(len(p.members)),
+		Route: p.route, Seals: make([]wire.Seal, len(p.members)), Sealed: protocol.AllMembers(len(p.members)),
 	}
 	t.offer.Pace.Quantize()
 	for index, member := range p.members {
@@ -367,9 +365,6 @@ func (c *cluster) requireEverythingFreed() {
 		if s != nil {
 			require.Equal(c, [2]int{}, [...]int{s.node.CountActive(), s.reservationCount}, fmt.Sprintf("active decisions and reservations of station %d", s.id))
 			require.Zero(c, len(s.node.relays), "the number of remaining relays")
-			for _, h := range s.node.hubs {
-				require.Equal(c, phaseUnknown, h.phase, "the phase of a remaining hub")
-			}
 		}
 	}
 	c.advance(wire.MaxOfferTime)
@@ -378,7 +373,7 @@ func (c *cluster) requireEverythingFreed() {
 			continue
 		}
 		n := s.node
-		require.Equal(c, [5]int{}, [...]int{len(n.relays) + len(n.hubs), len(n.members), n.CountActive(), s.reservationCount, s.timers.Len()}, fmt.Sprintf("exchanges, members, active decisions, reservations and timers of station %d", s.id))
+		require.Equal(c, [5]int{}, [...]int{len(n.relays), len(n.members), n.CountActive(), s.reservationCount, s.timers.Len()}, fmt.Sprintf("relays, members, active decisions, reservations and timers of station %d", s.id))
 		for _, channels := range n.endpoints {
 			if slices.ContainsFunc(channels, func(channel *transport.Channel) bool { return channel.Owner != nil && channel.IsOpen() }) {
 				c.Fatalf("station %d still owns a channel", s.id)

@@ -14,26 +14,23 @@ func (n *Node) RefreshLinks(now clock.Now) {
 	for _, id := range slices.SortedFunc(maps.Keys(n.relays), decision.CompareIDs) {
 		n.relays[id].refreshLinks(now)
 	}
-	for _, id := range slices.SortedFunc(maps.Keys(n.hubs), decision.CompareIDs) {
-		n.hubs[id].refreshLinks(now)
-	}
 }
 
-func (x *exchange) refreshLinks(now clock.Now) {
+func (r *relay) refreshLinks(now clock.Now) {
 	hasChanged := false
-	for index := range x.peers {
-		e := &x.peers[index]
-		if l := x.node.transport.EnsureLink(e.getRelay()); l != e.link {
+	for index := range r.peers {
+		e := &r.peers[index]
+		if l := r.node.transport.EnsureLink(e.getRelay()); l != e.link {
 			e.link, hasChanged = l, true
 		}
 	}
-	for index := range x.served.Indexes() {
-		if x.members[index].link != x.ensureMemberLink(index) {
-			x.serveMembers(now, protocol.OnlyMember(index))
+	for index := range r.served.Indexes() {
+		if r.members[index].link != r.ensureMemberLink(index) {
+			r.serveMembers(now, protocol.OnlyMember(index))
 			hasChanged = true
 		}
 	}
 	if hasChanged {
-		x.role.update(now)
+		r.update(now)
 	}
 }

@@ -6,8 +6,6 @@ import (
 
 	"github.com/pelham-grid/gonogo/internal/base/clock"
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
-	"github.com/pelham-grid/gonogo/internal/domain/fleet"
-	"github.com/pelham-grid/gonogo/internal/domain/protocol"
 	"github.com/pelham-grid/gonogo/internal/link/transport"
 	"github.com/pelham-grid/gonogo/internal/link/wire"
 )
@@ -26,34 +24,29 @@ type Member struct {
 	spec *decision.Spec
 	// pacer has no Pace until a relay's invitation.
 	pacer       pacer
-	hub         fleet.StationID
 	attachments []*attachment
 	claim       wire.Value
-	// isStalled means that the hub has been too slow once, so levels go to the area relays too.
-	isStalled bool
-	// hasStartedBackup means that the member has contacted the backup hub, or become it.
-	hasStartedBackup bool
 	// isGuaranteed means that the member counts in Node.guaranteedCount.
 	isGuaranteed bool
-	timer        clock.Timer
+	// timer closes a member that the station never joins.
+	timer clock.Timer
 	// origin is set at the initiator.
 	origin *origin
 	watch  relayWatch
 }
 
-// attachment is a member's channel with one relay or hub.
+// attachment is a member's channel with one relay.
 type attachment struct {
-	member   *Member
-	channel  *transport.Channel
-	isDirect bool
-	slack    time.Duration
+	member  *Member
+	channel *transport.Channel
+	slack   time.Duration
 }
 
 func (n *Node) ensureMember(now clock.Now, id decision.ID) *Member {
 	m := n.members[id]
 	if m == nil && len(n.members) < maxMembers {
 		m = &Member{node: n, id: id}
-		m.timer.Fire = m.runTimer
+		m.timer.Fire = m.Close
 		n.timers.Set(&m.timer, now.Mono+placeholderLifetime)
 		n.members[id] = m
 	}
@@ -65,7 +58,7 @@ func (n *Node) AddMember(now clock.Now, spec *decision.Spec, createdAt time.Dura
 	m := n.members[spec.ID]
 	if m == nil {
 		m = &Member{node: n, id: spec.ID}
-		m.timer.Fire, n.members[spec.ID] = m.runTimer, m
+		n.members[spec.ID] = m
 	}
 	m.Owner, m.spec = owner, spec
 	m.pacer.setSpec(spec, createdAt)
@@ -76,14 +69,13 @@ func (n *Node) AddMember(now clock.Now, spec *decision.Spec, createdAt time.Dura
 			a.receiveValue(now, a.channel)
 		}
 	}
-	m.startHub(now, m.pacer.Pace)
 	return m
 }
 
 func (m *Member) attach(now clock.Now, c *transport.Channel, opening *wire.Opening) (isAccepted bool) {
 	// A relay has one channel to a member, so a new one replaces the last.
 	for _, a := range m.attachments {
-		if a.channel.Link() == c.Link() && a.isDirect == opening.IsDirect {
+		if a.channel.Link() == c.Link() {
 			if a.channel.IsNewerThan(c) {
 				return false
 			}
@@ -95,12 +87,11 @@ func (m *Member) attach(now clock.Now, c *transport.Channel, opening *wire.Openi
 		return false
 	}
 	invitation := &opening.Invitation
-	a := &attachment{member: m, channel: c, isDirect: opening.IsDirect, slack: invitation.Slack}
+	a := &attachment{member: m, channel: c, slack: invitation.Slack}
 	c.Owner, m.attachments = a, append(m.attachments, a)
 	if m.pacer.LevelTime == 0 {
-		m.pacer.Pace, m.hub = invitation.Pace, invitation.Hub
+		m.pacer.Pace = invitation.Pace
 		m.setGuaranteed(!invitation.Pace.IsLossy)
-		m.startHub(now, m.pacer.Pace)
 	}
 	if m.Owner != nil {
 		m.publish(now)
@@ -129,26 +120,6 @@ func (a *attachment) reportInvitation(now clock.Now, invitation *wire.Invitation
 	}}, now.Mono+clockCheckInterval)
 }
 
-// startHub makes the station a hub, once it has both joined and learned the topology.
-func (m *Member) startHub(now clock.Now, pace wire.Pace) {
-	if m.Owner == nil || pace.LevelTime == 0 {
-		return
-	}
-	offer := &wire.Offer{Spec: *m.spec, Pace: pace}
-	switch {
-	case offer.Pace.Topology == wire.TopologyFlood:
-		offer.Hubs = wire.NewFloodRoute(m.spec.Members)
-	case offer.Pace.Topology == wire.TopologyStar && m.hub == m.node.self:
-		offer.Hubs = wire.Route{{Relay: m.hub, Members: protocol.AllMembers(len(m.spec.Members))}}
-	default:
-		return
-	}
-	if h := m.node.ensureHub(now, m.id); h != nil {
-		h.takeOffer(now, m.node.self, &wire.Opening{Offer: offer}, nil)
-		h.pacer.learnFirstCutoff(m.pacer.schedule.First)
-	}
-}
-
 // SetClaim tells every relay what the member has saved.
 func (m *Member) SetClaim(now clock.Now, claim wire.Value) {
 	if claim != m.claim {
@@ -167,48 +138,22 @@ func (m *Member) publish(now clock.Now) {
 	if claim.Kind == wire.KindNone || len(m.attachments) == 0 {
 		return
 	}
-	// Level 1 always comes from the area relays, which check the clocks and the reservation.
-	isHubLevel := claim.Kind == wire.KindLevel && claim.Level > 0
-	isDirectLevel := p.Topology != wire.TopologyArea && isHubLevel
 	if claim.Kind == wire.KindLevel || p.assurance == 0 {
 		p.setLevel(now.Mono, claim.Level)
 	}
 	for _, a := range m.attachments {
 		demand := p.getRelaxedDemand(now.Mono)
-		switch {
-		case a.isDirect && !isHubLevel && claim.Kind != wire.KindAllGo, !a.isDirect && isDirectLevel && !m.isStalled:
-			continue
-		case claim.Kind == wire.KindLevel:
-			demand = p.getLevelDemand(1, a.slack, a.isDirect)
+		switch claim.Kind {
+		case wire.KindLevel:
+			demand = p.getLevelDemand(1, a.slack)
 			demand.IsReply = claim.Level > 0
-		case claim.Kind == wire.KindVoted:
+		case wire.KindVoted:
 			demand = p.getVoteDemand(now.Mono, 1, a.slack)
-		case claim.Kind == wire.KindVeto:
+		case wire.KindVeto:
 			demand = p.getStartDemand(1, a.slack)
 		}
 		a.channel.Set(now, claim, demand)
 	}
-	if isHubLevel && p.HasBackup() {
-		m.reviewBackup(now)
-	}
-	stallAt := clock.Never
-	if isDirectLevel && !m.isStalled {
-		stallAt = now.Mono + clock.Scale(p.LevelTime, stallLevels)
-	}
-	m.node.timers.Set(&m.timer, stallAt)
-}
-
-func (m *Member) runTimer(now clock.Now) {
-	if m.Owner == nil {
-		m.Close(now)
-		return
-	}
-	m.isStalled = true
-	// Behind a NAT the hub's frames arrive only after one has gone out to it.
-	if m.hub != 0 && !slices.ContainsFunc(m.attachments, func(a *attachment) bool { return a.isDirect }) {
-		m.node.transport.EnsureLink(m.hub).Probe(now)
-	}
-	m.publish(now)
 }
 
 // Close leaves the decision. A claim that is on its way is still delivered.

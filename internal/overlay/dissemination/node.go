@@ -78,11 +78,8 @@ type Notice struct {
 	MayBeMisdated bool
 }
 
-// Node is one station's part in all decisions: as a member, a relay, a hub and an initiator.
+// Node is one station's part in all decisions: as a member, a relay and an initiator.
 type Node struct {
-	// expectsRefusalUntil is refusalLifetime after a relay last refused an offer of this station.
-	expectsRefusalUntil time.Duration
-
 	self      fleet.StationID
 	transport *transport.Transport
 	timers    *clock.Timers
@@ -90,7 +87,6 @@ type Node struct {
 
 	members map[decision.ID]*Member
 	relays  map[decision.ID]*relay
-	hubs    map[decision.ID]*hub
 	// endpoints holds what must react when a link's peer is lost or returns, in order of creation.
 	endpoints   map[*transport.Link][]*transport.Channel
 	activeCount int
@@ -113,7 +109,7 @@ type endpoint interface {
 func NewNode(self fleet.StationID, t *transport.Transport, timers *clock.Timers, host Host) *Node {
 	return &Node{
 		self: self, transport: t, timers: timers, host: host, endpoints: map[*transport.Link][]*transport.Channel{},
-		members: map[decision.ID]*Member{}, relays: map[decision.ID]*relay{}, hubs: map[decision.ID]*hub{},
+		members: map[decision.ID]*Member{}, relays: map[decision.ID]*relay{},
 	}
 }
 
@@ -182,22 +178,9 @@ func (n *Node) watchChannel(c *transport.Channel, owner endpoint) *transport.Cha
 }
 
 func (n *Node) acceptChannel(now clock.Now, c *transport.Channel, opening *wire.Opening) (isAccepted bool) {
-	// A hub may make contact as soon as it has the offer, while this station's invitation waits for dispatch.
-	hubEndAt := now.Mono + wire.MaxOfferTime + placeholderLifetime
 	if opening.Role == wire.RoleRelay {
 		m := n.ensureMember(now, opening.ID)
-		if m != nil && m.Owner == nil && opening.IsDirect {
-			n.timers.Set(&m.timer, hubEndAt)
-		}
 		return m != nil && m.attach(now, c, opening)
-	}
-	if opening.IsDirect {
-		h := n.ensureHub(now, opening.ID)
-		if h != nil && h.phase == phaseUnknown {
-			h.endAt = hubEndAt
-			n.timers.Set(&h.timer, h.endAt)
-		}
-		return h != nil && h.acceptPeer(now, c, opening)
 	}
 	r := n.ensureRelay(now, opening.ID)
 	if opening.Role == wire.RoleInitiator {

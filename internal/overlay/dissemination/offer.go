@@ -29,56 +29,56 @@ type incoming struct {
 }
 
 // acceptPeer takes a channel from a peer.
-func (x *exchange) acceptPeer(now clock.Now, c *transport.Channel, opening *wire.Opening) (isAccepted bool) {
+func (r *relay) acceptPeer(now clock.Now, c *transport.Channel, opening *wire.Opening) (isAccepted bool) {
 	sender, in := c.Link().Peer().ID, incoming{c, opening.Coverage, opening.Offer}
 	switch {
-	case x.phase != phaseUnknown:
-		if !x.attachPeer(now, in) {
+	case r.phase != phaseUnknown:
+		if !r.attachPeer(now, in) {
 			// An opening that was overtaken may still hold seals that are needed.
 			c.Close()
 		}
-	case len(x.early) < maxEarlyChannels:
-		x.early = append(x.early, in)
+	case len(r.early) < maxEarlyChannels:
+		r.early = append(r.early, in)
 	default:
 		return false
 	}
 	if opening.Offer != nil {
-		x.role.takeOffer(now, sender, opening, c)
-	} else if x.phase != phaseUnknown {
-		x.role.update(now)
+		r.takeOffer(now, sender, opening, c)
+	} else if r.phase != phaseUnknown {
+		r.update(now)
 	}
 	return true
 }
 
-// setOffer reports whether the offer is current and names this station in route. Results may come until resultTime after the deadline.
-func (x *exchange) setOffer(now clock.Now, offer *wire.Offer, route wire.Route, resultTime time.Duration) bool {
-	spec, createdAt := &offer.Spec, x.node.host.ToMono(now, x.id.CreatedAt())
-	selfIndex, endAt := route.FindRelay(x.node.self), createdAt+spec.Deadline
+// setOffer reports whether the offer is current and names this station in route.
+func (r *relay) setOffer(now clock.Now, offer *wire.Offer, route wire.Route) bool {
+	spec, createdAt := &offer.Spec, r.node.host.ToMono(now, r.id.CreatedAt())
+	selfIndex, endAt := route.FindRelay(r.node.self), createdAt+spec.Deadline
 	if !spec.Test {
-		endAt += resultTime
+		endAt += firstResultTime
 	}
 	if selfIndex < 0 || endAt <= now.Mono || createdAt > now.Mono+maxCreationLead {
 		return false
 	}
-	x.offer, x.route, x.selfIndex, x.all, x.endAt = offer, route, selfIndex, protocol.AllMembers(len(spec.Members)), endAt
-	x.pacer = pacer{Pace: offer.Pace}
-	x.pacer.setSpec(spec, createdAt)
-	x.pacer.setLevel(now.Mono, 0)
-	x.isSettling = now.Mono >= x.pacer.settleAt
-	x.members, x.peers = make([]memberEdge, len(spec.Members)), make([]peerEdge, len(route))
-	for index := range x.peers {
-		x.peers[index] = x.newPeerEdge(index)
+	r.offer, r.route, r.selfIndex, r.all, r.endAt = offer, route, selfIndex, protocol.AllMembers(len(spec.Members)), endAt
+	r.pacer = pacer{Pace: offer.Pace}
+	r.pacer.setSpec(spec, createdAt)
+	r.pacer.setLevel(now.Mono, 0)
+	r.isSettling = now.Mono >= r.pacer.settleAt
+	r.members, r.peers = make([]memberEdge, len(spec.Members)), make([]peerEdge, len(route))
+	for index := range r.peers {
+		r.peers[index] = r.newPeerEdge(index)
 	}
 	return true
 }
 
-func (x *exchange) attachEarlyChannels(now clock.Now) {
-	for _, in := range x.early {
-		if !in.channel.IsOpen() || !x.attachPeer(now, in) {
+func (r *relay) attachEarlyChannels(now clock.Now) {
+	for _, in := range r.early {
+		if !in.channel.IsOpen() || !r.attachPeer(now, in) {
 			in.channel.Close()
 		}
 	}
-	x.early = nil
+	r.early = nil
 }
 
 // acceptInitiator takes the channel on which the initiator sends its offer.
@@ -120,10 +120,9 @@ func (r *relay) start(now clock.Now, sender fleet.StationID, opening *wire.Openi
 	if initiator := r.id.Initiator(); route.FindRelay(initiator) < 0 {
 		route = append(slices.Clip(route), wire.Assignment{Relay: initiator})
 	}
-	if route.FindRelay(sender) < 0 || !r.setOffer(now, offer, route, firstResultTime) {
+	if route.FindRelay(sender) < 0 || !r.setOffer(now, offer, route) {
 		return false
 	}
-	r.root = r.findRoot()
 	var grant admission.Grant
 	// An offer that a fault has held up runs on spare capacity, so that it causes no refusal of a new one.
 	isLate := opening.IsConfirmed && r.pacer.isLate(now.Mono)
@@ -214,21 +213,6 @@ func (r *relay) refuse(now clock.Now, c *transport.Channel) {
 	r.awaitOffer(now)
 }
 
-// offerToWiredHubs waits for the invitations' dispatch, since the hubs at once contact every member. A relay
-// whose only member is the initiator may see all votes before that, and the levels then need the hubs.
-func (r *relay) offerToWiredHubs(now clock.Now) {
-	if r.offer.Pace.Topology != wire.TopologyWired || !r.isDistributor || r.hasOfferedToHubs || r.isQueued && r.voted != r.all || r.phase == phaseVetoed {
-		return
-	}
-	r.hasOfferedToHubs = true
-	direct := *r.offer
-	direct.Sealed = 0
-	opening := (&wire.Opening{Role: wire.RolePeer, IsDirect: true, ID: r.id, Offer: &direct}).Encode()
-	for _, assignment := range r.offer.Hubs {
-		r.node.transport.EnsureLink(assignment.Relay).Send(now, opening, r.pacer.getStartDemand(1, 0), r.pacer.settleAt)
-	}
-}
-
 // isRefusing reports whether a refusal is on its way to the initiator. The relay that refused has not failed.
 func (r *relay) isRefusing() bool {
 	return !r.isConfirmed && slices.ContainsFunc(r.peers, func(e peerEdge) bool { return e.isRefused })
@@ -260,5 +244,5 @@ func (r *relay) getAnswerDemand() scheduler.Demand {
 	if r.pacer.LevelTime == 0 {
 		return scheduler.Demand{Interval: relaxedInterval, Assurance: relaxedAssurance}
 	}
-	return r.pacer.limitForCaller(r.pacer.getLevelDemand(1, 0, false))
+	return r.pacer.limitForCaller(r.pacer.getLevelDemand(1, 0))
 }

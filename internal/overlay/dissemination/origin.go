@@ -76,14 +76,14 @@ func (o *origin) answer(value wire.Value) {
 }
 
 // runTimer ends the wait for an answer. Under loss silence is no sign of overload, so the decision
-// goes ahead; a guarantee needs every relay's word. So do levels that bypass the relays, after a recent refusal.
+// goes ahead; a guarantee needs every relay's word.
 func (o *origin) runTimer(now clock.Now) {
 	switch {
 	case o.lostAt != clock.Never:
 		o.reviewLoss(now)
 	case o.isAnswered:
 		o.close()
-	case !o.offer.Pace.IsLossy, o.offer.Pace.Topology != wire.TopologyArea && now.Mono < o.node.expectsRefusalUntil:
+	case !o.offer.Pace.IsLossy:
 		o.answer(wire.Value{Kind: wire.KindRefused})
 		o.close()
 	default:
@@ -101,9 +101,6 @@ func (o *origin) close() {
 
 func (o *origin) receiveValue(now clock.Now, c *transport.Channel) {
 	value := c.GetReceived()
-	if value.Kind == wire.KindRefused {
-		o.node.expectsRefusalUntil = now.Mono + refusalLifetime
-	}
 	switch {
 	case value.Kind == wire.KindRefused && o.isForced:
 		o.takeOver(now)

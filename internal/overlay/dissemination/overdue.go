@@ -12,7 +12,7 @@ import (
 // getProbeAt returns when the relay next probes the stations that the level waits for, or clock.Never.
 // The delay doubles, since a member with a stalled disk answers every probe.
 func (r *relay) getProbeAt() time.Duration {
-	if r.phase > phaseLevels || r.voted != r.all || r.isSettling || r.areLevelsDirect() {
+	if r.phase > phaseLevels || r.voted != r.all || r.isSettling {
 		return clock.Never
 	}
 	startedAt := max(r.progressAt, r.pacer.commitAt, r.releaseAt)
@@ -29,7 +29,7 @@ func (r *relay) probeOverdue(now clock.Now) {
 		r.members[index].link.Probe(now)
 	}
 	for index := range r.peers {
-		if e := &r.peers[index]; e.isUsable() && !e.isBehindRoot && !r.state.Seen.Covers(getScope(e.received)) {
+		if e := &r.peers[index]; e.isUsable() && !r.state.Seen.Covers(getScope(e.received)) {
 			e.link.Probe(now)
 		}
 	}

@@ -22,9 +22,6 @@ const (
 	aheadRatio = 1.15
 	// reportLead of a timeout before the next period, a relay sends the reports that have waited for each other.
 	reportLead = 0.6
-	// hubSlackShare of the time by which a member answers sooner than its hub's slowest is added to its
-	// frame interval. A level waits for about three frames of the unluckiest member.
-	hubSlackShare = 1.0 / 3
 	// relaxedLinger lets the values that no level waits for share frames, also where capacity is spare.
 	relaxedLinger = 150 * time.Millisecond
 )
@@ -37,8 +34,6 @@ type pacer struct {
 	// These are on the monotonic clock.
 	createdAt, voteBy, commitAt, settleAt, executeAt time.Duration
 	schedule                                         protocol.Schedule
-	// nextReleaseAt is the earliest time of the next level of a star or a flood.
-	nextReleaseAt time.Duration
 	// assurance is for level, the current one.
 	level     protocol.Level
 	assurance float32
@@ -73,16 +68,16 @@ func (p *pacer) setLevel(now time.Duration, level protocol.Level) {
 	planned, fixed := p.LevelTime.Seconds(), min(p.FixedTime, p.LevelTime-time.Millisecond).Seconds()
 	p.isAhead = p.IsLossy && p.schedule.Span == 0 && available > aheadRatio*planned
 	p.isBehind = p.IsLossy && float64(level) >= (1-wire.CatchUpRoundShare)*float64(p.rounds) &&
-		p.needsLevelTime(now, clock.FromSeconds(fixed+wire.CatchUpIntervalRatio*(planned-fixed)), 1)
+		p.needsLevelTime(now, clock.FromSeconds(fixed+wire.CatchUpIntervalRatio*(planned-fixed)))
 	spareShare := min(max(min(available, max(planned, p.Period.Seconds()))/(fixedTimeMargin*fixed)-1, minSpareShare), 1)
 	p.assurance = float32(math.Log(float64(edgesPerMember*max(p.memberCount, 1)) / spareShare))
 }
 
-// needsLevelTime reports whether the last level meets its cutoff only if levels take levelTime, from at
-// most leadLevels levels on. It depends on the current level and the time, never on the threshold.
-func (p *pacer) needsLevelTime(now, levelTime time.Duration, leadLevels float64) bool {
+// needsLevelTime reports whether the last level meets its cutoff only if levels take levelTime, from the
+// next level on. It depends on the current level and the time, never on the threshold.
+func (p *pacer) needsLevelTime(now, levelTime time.Duration) bool {
 	remainingCount := time.Duration(p.rounds - int(p.level))
-	return remainingCount > 0 && p.getCutoff(protocol.Level(p.rounds))-now < remainingCount*levelTime+clock.Scale(p.LevelTime, leadLevels)
+	return remainingCount > 0 && p.getCutoff(protocol.Level(p.rounds))-now < remainingCount*levelTime+p.LevelTime
 }
 
 // getPeriod returns the expected time from one level to the next.
@@ -95,20 +90,14 @@ func (p *pacer) getCatchUpTime() time.Duration {
 }
 
 // getLevelDemand returns the demand of a level, on a link whose interval is factor times the plan's.
-func (p *pacer) getLevelDemand(factor float64, slack time.Duration, isDirect bool) scheduler.Demand {
+func (p *pacer) getLevelDemand(factor float64, slack time.Duration) scheduler.Demand {
 	demand := scheduler.Demand{Interval: clock.Scale(cmp.Or(p.AreaInterval, p.Interval), factor), Slack: slack, AckDelay: p.getPeriod(), Assurance: p.assurance, HasSpareTime: p.isAhead}
 	switch {
-	case isDirect:
-		// No scheduler on this link sees the tower, so its reserved interval is also its shortest.
-		demand.Interval, demand.Slack = 0, cmp.Or(p.Backup.Interval, p.Interval)+slack
 	case p.isBehind:
 		demand.Interval, demand.Slack = clock.Scale(demand.Interval, wire.CatchUpIntervalRatio), clock.Scale(slack, wire.CatchUpIntervalRatio)
-	case p.Topology == wire.TopologyArea && p.Period > 0 && p.IsLossy:
+	case p.Period > 0 && p.IsLossy:
 		// Within a period a relay sends to its members and to other relays at different times.
 		demand.Interval, demand.Slack = clock.Scale(demand.Interval, periodIntervalRatio), clock.Scale(slack, periodIntervalRatio)
-	case p.Topology != wire.TopologyArea && p.level <= 1:
-		// Only these levels take the area route, so their timeouts do not add up.
-		demand.Assurance = min(demand.Assurance, relaxedAssurance)
 	}
 	return demand
 }
@@ -116,7 +105,7 @@ func (p *pacer) getLevelDemand(factor float64, slack time.Duration, isDirect boo
 // relaxInterval spreads the time that is left over at level across the remaining ones, and returns the
 // factor by which that lets the interval grow. A plan allows for slow votes, which few decisions have.
 func (p *pacer) relaxInterval(now time.Duration, level protocol.Level) (factor float64) {
-	if p.Topology != wire.TopologyArea || p.AreaInterval >= p.Interval {
+	if p.AreaInterval >= p.Interval {
 		return 1
 	}
 	levelCount := time.Duration(max(p.rounds-int(level), 1))
@@ -136,7 +125,7 @@ func (p *pacer) getVoteDemand(now time.Duration, factor float64, slack time.Dura
 	if p.commitAt-now > 4*p.LevelTime+2*partialReportDelay {
 		return p.getRelaxedDemand(now)
 	}
-	return p.getLevelDemand(factor, slack, false)
+	return p.getLevelDemand(factor, slack)
 }
 
 // getAttemptTimeout returns how long a helper gets before the next one tries.
@@ -151,7 +140,7 @@ func (p *pacer) isLate(now time.Duration) bool {
 
 // getStartDemand returns the demand of an offer, or of a value on the way to the first level.
 func (p *pacer) getStartDemand(factor float64, slack time.Duration) scheduler.Demand {
-	demand := p.getLevelDemand(factor, slack, false)
+	demand := p.getLevelDemand(factor, slack)
 	demand.AckDelay, demand.Assurance = 0, float32(math.Log(float64(max(p.memberCount, 1)))+urgentMessageAssurance)
 	if p.hasSpareTime() {
 		demand.Assurance = 0
@@ -186,13 +175,8 @@ func (p *pacer) getDueAt(level protocol.Level) time.Duration {
 // of the period, so that it shares frames and syncs with other decisions, unless it is behind schedule.
 // origin is the monotonic time of the Unix epoch.
 func (p *pacer) takeReleaseTime(now, origin time.Duration, level protocol.Level) (releaseAt time.Duration, isShared bool) {
-	switch {
-	case p.Period == 0:
+	if p.Period == 0 {
 		return now, false
-	case p.Topology != wire.TopologyArea:
-		// After a stall the decision may catch up by a few levels only.
-		p.nextReleaseAt = max(p.nextReleaseAt, now-directBurstLevels*p.Period) + p.Period
-		return max(now, p.nextReleaseAt-p.Period), false
 	}
 	releaseAt = now + p.Period - 1 - (now-origin+p.Period-1)%p.Period
 	if releaseAt > p.getDueAt(level) {

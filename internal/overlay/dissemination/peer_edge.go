@@ -18,9 +18,9 @@ import (
 
 // peerEdge is a relay's side of its exchange with another relay of the route.
 type peerEdge struct {
-	exchange *exchange
-	index    int
-	link     *transport.Link
+	relay *relay
+	index int
+	link  *transport.Link
 	// opened and accepted are the newest channels that each side has opened. Either may be nil.
 	opened, accepted *transport.Channel
 	// sent is the coverage of opened and received that of accepted. Without a channel it is the assigned members.
@@ -33,8 +33,6 @@ type peerEdge struct {
 	silentAt          time.Duration
 	// mustOpen means that the peer will not open a channel by itself.
 	mustOpen bool
-	// isBehindRoot means that this relay relies on the root for the peer's members.
-	isBehindRoot bool
 	// awaitsAnswer means that the peer has brought an offer.
 	awaitsAnswer bool
 	isRefused    bool
@@ -58,9 +56,9 @@ const (
 	offerConfirmed
 )
 
-func (e *peerEdge) isSelf() bool                    { return e.index == e.exchange.selfIndex }
-func (e *peerEdge) getRelay() fleet.StationID       { return e.exchange.route[e.index].Relay }
-func (e *peerEdge) getAssigned() protocol.MemberSet { return e.exchange.route[e.index].Members }
+func (e *peerEdge) isSelf() bool                    { return e.index == e.relay.selfIndex }
+func (e *peerEdge) getRelay() fleet.StationID       { return e.relay.route[e.index].Relay }
+func (e *peerEdge) getAssigned() protocol.MemberSet { return e.relay.route[e.index].Members }
 
 // isServing is false for a standby that has no members.
 func (e *peerEdge) isServing() bool { return e.getAssigned()|e.received.Served != 0 }
@@ -82,43 +80,43 @@ func getScope(coverage wire.Coverage) protocol.MemberSet { return coverage.Serve
 
 // open replaces the channel that this side has opened. It completes opening.
 func (e *peerEdge) open(now clock.Now, opening wire.Opening, coverage wire.Coverage, demand scheduler.Demand) {
-	x := e.exchange
-	opening.Role, opening.IsDirect, opening.ID = wire.RolePeer, x.isDirect, x.id
-	if coverage != (wire.Coverage{Served: x.getAssigned()}) {
+	r := e.relay
+	opening.Role, opening.ID = wire.RolePeer, r.id
+	if coverage != (wire.Coverage{Served: r.getAssigned()}) {
 		opening.Coverage = &coverage
 	}
 	e.opened.Close()
-	e.opened = x.node.watchChannel(e.link.Open(now, opening.Encode(), demand), e)
+	e.opened = r.node.watchChannel(e.link.Open(now, opening.Encode(), demand), e)
 	e.sent, e.reopenAt = coverage, now.Mono+reviewInterval
 	if e.opened == nil {
-		e.sent, e.isSilent = wire.Coverage{Served: x.getAssigned()}, true
+		e.sent, e.isSilent = wire.Coverage{Served: r.getAssigned()}, true
 	}
 }
 
 // attachPeer takes a channel that another relay has opened.
-func (x *exchange) attachPeer(now clock.Now, in incoming) (isAccepted bool) {
+func (r *relay) attachPeer(now clock.Now, in incoming) (isAccepted bool) {
 	c := in.channel
-	index := x.route.FindRelay(c.Link().Peer().ID)
-	if index < 0 || index == x.selfIndex || x.peers[index].accepted.IsNewerThan(c) {
+	index := r.route.FindRelay(c.Link().Peer().ID)
+	if index < 0 || index == r.selfIndex || r.peers[index].accepted.IsNewerThan(c) {
 		return false
 	}
-	e := &x.peers[index]
+	e := &r.peers[index]
 	if !e.isUsable() && !e.isHeard {
 		// The peer has got the offer late, and may have dropped the channel that waited for it.
 		e.opened.Close()
-		e.opened, e.sent, e.sentSeals = nil, wire.Coverage{Served: x.getAssigned()}, 0
+		e.opened, e.sent, e.sentSeals = nil, wire.Coverage{Served: r.getAssigned()}, 0
 	}
 	e.accepted.Close()
-	e.accepted, e.received, e.awaitsAnswer = x.node.watchChannel(c, e), wire.Coverage{Served: e.getAssigned()}, e.awaitsAnswer || in.offer != nil
+	e.accepted, e.received, e.awaitsAnswer = r.node.watchChannel(c, e), wire.Coverage{Served: e.getAssigned()}, e.awaitsAnswer || in.offer != nil
 	if in.offer != nil {
 		// The peer could not deliver these seals itself, and their relay may have got the offer without them.
-		for index := range x.peers {
-			x.peers[index].heldSeals &^= in.offer.Sealed & x.peers[index].getAssigned()
+		for index := range r.peers {
+			r.peers[index].heldSeals &^= in.offer.Sealed & r.peers[index].getAssigned()
 		}
 		e.heldSeals |= in.offer.Sealed
 	}
 	if coverage := in.coverage; coverage != nil {
-		e.received = wire.Coverage{Served: coverage.Served & x.all, Forwarded: coverage.Forwarded & x.all, Requested: coverage.Requested & x.all}
+		e.received = wire.Coverage{Served: coverage.Served & r.all, Forwarded: coverage.Forwarded & r.all, Requested: coverage.Requested & r.all}
 	}
 	e.markHeard()
 	e.takeValue(now, c)
@@ -138,8 +136,8 @@ func (e *peerEdge) takeValue(now clock.Now, c *transport.Channel) (isNew bool) {
 	case value.Kind == wire.KindNone:
 		return false
 	case value.Kind == wire.KindRefused:
-		if x := e.exchange; !e.isRefused && e.offerState == offerRefusable && e.index < len(x.offer.Route) {
-			x.node.host.RecordRefusal(now, x.offer, e.index)
+		if r := e.relay; !e.isRefused && e.offerState == offerRefusable && e.index < len(r.offer.Route) {
+			r.node.host.RecordRefusal(now, r.offer, e.index)
 		}
 		e.isRefused, e.isHeard = true, false
 		return true
@@ -147,46 +145,46 @@ func (e *peerEdge) takeValue(now clock.Now, c *transport.Channel) (isNew bool) {
 		scope = getScope(e.received)
 	}
 	e.markHeard()
-	return e.exchange.role.takeValue(now, value, scope) || !wasUsable
+	return e.relay.takeValue(now, value, scope) || !wasUsable
 }
 
 func (e *peerEdge) receiveValue(now clock.Now, c *transport.Channel) {
 	if e.takeValue(now, c) {
-		e.exchange.role.update(now)
+		e.relay.update(now)
 	}
 }
 
 // handleReset forgets a relay that restarted. Its members are then missing, so a helper offers it the
 // decision again.
 func (e *peerEdge) handleReset(now clock.Now, c *transport.Channel) {
-	x := e.exchange
-	if c != e.opened && c != e.accepted || x.isFreed {
+	r := e.relay
+	if c != e.opened && c != e.accepted || r.isFreed {
 		return
 	}
 	previous := *e
-	*e = x.newPeerEdge(e.index)
+	*e = r.newPeerEdge(e.index)
 	e.isSilent = previous.isHeard || previous.isSilent
 	if !e.isSilent {
 		// The restart may precede the decision, and then only this side's channel is lost.
 		e.mustOpen, e.silentAt = previous.mustOpen, previous.silentAt
 	}
-	x.role.update(now)
+	r.update(now)
 }
 
 func (e *peerEdge) handleReachability(now clock.Now) {
-	x := e.exchange
+	r := e.relay
 	// Those that lost the peer together with this relay will have it back too, and need no forwarding.
-	for index := 0; e.link.IsReachable() && e.orphanedAt != clock.Never && index < len(x.peers); index++ {
-		x.peers[index].received.Requested &^= e.getAssigned()
+	for index := 0; e.link.IsReachable() && e.orphanedAt != clock.Never && index < len(r.peers); index++ {
+		r.peers[index].received.Requested &^= e.getAssigned()
 	}
-	x.role.update(now)
+	r.update(now)
 }
 
-func (x *exchange) newPeerEdge(index int) peerEdge {
-	assignment := x.route[index]
+func (r *relay) newPeerEdge(index int) peerEdge {
+	assignment := r.route[index]
 	return peerEdge{
-		exchange: x, index: index, link: x.node.transport.EnsureLink(assignment.Relay), heldSeals: assignment.Members, orphanedAt: clock.Never,
-		sent: wire.Coverage{Served: x.getAssigned()}, received: wire.Coverage{Served: assignment.Members},
+		relay: r, index: index, link: r.node.transport.EnsureLink(assignment.Relay), heldSeals: assignment.Members, orphanedAt: clock.Never,
+		sent: wire.Coverage{Served: r.getAssigned()}, received: wire.Coverage{Served: assignment.Members},
 	}
 }
 
@@ -194,9 +192,6 @@ func (x *exchange) newPeerEdge(index int) peerEdge {
 func (r *relay) getCoverage(now clock.Now, e *peerEdge) wire.Coverage {
 	if r.getAwaited() == 0 || r.node.isolation.isRecovering(now) {
 		return e.sent
-	}
-	if r.isRoot() && e.getAssigned() != 0 {
-		return r.getRootCoverage(e)
 	}
 	coverage := wire.Coverage{Served: r.getCover(), Requested: e.requested & r.missing}
 	requested := e.received.Requested &^ e.received.Served &^ coverage.Served
@@ -249,13 +244,13 @@ func (r *relay) getDueSeals(e *peerEdge) protocol.MemberSet {
 // maintainChannel opens a channel if the peer lacks the offer, a seal or this relay's coverage.
 func (r *relay) maintainChannel(now clock.Now, e *peerEdge) {
 	needsOffer, hasChannel := r.needsOffer(now, e), e.getChannel() != nil
-	if !needsOffer && !hasChannel && (e.getAssigned() == 0 && !e.mustOpen || r.getAwaited() == 0 || e.isBehindRoot) {
+	if !needsOffer && !hasChannel && (e.getAssigned() == 0 && !e.mustOpen || r.getAwaited() == 0) {
 		return
 	}
 	coverage := r.getCoverage(now, e)
 	isCoverageNew := coverage.Served != e.sent.Served || coverage.Forwarded != e.sent.Forwarded || !e.sent.Requested.Covers(coverage.Requested)
 	// Forwarding adds a hop to every level, so a request for it is withdrawn once the members are no longer missing.
-	isCoverageNew = isCoverageNew || e != r.root && e.received.Forwarded&e.sent.Requested&^coverage.Requested != 0
+	isCoverageNew = isCoverageNew || e.received.Forwarded&e.sent.Requested&^coverage.Requested != 0
 	switch {
 	case !needsOffer && !isCoverageNew && (hasChannel || !e.mustOpen) && e.sentSeals.Covers(r.getDueSeals(e)):
 	case !needsOffer && !e.isUsable(), !e.link.IsReachable():

@@ -11,7 +11,6 @@ import (
 	"github.com/pelham-grid/gonogo/internal/domain/fleet"
 	"github.com/pelham-grid/gonogo/internal/domain/protocol"
 	"github.com/pelham-grid/gonogo/internal/link/scheduler"
-	"github.com/pelham-grid/gonogo/internal/link/wire"
 )
 
 var seedCount = flag.Uint64("seeds", 12, "seeds of each random test")
@@ -39,15 +38,8 @@ func (c *cluster) openRandom() *trial {
 	p := parameters{threshold: 1 + protocol.Level(c.random.IntN(10)), commitAt: time.Duration(c.random.IntN(3)) * time.Second}
 	p.route, p.members = parseRoute(routes[c.random.IntN(len(routes))])
 	p.initiator = p.members[c.random.IntN(len(p.members))]
-	switch c.random.IntN(6) {
-	case 0:
-		p.topology = wire.TopologyFlood
-	case 1:
-		p.topology, p.hubs = wire.TopologyStar, wire.Route{{Relay: 5, Members: protocol.AllMembers(len(p.members))}}
-	case 2:
+	if c.random.IntN(6) == 2 {
 		p.period = 200 * time.Millisecond
-	case 3, 4:
-		p.hasRoot = len(p.route) > 2 && p.route[2].Members != 0
 	}
 	return c.open(p)
 }

@@ -12,17 +12,56 @@ import (
 	"github.com/pelham-grid/gonogo/internal/planning/admission"
 )
 
-// relay is one decision at one area relay. Beside the levels it carries the offer, the votes and the
+// relay is one decision at one relay. It carries the offer, the votes, the levels and the
 // results, and serves the members of relays that fail.
 type relay struct {
-	exchange
+	node *Node
+	id   decision.ID
+	// isSpecWithheld keeps out members that may share a slow clock with the relay, and have lost a vote with their disks.
+	isSpecWithheld bool
+	phase          phase
+	offer          *wire.Offer
+	// route is the offer's route and then the initiator as the relay of last resort.
+	route     wire.Route
+	selfIndex int
+	all       protocol.MemberSet
+	pacer     pacer
+
+	knowledge
+	// served is the assigned members plus those taken over; reachable is the part of it that answers.
+	served, reachable protocol.MemberSet
+	// released is the level that the members were told at releasedAt, and releaseAt when the next one is due.
+	released              protocol.Level
+	releasedAt, releaseAt time.Duration
+	// reportAt is until when the report of a released level waits for those of other decisions.
+	reportAt time.Duration
+	// progressAt is when the phase or the level last changed.
+	progressAt time.Duration
+	isSettling bool
+	// hasClockConflict means that clocks differed at some claim of level 0. A later agreement does not validate that claim.
+	hasClockConflict bool
+	// isEnded means that nothing is left to gather, and the relay only answers late channels.
+	isEnded, isFreed bool
+	// needsReview means that something waits for an attempt timeout or for a link, neither of which causes an event.
+	needsReview bool
+	// published is the last value that the served members were told.
+	published wire.Value
+
+	// members is indexed like the spec's members, and peers like route.
+	members []memberEdge
+	peers   []peerEdge
+	// early holds the channels that peers opened before the offer came.
+	early []incoming
+
+	endAt time.Duration
+	timer clock.Timer
+
 	failover
 	reservation *admission.Reservation
 	// isQueued means that the invitations wait for the reservation's dispatch.
 	isQueued bool
 	// isDistributor means that the offer came from the initiator, and isConfirmed that its opening call has succeeded.
 	isDistributor, isConfirmed bool
-	hasOfferedToHubs           bool
 	// isResumed is wire.Opening.IsResumed of any of its offers.
 	isResumed bool
 	// clockPeer has brought the offer, and its clock is checked again at clockCheckAt, unless that is zero.
@@ -45,8 +84,8 @@ type relay struct {
 }
 
 func (n *Node) ensureRelay(now clock.Now, id decision.ID) *relay {
-	if n.relays[id] == nil && len(n.relays)+len(n.hubs) < maxExchanges {
-		r := &relay{exchange: exchange{node: n, id: id}}
+	if n.relays[id] == nil && len(n.relays) < maxRelayedDecisions {
+		r := &relay{node: n, id: id}
 		r.timer.Fire, n.relays[id] = r.runTimer, r
 		r.awaitOffer(now)
 	}
@@ -55,13 +94,8 @@ func (n *Node) ensureRelay(now clock.Now, id decision.ID) *relay {
 
 // awaitOffer resets everything but the early channels.
 func (r *relay) awaitOffer(now clock.Now) {
-	*r = relay{exchange: exchange{node: r.node, id: r.id, role: r, early: r.early, timer: r.timer, endAt: now.Mono + placeholderLifetime}}
+	*r = relay{node: r.node, id: r.id, early: r.early, timer: r.timer, endAt: now.Mono + placeholderLifetime}
 	r.node.timers.Set(&r.timer, r.endAt)
-}
-
-// areLevelsDirect reports whether hubs move the levels, with no member stalled so far.
-func (r *relay) areLevelsDirect() bool {
-	return r.offer.Pace.Topology != wire.TopologyArea && r.state == protocol.State{Level: 1}
 }
 
 func (r *relay) setPhase(now clock.Now, next phase) {
@@ -92,6 +126,7 @@ func (r *relay) releaseReservation() {
 	}
 }
 
+// takeValue merges what a member or a peer says of scope, the members that it speaks for.
 func (r *relay) takeValue(now clock.Now, value wire.Value, scope protocol.MemberSet) (isNew bool) {
 	before, beforePhase := r.knowledge, r.phase
 	r.pacer.learnFirstCutoff(value.FirstCutoff)
@@ -125,6 +160,7 @@ func (r *relay) takeValue(now clock.Now, value wire.Value, scope protocol.Member
 	return r.knowledge != before || r.phase != beforePhase
 }
 
+// update derives every consequence of the state and the time.
 func (r *relay) update(now clock.Now) {
 	if r.clockCheckAt != 0 {
 		if r.checkCreationTime(now); !r.isSpecWithheld {
@@ -144,8 +180,6 @@ func (r *relay) update(now clock.Now) {
 		}
 	}
 	r.isVotingOver = now.Mono > r.pacer.voteBy+silenceAttempts*r.pacer.getAttemptTimeout()
-	r.offerToWiredHubs(now)
-	r.reviewRoot(now)
 	r.probeOverdue(now)
 	r.reviewCoverage(now)
 	r.answerInitiator(now)
@@ -164,7 +198,7 @@ func (r *relay) mayAwaitInvitations(now clock.Now) bool {
 
 // getMemberValue returns what the members are told now.
 func (r *relay) getMemberValue(now clock.Now) wire.Value {
-	isOverdue, includesSeen := now.Mono >= r.partialAt, r.isSettling && r.phase < phaseAllGo && !r.areLevelsDirect()
+	isOverdue, includesSeen := now.Mono >= r.partialAt, r.isSettling && r.phase < phaseAllGo
 	switch {
 	case r.phase == phaseVetoed:
 		return r.veto
@@ -197,10 +231,7 @@ func (r *relay) getMemberValue(now clock.Now) wire.Value {
 
 // recordLevelTime follows the creation of a level. Only one that waited for no period shows what the links allow.
 func (r *relay) recordLevelTime(now clock.Now) {
-	if r.pacer.Topology != wire.TopologyArea || r.pacer.Period > 0 || r.released == 0 || r.state.Level != r.released+1 {
-		return
-	}
-	if r.pacer.HasBackup() && r.released >= r.pacer.Backup.FirstLevel {
+	if r.pacer.Period > 0 || r.released == 0 || r.state.Level != r.released+1 {
 		return
 	}
 	// A longer stall is a fault, and says little about the next decision.

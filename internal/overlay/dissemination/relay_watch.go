@@ -8,11 +8,11 @@ import (
 	"github.com/pelham-grid/gonogo/internal/link/wire"
 )
 
-// relayWatch is a member's check of its area relays while its claim gets no reply. A member whose claim has been
+// relayWatch is a member's check of its relays while its claim gets no reply. A member whose claim has been
 // acknowledged sends nothing. It would not notice that all relays have restarted, and no helper could pass its NAT.
 type relayWatch struct {
 	timer clock.Timer
-	// orphanedAt is since when the member has had no reachable area relay, or clock.Never.
+	// orphanedAt is since when the member has had no reachable relay, or clock.Never.
 	orphanedAt time.Duration
 }
 
@@ -25,7 +25,7 @@ func (m *Member) awaitsRelay(now clock.Now) bool {
 }
 
 func (m *Member) hasReachableRelay() bool {
-	return slices.ContainsFunc(m.attachments, func(a *attachment) bool { return !a.isDirect && a.channel.Link().IsReachable() })
+	return slices.ContainsFunc(m.attachments, func(a *attachment) bool { return a.channel.Link().IsReachable() })
 }
 
 func (m *Member) getWatchInterval() time.Duration {
@@ -42,7 +42,7 @@ func (m *Member) restartWatch(now clock.Now) {
 	m.node.timers.Set(&w.timer, max(now.Mono+m.getWatchInterval(), m.pacer.commitAt-watchLead))
 }
 
-// probeRelays tests the links to the member's area relays. While none is reachable, it contacts one more helper
+// probeRelays tests the links to the member's relays. While none is reachable, it contacts one more helper
 // after each attempt timeout.
 func (m *Member) probeRelays(now clock.Now) {
 	if !m.awaitsRelay(now) {
@@ -50,9 +50,7 @@ func (m *Member) probeRelays(now clock.Now) {
 	}
 	n, w := m.node, &m.watch
 	for _, a := range m.attachments {
-		if !a.isDirect {
-			a.channel.Link().Probe(now)
-		}
+		a.channel.Link().Probe(now)
 	}
 	if m.hasReachableRelay() {
 		w.orphanedAt = clock.Never

@@ -15,41 +15,41 @@ import (
 // Sets of members, which are longer, are sent when something is overdue.
 
 // publishToPeer sends value, unless it is zero or the peer has no channel. demand is for a value that is no level.
-func (x *exchange) publishToPeer(now clock.Now, e *peerEdge, value wire.Value, demand scheduler.Demand) {
-	c, value := e.getChannel(), value.WithFirstCutoff(x.pacer.schedule.First)
+func (r *relay) publishToPeer(now clock.Now, e *peerEdge, value wire.Value, demand scheduler.Demand) {
+	c, value := e.getChannel(), value.WithFirstCutoff(r.pacer.schedule.First)
 	if c == nil || value.Kind == wire.KindNone || value == c.GetSent() {
 		return
 	}
-	if value.Kind == wire.KindLevel || value.Kind == wire.KindState || value.Kind == wire.KindAllGo && x.isSettling {
-		demand = x.pacer.getLevelDemand(x.pacer.RelayFactor, 0, x.isDirect)
+	if value.Kind == wire.KindLevel || value.Kind == wire.KindState || value.Kind == wire.KindAllGo && r.isSettling {
+		demand = r.pacer.getLevelDemand(r.pacer.RelayFactor, 0)
 	}
 	// The reports of one period share a frame, which must arrive before the next period. One that is
 	// forwarded has two hops to go.
-	if value.Kind == wire.KindLevel && value.Level == x.released && x.reportAt > 0 && !x.isForwarding() {
-		demand.DueAt = x.reportAt - clock.Scale(e.link.GetTimeout(), reportLead)
+	if value.Kind == wire.KindLevel && value.Level == r.released && r.reportAt > 0 && !r.isForwarding() {
+		demand.DueAt = r.reportAt - clock.Scale(e.link.GetTimeout(), reportLead)
 	}
 	c.Set(now, value, demand)
 }
 
 // getLevelReport returns what a peer is told of the levels, or the zero Value if its scope holds none.
-func (x *exchange) getLevelReport(e *peerEdge, includesSeen bool) wire.Value {
+func (r *relay) getLevelReport(e *peerEdge, includesSeen bool) wire.Value {
 	switch {
-	case x.phase == phaseAllGo:
+	case r.phase == phaseAllGo:
 		return wire.Value{Kind: wire.KindAllGo}
 	case includesSeen:
-		return x.getLevelValue(true)
-	case x.state.Seen != 0 && x.state.Seen.Covers(getScope(e.sent)):
-		return wire.Value{Kind: wire.KindLevel, Level: x.state.Level}
-	case x.state.Level > 0:
+		return r.getLevelValue(true)
+	case r.state.Seen != 0 && r.state.Seen.Covers(getScope(e.sent)):
+		return wire.Value{Kind: wire.KindLevel, Level: r.state.Level}
+	case r.state.Level > 0:
 		// A level exists only once every member holds the one below.
-		return wire.Value{Kind: wire.KindLevel, Level: x.state.Level - 1}
+		return wire.Value{Kind: wire.KindLevel, Level: r.state.Level - 1}
 	}
 	return wire.Value{}
 }
 
 // isForwarding reports whether this relay forwards reports or relies on forwarded ones.
-func (x *exchange) isForwarding() bool {
-	return slices.ContainsFunc(x.peers, func(e peerEdge) bool { return e.sent.Forwarded|e.received.Forwarded != 0 })
+func (r *relay) isForwarding() bool {
+	return slices.ContainsFunc(r.peers, func(e peerEdge) bool { return e.sent.Forwarded|e.received.Forwarded != 0 })
 }
 
 func (r *relay) publishToPeers(now clock.Now) {
@@ -89,9 +89,6 @@ func (r *relay) getPeerValue(now clock.Now, e *peerEdge) wire.Value {
 		return wire.Value{Kind: wire.KindAllGo}
 	case !e.isServing() && e.received.Forwarded|e.sent.Requested == 0:
 		return wire.Value{} // An idle standby needs no levels.
-	case r.isRoot() && !r.doesRouteShareTime(now):
-		// A leaf has no samples of the other leaves' clocks, and would create level 1.
-		return r.getVoteReport(now, scope)
 	}
 	return cmp.Or(r.getLevelReport(e, r.needsFullState(now)), r.getVoteReport(now, scope))
 }
@@ -99,10 +96,7 @@ func (r *relay) getPeerValue(now clock.Now, e *peerEdge) wire.Value {
 // needsFullState reports whether the peers get the whole seen set. In the settle period that spreads the
 // highest level. After a stall it crosses any number of cuts, where forwarding crosses one.
 func (r *relay) needsFullState(now clock.Now) bool {
-	if r.isSettling {
-		return !r.areLevelsDirect()
-	}
-	return now.Mono >= r.getStallAt() && r.state.Seen != 0 && r.state.Seen.Covers(r.reachable)
+	return r.isSettling || now.Mono >= r.getStallAt() && r.state.Seen != 0 && r.state.Seen.Covers(r.reachable)
 }
 
 // getStallAt returns when a level that depends on forwarding is overdue, or clock.Never.

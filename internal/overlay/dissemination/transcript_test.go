@@ -27,7 +27,7 @@ var shouldRewrite = flag.Bool("rewrite", false, "replace the output in testdata 
 // line is the expected output of the command above it, and the commands are:
 //
 //	open 2 route=1:12,3:34,5: ...  station 2 opens a decision; relay 1 has members 1 and 2, and 5 is a standby.
-//	                               Options: threshold, topology, hubs, period, commit_at and root.
+//	                               Options: threshold, period and commit_at.
 //	run 1s [relays|openings]       prints who told whom what; optionally only between relays, or only openings
 //	skip 1s                        runs without output
 //	status                         prints the route's answer and each member's state
@@ -38,7 +38,7 @@ var shouldRewrite = flag.Bool("rewrite", false, "replace the output in testdata 
 //	fill 3                         makes relay 3 refuse reservations
 //	veto 4                         makes member 4 vote NO
 //
-// A station's role is r for a relay, h for a hub, m for a member and i for the initiator. A set such
+// A station's role is r for a relay, m for a member and i for the initiator. A set such
 // as 134 lists stations.
 func TestTranscripts(t *testing.T) {
 	paths, err := filepath.Glob("testdata/*.txt")
@@ -129,16 +129,10 @@ func (s *script) parseParameters(arguments []string) parameters {
 		switch name, value, _ := strings.Cut(argument, "="); name {
 		case "route":
 			p.route, p.members = parseRoute(value)
-		case "hubs":
-			p.hubs, _ = parseRoute(value)
 		case "threshold":
 			p.threshold = s.parseLevel(value)
-		case "topology":
-			p.topology = map[string]wire.Topology{"wired": wire.TopologyWired, "star": wire.TopologyStar, "flood": wire.TopologyFlood}[value]
 		case "period":
 			p.period = s.parseDuration(value)
-		case "root":
-			p.hasRoot = true
 		case "commit_at":
 			p.commitAt = s.parseDuration(value)
 		default:
@@ -251,12 +245,11 @@ func (s *script) formatOpening(opening *wire.Opening) string {
 
 // getRoles returns the roles of the sender and the receiver of a value on a channel.
 func (s *script) getRoles(channel *transport.Channel) string {
-	chooseRole := func(x *exchange) string { return map[bool]string{false: "r", true: "h"}[x.isDirect] }
-	switch owner := channel.Owner.(type) {
+	switch channel.Owner.(type) {
 	case *memberEdge:
-		return "m" + chooseRole(owner.exchange)
+		return "mr"
 	case *peerEdge:
-		return strings.Repeat(chooseRole(owner.exchange), 2)
+		return "rr"
 	case *origin:
 		return "ri"
 	default:
@@ -271,9 +264,6 @@ func (s *script) recordEvent(receiver *station, event transport.Event) {
 		opening, err := wire.DecodeOpening(event.Message)
 		require.NoError(s, err)
 		roles := map[wire.Role]string{wire.RoleRelay: "rm", wire.RolePeer: "rr", wire.RoleInitiator: "ir"}[opening.Role]
-		if opening.IsDirect {
-			roles = strings.ReplaceAll(roles, "r", "h")
-		}
 		next, s.roles[event.Channel] = message{roles: roles, text: s.formatOpening(&opening), isOpening: true}, roles
 	case transport.EventValue:
 		next = message{roles: s.getRoles(event.Channel), text: s.formatValue(event.Channel.GetReceived())}

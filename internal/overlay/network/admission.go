@@ -47,7 +47,7 @@ func (n *Network) Originate(now clock.Now, offer *wire.Offer, start *planner.Sta
 	timeout := max(n.gate.GetAnswerTimeout(offer, usualSyncTime, 0), start.RouteTime)
 	wait := RouteWait{IsSyncLate: syncTime > timeout/2, ExtendedUntil: clock.Never}
 	if offer.Pace.IsLossy {
-		timeout = max(timeout-lookupTime, 0) // Silence admits it, unless it bypasses the relays after a recent refusal.
+		timeout = max(timeout-lookupTime, 0) // Silence admits it.
 	} else if extended := n.gate.GetAnswerTimeout(offer, usualSyncTime, n.gate.GetExtraDelay(offer)); extended > timeout {
 		timeout, wait.ExtendedUntil = extended, (*host)(n).ToMono(now, offer.Spec.ID.CreatedAt())+min(start.PlannedAt+extended, start.AnswerBy)
 	}

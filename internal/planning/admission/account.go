@@ -48,15 +48,14 @@ func (set streamSet) boundFrameRate(framesPerLevel float64) float64 {
 	return min(bound, 1/(1/set[0].maxRate+math.Exp(-levelRate/set[0].maxRate)/levelRate))
 }
 
-// account is the reservations on one link. Its FrameRate and WiredRate follow from its streams, and its
-// other rates are sums.
+// account is the reservations on one link. Its FrameRate follows from its streams, and its EntryRate is a sum.
 type account struct {
 	LinkCost
 	// index numbers the accounts of a ledger from 0.
-	index                 int
-	streams, wiredStreams streamSet
-	streamCount           int
-	shares                Shares
+	index       int
+	streams     streamSet
+	streamCount int
+	shares      Shares
 	// freeAt is when the link has carried the dispatched messages, at no more than messageShare of it.
 	freeAt       time.Duration
 	messageShare float64
@@ -66,16 +65,13 @@ type account struct {
 func (a *account) apply(cost *LinkCost, sign float64) {
 	a.IsMember, a.streamCount = cost.IsMember, a.streamCount+int(sign)
 	a.streams = a.streams.add(stream{cost.FrameRate, sign * cost.LevelRate})
-	a.wiredStreams = a.wiredStreams.add(stream{cost.WiredRate, sign * cost.WiredLevelRate})
-	a.FrameRate, a.WiredRate = a.streams.boundFrameRate(idleFramesPerLevel), a.wiredStreams.boundFrameRate(idleFramesPerLevel)
-	a.DirectRate += sign * cost.DirectRate
-	a.DirectMeanRate += sign * cost.DirectMeanRate
+	a.FrameRate = a.streams.boundFrameRate(idleFramesPerLevel)
 	a.EntryRate += sign * cost.EntryRate
 }
 
 // copyFrom makes a equal to other, and reuses its memory.
 func (a *account) copyFrom(other *account) {
-	streams, wiredStreams := append(a.streams[:0], other.streams...), append(a.wiredStreams[:0], other.wiredStreams...)
+	streams := append(a.streams[:0], other.streams...)
 	*a = *other
-	a.streams, a.wiredStreams = streams, wiredStreams
+	a.streams = streams
 }

@@ -28,11 +28,6 @@ type LinkCost struct {
 	LevelRate float64
 	// Slack is the part of the interval, in seconds, that Ledger.Relax does not scale.
 	Slack float64
-	// WiredRate and WiredLevelRate are the same for the member's link to its wired relay.
-	WiredRate, WiredLevelRate float64
-	// DirectRate is the frames per second that the member needs for this decision alone while a level
-	// passes, and DirectMeanRate their mean.
-	DirectRate, DirectMeanRate float64
 	// EntryRate is the bytes per second of the levels that cannot travel as a bit.
 	EntryRate float64
 	// Offer crosses the link while the opening call waits. Deferred is the invitation and the values that
@@ -100,22 +95,19 @@ func GetFrameGrowth(streamCount float64) float64 {
 
 // getFrameShares returns the shares of a link that carries streamCount decisions.
 func (c Capacity) getFrameShares(link *LinkCost, streamCount int) (s Shares) {
-	// shared is on the relay's link, and bypass goes around it.
-	shared, wired := link.FrameRate*scheduler.FrameBytes+getGrowthRate(link, streamCount), link.WiredRate*scheduler.FrameBytes*GetFrameGrowth(float64(streamCount))
-	bypass, meanBypass := wired+link.DirectRate*scheduler.FrameBytes, wired+link.DirectMeanRate*scheduler.FrameBytes
 	if link.Peer.ID == c.relay {
-		shared, s.Link = 0, bypass/c.link
-	} else {
-		s.Link = shared / c.link
-		if link.Peer.Link.Rate > 0 {
-			s.Member = shared/c.getPeerRate(link) + bypass/scheduler.GetUsableRate(link.Peer.Link.Rate)
-		}
+		return s
+	}
+	byteRate := link.FrameRate*scheduler.FrameBytes + getGrowthRate(link, streamCount)
+	s.Link = byteRate / c.link
+	if link.Peer.Link.Rate > 0 {
+		s.Member = byteRate / c.getPeerRate(link)
 	}
 	if link.IsMember {
-		shared *= 2 // The relay's frames and the member's both cross the tower, up and down.
+		byteRate *= 2 // The relay's frames and the member's both cross the tower, up and down.
 	}
 	if c.tower > 0 {
-		s.Tower = (shared + meanBypass) / c.tower
+		s.Tower = byteRate / c.tower
 	}
 	return s
 }

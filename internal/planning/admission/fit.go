@@ -2,16 +2,12 @@ package admission
 
 import (
 	"math"
-	"slices"
 	"time"
 
 	"github.com/pelham-grid/gonogo/internal/base/clock"
 )
 
 // This file decides whether a decision fits.
-
-// maxBypassShare of a tower share may bypass the relay before it refuses more.
-const maxBypassShare = 0.6
 
 // getWaitRatio returns the largest part of its time that any decision would wait for its invitations if r
 // were added. Above 1, r does not fit.
@@ -21,9 +17,6 @@ func (l *Ledger) getWaitRatio(now time.Duration, r *Reservation) (waitRatio floa
 	frames, fits := l.getFramesWith(now, r, forecast, isGuaranteed)
 	// The scheduler fits the relay's own frames to the capacity, so only a guarantee needs a limit on them.
 	fits = fits && (!isGuaranteed || frames.GetMax() <= usableShare*MaxFrameShare)
-	if slices.ContainsFunc(r.cost.Links, func(link LinkCost) bool { return link.DirectRate+link.WiredRate > 0 }) {
-		fits = fits && frames.Member <= MaxFrameShare && (l.capacity.tower == 0 || l.bypassBytes <= maxBypassShare*l.capacity.tower)
-	}
 	// Offers cannot wait for dispatch. A backlog of them would hold up the levels, and outlast the opening calls.
 	if !fits || l.queue.getOfferWait(now) > usableShare*l.capacity.GetMaxOfferWait() {
 		return math.Inf(1)

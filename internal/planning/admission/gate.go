@@ -204,7 +204,7 @@ func (g *Gate) Reserve(now, createdAt time.Duration, offer *wire.Offer, relayInd
 	if grant.Reservation != nil && !pace.IsLossy {
 		g.scheduler.SetFloor(g.ledger.GetUsage(now).SafeIntervalScale)
 	}
-	if grant.Reservation != nil && pace.Period > 0 && pace.Topology == wire.TopologyArea {
+	if grant.Reservation != nil && pace.Period > 0 {
 		g.periods[pace.Period]++
 	}
 	return grant
@@ -236,11 +236,9 @@ func (g *Gate) Release(now time.Duration, offer *wire.Offer, reservation *Reserv
 	if g.ledger.guaranteedCount == 0 && g.conditions.Placement.FindServedCell(g.self.ID) == nil {
 		g.scheduler.SetFloor(0) // A secondary relay gets no call of AddLoad.
 	}
-	switch period := offer.Pace.Period; {
-	case offer.Pace.Topology != wire.TopologyArea:
-	case g.periods[period] > 1:
+	if period := offer.Pace.Period; g.periods[period] > 1 {
 		g.periods[period]--
-	default:
+	} else {
 		delete(g.periods, period)
 	}
 }
@@ -266,10 +264,6 @@ func (g *Gate) AddLoad(now time.Duration, advert *wire.Advert) {
 	g.ledger.SetMeasurements(now, g.scheduler.GetCapacityShare(), max(advert.IntervalScale, g.scheduler.GetIntervalScale()))
 	usage, cell := g.ledger.GetUsage(now), g.conditions.Placement.FindServedCell(g.self.ID)
 	advert.MessageShare, advert.IsQueueing = usage.MessageShare, usage.IsQueueing
-	if share := cell.Capacity.TowerShare; share > 0 {
-		advert.DirectShare, advert.RelayedShare = usage.BypassBytes/share, g.scheduler.GetTowerRate()/share
-	}
-	g.scheduler.SetTowerReserve(usage.BypassBytes)
 	g.scheduler.SetFloor(usage.SafeIntervalScale)
 	advert.PeerCount, advert.Sharing = g.ledger.CountLinks(len(cell.Members))
 	for period, count := range g.periods {

@@ -7,7 +7,6 @@ import (
 
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
 	"github.com/pelham-grid/gonogo/internal/domain/fleet"
-	"github.com/pelham-grid/gonogo/internal/link/scheduler"
 )
 
 // Ledger is the reservations of one relay. Each holds from the offer on, so the load that they allow
@@ -17,9 +16,7 @@ type Ledger struct {
 	accounts map[fleet.StationID]*account
 	// total has no Member share.
 	total Shares
-	// bypassBytes is the bytes per second that cross the tower and not the relay.
-	bypassBytes float64
-	queue       dispatchQueue
+	queue dispatchQueue
 	// capacityShare is the part of capacity that the scheduler has found to exist.
 	capacityShare, frameRatio float64
 	// guaranteedCount counts the reservations without Cost.IsLossy.
@@ -129,10 +126,8 @@ func (l *Ledger) applyFrames(r *Reservation, sign float64) {
 	}
 	for index, entry := range r.entries {
 		a := entry.account
-		bypassRate := a.WiredRate + a.DirectMeanRate
 		a.apply(&r.cost.Links[index], sign)
 		l.updateShares(a)
-		l.bypassBytes += (a.WiredRate + a.DirectMeanRate - bypassRate) * scheduler.FrameBytes
 	}
 }
 

@@ -64,24 +64,19 @@ func TestLedgerRefusesWhatDoesNotFitUntilACredit(t *testing.T) {
 	require.InDelta(t, (1+2*share)*(1+maxRounding/2), l.GetUsage(0).FrameShare, (1+2*share)*maxRounding/2+0.01, "the frame share with it")
 }
 
-func TestFrameLimitAppliesOnlyToGuaranteesAndDirectLinks(t *testing.T) {
+func TestFrameLimitAppliesOnlyToGuarantees(t *testing.T) {
 	makeLossyCost := func(peer int, linkShare float64) Cost {
 		cost := makeCost(peer, linkShare)
 		cost.IsLossy = true
 		return cost
 	}
-	l, direct := NewLedger(testCapacity), makeLossyCost(3, 0)
-	direct.Links[0].DirectRate = 1
+	l := NewLedger(testCapacity)
 	reserve(l, 0, makeLossyCost(0, 0.5))
 	guaranteed := reserve(l, 0, makeCost(1, 0))
 	require.False(t, reserve(l, 0, makeLossyCost(2, 0.5)) != nil, "a lossy decision fits above the limit beside a guarantee")
 	l.Release(0, guaranteed)
 	require.True(t, reserve(l, 0, makeLossyCost(2, 0.5)) != nil, "it fits without the guarantee")
 	require.False(t, reserve(l, 0, makeCost(1, 0)) != nil, "a guaranteed decision fits then")
-	require.True(t, reserve(l, 0, direct) != nil, "a direct link fits then")
-	direct = makeLossyCost(4, 0)
-	direct.Links[0].DirectRate = direct.Links[0].Peer.Link.Rate.BytesPerSecond() / scheduler.FrameBytes
-	require.False(t, reserve(l, 0, direct) != nil, "a direct link fits that fills its member's link")
 }
 
 func TestOverbookedFramesDoNotHoldUpInvitationsUnderLoss(t *testing.T) {
@@ -92,16 +87,14 @@ func TestOverbookedFramesDoNotHoldUpInvitationsUnderLoss(t *testing.T) {
 }
 
 func TestEachBottleneckLimitsAlone(t *testing.T) {
-	slowMember, direct, slowInvitation := makeCost(0, 0.1), makeCost(0, 0), makeInvitations(0.1, time.Second)
+	slowMember, slowInvitation := makeCost(0, 0.1), makeInvitations(0.1, time.Second)
 	slowMember.Links[0].Peer.Link.Rate = relayRate / 10
-	direct.Links[0].DirectRate = testCapacity.link / scheduler.FrameBytes
 	slowInvitation.Links[0].Peer.Link.Rate = relayRate / 250
 	for name, c := range map[string]struct {
 		towerShare float64
 		cost       Cost
 	}{
 		"a member's link":                 {0, slowMember},
-		"traffic that bypasses the relay": {0, direct},
 		"a tower that frames cross twice": {testCapacity.link, makeCost(0, 0.5)},
 		"an invitation on a slow link":    {0, slowInvitation},
 		"invitations on a slow tower":     {testCapacity.link / 20, makeInvitations(0.1, time.Second)},
@@ -123,7 +116,6 @@ func TestRandomDebitsStayWithinCapacityAndCreditsUndoThem(t *testing.T) {
 	for range 5000 {
 		now += time.Duration(random.IntN(100)) * time.Millisecond
 		cost := makeCost(random.IntN(20), random.Float64()/8)
-		cost.Links[0].DirectMeanRate = random.Float64()
 		if r := reserve(l, now, cost); r != nil {
 			held = append(held, r)
 		} else {
@@ -155,7 +147,7 @@ func TestRandomDebitsStayWithinCapacityAndCreditsUndoThem(t *testing.T) {
 	}
 	require.Zero(t, len(l.queue.waiting), "the waiting decisions after every credit")
 	usage := l.GetUsage(now)
-	require.InDelta(t, 0, usage.FrameShare+usage.BypassBytes, 1e-6, "the shares after every credit")
+	require.InDelta(t, 0, usage.FrameShare, 1e-6, "the shares after every credit")
 }
 
 func TestNewCapacityAppliesToExistingReservations(t *testing.T) {

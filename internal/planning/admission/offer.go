@@ -1,7 +1,6 @@
 package admission
 
 import (
-	"math"
 	"time"
 
 	"github.com/pelham-grid/gonogo/internal/base/clock"
@@ -15,14 +14,6 @@ const (
 	valueBytes = 12
 	// entryBytes is a level that is sent in full.
 	entryBytes = 4
-	// directChannelBytes is the opening of a channel that bypasses the relay, and its last value, with their frames.
-	// The stations of a star or a flood also need a session.
-	directChannelBytes = 30 + 2*scheduler.FrameBytes
-	HandshakeBytes     = 180
-	// directHeadroom times its first copies are reserved for a star or a flood, which keeps the queue at a hub short.
-	directHeadroom = 2
-	// FadeCopies is how often a value on a link of its own repeats in one round trip, in fades.
-	FadeCopies = 5
 )
 
 // Terms is what the cost of an offer depends on besides the offer.
@@ -39,35 +30,14 @@ func GetOfferBytes(offer *wire.Offer, sealCount int) float64 {
 	return float64(offer.GetOfferBytes(sealCount))
 }
 
-// GetDirectCopies returns the mean number of frames that a value takes on a link of its own.
-func GetDirectCopies(loss scheduler.Loss) float64 {
-	const assurance = 7.5
-	if loss.Fade > 0 {
-		return FadeCopies + 2
-	}
-	return math.Ceil(assurance / -math.Log(min(max(loss.Probability, 1e-9), 0.6)))
-}
-
 // getEntryRate returns LinkCost.EntryRate between two relays. A report is a bit only if the one before it is
 // acknowledged, and members that answer sooner than another relay make reports follow each other faster.
 func getEntryRate(pace *wire.Pace, memberRoundTrip, peerHop time.Duration) float64 {
-	if pace.Topology != wire.TopologyArea || pace.LevelTime == 0 {
+	if pace.LevelTime == 0 {
 		return 0
 	}
 	peerTime := max(pace.FixedTime-pace.RoundTrip, peerHop) + clock.Scale(pace.AreaInterval, pace.RelayFactor)
 	return max(1-float64(memberRoundTrip)/float64(peerTime), 0) * entryBytes / pace.LevelTime.Seconds()
-}
-
-// getBackupRate returns the frames per second that a backup hub costs member, as a mean over the thresholds and the
-// decision's time.
-func getBackupRate(offer *wire.Offer, member fleet.StationID, loss scheduler.Loss) float64 {
-	backup := &offer.Pace.Backup
-	share := 1 - float64(backup.FirstLevel)/float64(offer.Spec.Rounds)
-	rate := share * share * min(GetDirectCopies(loss)/backup.LevelTime.Seconds(), 1/backup.Interval.Seconds())
-	if member == offer.Hubs[0].Relay {
-		return rate * float64(len(offer.Spec.Members)-1)
-	}
-	return rate
 }
 
 // ListLinkCosts is the cost function: it returns what offer needs on each link of the relay with the
@@ -93,33 +63,11 @@ func ListLinkCosts(offer *wire.Offer, relayIndex int, terms Terms) []LinkCost {
 		if member.ID == terms.Initiator {
 			link.Offer, link.Deferred.Sent = Bytes{repeats * wire.NameBytes, repeats * GetOfferBytes(offer, len(offer.Spec.Members))}, repeats*valueBytes
 		}
-		edgeCount := float64(len(offer.Spec.Members) - 1)
-		switch {
-		case pace.Topology == wire.TopologyWired:
-			link.WiredRate, edgeCount = 1/pace.Interval.Seconds(), 0
-		case pace.Topology == wire.TopologyArea:
-			edgeCount = 0
-		case pace.Topology == wire.TopologyStar && offer.Hubs[0].Relay != member.ID:
-			edgeCount = 1
-		}
-		if pace.Topology != wire.TopologyArea {
-			bytes := max(edgeCount, 1)*directChannelBytes + edgeCount*HandshakeBytes
-			link.Deferred = Bytes{link.Deferred.Sent + bytes, link.Deferred.Received + bytes}
-		}
-		if edgeCount > 0 {
-			link.DirectMeanRate = edgeCount * min(GetDirectCopies(terms.Loss)/max(pace.Period, pace.Interval).Seconds(), 1/pace.Interval.Seconds())
-			link.DirectRate = max(edgeCount/max(pace.Interval.Seconds(), pace.Period.Seconds()/directHeadroom), link.DirectMeanRate/directHeadroom)
-		}
-		if pace.HasBackup() {
-			link.DirectMeanRate = getBackupRate(offer, member.ID, terms.Loss)
-			link.DirectRate = link.DirectMeanRate
-		}
 		links = append(links, link)
 	}
 	for index, assignment := range offer.Route {
 		peer := terms.Fleet.FindByID(assignment.Relay)
-		isBetweenLeaves := pace.HasRoot && relayIndex != distributorIndex && index != distributorIndex
-		if index == relayIndex || assignment.Members == 0 || peer == nil || isBetweenLeaves {
+		if index == relayIndex || assignment.Members == 0 || peer == nil {
 			continue
 		}
 		link := LinkCost{Peer: peer, FrameRate: 1 / (reserved * pace.RelayFactor), EntryRate: getEntryRate(pace, memberRoundTrip, relay.Link.GetHopTime(peer.Link, scheduler.FrameBytes)), Deferred: Bytes{repeats * valueBytes, repeats * valueBytes}}
@@ -136,12 +84,8 @@ func ListLinkCosts(offer *wire.Offer, relayIndex int, terms Terms) []LinkCost {
 		links = append(links, link)
 	}
 	levelRate := 1 / max(pace.FixedTime, pace.Interval).Seconds()
-	areaLevelRate := levelRate
-	if pace.Topology != wire.TopologyArea {
-		areaLevelRate *= min(extraFrameCount/float64(max(offer.Spec.Rounds, 1)), 1)
-	}
 	for index := range links {
-		links[index].LevelRate, links[index].WiredLevelRate = areaLevelRate, levelRate
+		links[index].LevelRate = levelRate
 		links[index].RoundTrip = max(pace.RoundTrip, 3*(relay.Link.Delay+links[index].Peer.Link.Delay)).Seconds()
 	}
 	return links

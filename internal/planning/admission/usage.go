@@ -31,8 +31,6 @@ type Usage struct {
 	// SafeIntervalScale is the factor by which the links may shorten their reserved intervals beside the offers. It is
 	// zero without a guaranteed decision, since only those have no time for an overflow.
 	SafeIntervalScale float64
-	// BypassBytes is the bytes per second that cross the tower and not the relay.
-	BypassBytes float64
 	// messageLoad is the part of their share that the messages need.
 	messageLoad float64
 }
@@ -46,7 +44,7 @@ func (l *Ledger) GetUsage(now time.Duration) Usage {
 	// A backlog counts as demand that must be met within backlogWindow.
 	use := messages.add(work{backlog.link / backlogWindow.Seconds(), backlog.tower / backlogWindow.Seconds()}).getTime(shares)
 	usage := Usage{
-		FrameShare: max(l.total.GetMax(), 0), MessageShare: max(messages.link, messages.tower), BypassBytes: max(l.bypassBytes, 0),
+		FrameShare: max(l.total.GetMax(), 0), MessageShare: max(messages.link, messages.tower),
 		IsQueueing: use > queueingStart || now < l.busyUntil, messageLoad: use,
 		// Invitations may queue for as long as their plans allow, and a short queue is no overload.
 		BusyShare: min(getRamp(waitRatio, busyWaitStart, busyWaitEnd), getRamp(use, busyLoadStart, busyLoadEnd)),

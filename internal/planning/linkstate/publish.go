@@ -73,7 +73,7 @@ func differs[T float64 | time.Duration](a, b, step T) bool {
 
 // hasLoadChanged reports whether two adverts differ in an estimate that a surge changes within a second.
 func hasLoadChanged(a, b *wire.Advert) bool {
-	return differs(a.MessageShare+a.DirectShare, b.MessageShare+b.DirectShare, loadStep) || a.IsQueueing != b.IsQueueing ||
+	return differs(a.MessageShare, b.MessageShare, loadStep) || a.IsQueueing != b.IsQueueing ||
 		differs(a.Loss, b.Loss, lossStep) || math.Abs(a.Slowdown-b.Slowdown) > slowdownStep*b.Slowdown
 }
 

@@ -57,8 +57,6 @@ const (
 	// minLossyRate is the bytes per second of a cell below which a few frames fill a queue, so that a loss may
 	// be the stations' own doing.
 	minLossyRate = 20_000
-	// fallbackFrameShare is for a decision whose levels take another route.
-	fallbackFrameShare = 0.4
 	// Without loss an interval is at least idleRoundTripShare of the round trip, divided by the share that it
 	// reserves. A shorter one gains little time, and leaves its frames no room for other decisions' bits.
 	idleRoundTripShare = 0.02
@@ -97,8 +95,7 @@ const (
 	// On fast links a relay would otherwise refuse an offer that a short burst or stall has held up.
 	minFreeProposalTime = 0.9
 	// A guaranteed plan gives queueSlackShare of its slack to that wait, and the rest to a longer interval.
-	// Off the area route invitations come with handshakes, and a longer interval saves the relays nothing.
-	queueSlackShare, directQueueSlackShare = 0.2, 0.6
+	queueSlackShare = 0.2
 	// While its relay is queueing, a free deadline allows a wait as long as itself, and at least
 	// minQueueTime. Free rounds give up queueShare of those above the least that the station allows.
 	minQueueTime = 10.0
@@ -111,38 +108,6 @@ const (
 	offerStageCount = 3
 	// repeatRoundTrips is about the time until a lost invitation is repeated.
 	repeatRoundTrips = 1.5
-	// handshakeTrips is the round trips that a first contact adds.
-	handshakeTrips = 1.5
-
-	// Levels that bypass the relays may fill a tower to maxTowerShare, with the relays' own traffic. One decision
-	// takes the room that is left over directRoomDivisor.
-	maxTowerShare     = 0.9
-	directRoomDivisor = 2
-	// A guarantee leaves them guaranteedDirectShare at most: they come in bursts that no scheduler paces.
-	guaranteedDirectShare = 0.4
-	// A plan with a backup hub exceeds min_go by backupGoMargin. More would take the room that saves others from a refusal.
-	backupGoMargin = 0.01
-	// wiredShare of a tower may carry levels to wired relays, which then take the place of area relays.
-	wiredShare = 0.5
-	// affordableShare of a tower must suffice if every decision bypassed the relays. invitationBytes is
-	// what a relay typically sends for each member of a decision, other relays' offers included.
-	affordableShare = 0.8
-	invitationBytes = 130
-	// maxDirectBurst is the time for which one level of a guaranteed star or flood may fill a tower, up and
-	// down: twice the least queue that it is assumed to have.
-	maxDirectBurst = 0.1
-	// directLinkShare of a member's link may go to one such decision.
-	directLinkShare = 0.7
-	// A topology with links of its own is worth them if it gains directGain in time or risk, or
-	// directGoGain in the probability of GO.
-	directGain, directGoGain = 1.15, 0.02
-	// It is optional only while a link carries fewer than quietSharing decisions, and so shares few frames.
-	quietSharing = 0.5
-	// With a given deadline it holds its links for that long, while the area may not stay quiet. Their number
-	// times the deadline is at most maxDirectEdgeSeconds: a flood of 5 for 2 minutes, or a star of 40 for 30 s.
-	maxDirectEdgeSeconds = 2400
-	// maxFloodSize keeps the sampling of a flood, whose cost grows with the square, short.
-	maxFloodSize = 24
 
 	// Periods are periodsPerOctave steps of a ladder, so that neighbours choose the same one.
 	periodsPerOctave = 8
@@ -151,10 +116,6 @@ const (
 	// With a given deadline a period exceeds the level time by periodMargin. Each level that misses its
 	// period costs frames and syncs of its own until it has caught up.
 	periodMargin = 1.12
-	// periodRounding covers the encoding of a period.
-	periodRounding = 1.025
-	// directPeriodRatio of its planned level time is the fastest that a star or a flood runs.
-	directPeriodRatio = 0.85
 	// slotIntervalRatio scales the frame interval within a shared period: a relay then sends to its
 	// members and to other relays at different times.
 	slotIntervalRatio = 0.5

@@ -77,7 +77,7 @@ func (s *schedule) setFixedTimes(plan *Plan) (startAt float64, cutoffs predictio
 	for neededTime < s.getSettleAt() && decision.RoundProbability(s.predictGo(prediction.Cutoffs{Slack: math.Inf(1), Last: neededTime - time.Millisecond.Seconds()})) < s.request.MinGo {
 		neededTime *= earlierStartRatio
 	}
-	if commitAt := s.getSettleAt() - neededTime - s.getFirstLevelExtra(); commitAt > s.boundAreaExchange() {
+	if commitAt := s.getSettleAt() - neededTime - s.getFirstLevelExtra(); commitAt > s.boundExchange() {
 		plan.Spec.CommitAt = max(plan.Spec.CommitAt, toDuration(commitAt))
 	}
 	reserve := neededTime - float64(s.rounds+1)*max(s.getLevelTime(), s.period)

@@ -35,7 +35,7 @@ func TestCutoffsIncreaseAndCoverTheLossFreeBoundOfEveryLevel(t *testing.T) {
 		for range 5 {
 			request, conditions := drawCase(random, p)
 			request.IsEarliest = true
-			s := p.chooseSchedule(request, conditions)
+			s := p.solveSchedule(request, conditions)
 			if !s.isFeasible || s.isLossCertain() {
 				continue
 			}
@@ -59,7 +59,7 @@ func TestExpectedWaitAndExposureAreMeansOverTheThresholds(t *testing.T) {
 	for _, isEarliest := range []bool{false, true} {
 		request := makeRequest(p, 30, rounds, time.Minute)
 		request.IsEarliest = isEarliest
-		s := p.chooseSchedule(request, makeConditions(p, 0.2, 0))
+		s := p.solveSchedule(request, makeConditions(p, 0.2, 0))
 		plan := s.buildPlan()
 		startAt := max(s.predictStartAt(), plan.Spec.CommitAt.Seconds())
 		cutoffs, levelTime := getCutoffs(&s, &plan, startAt), max(s.getExpected(s.interval).Mean, s.period)
@@ -76,7 +76,7 @@ func TestExpectedWaitAndExposureAreMeansOverTheThresholds(t *testing.T) {
 }
 
 func TestRequestIsRefusedExactlyBelowMinGo(t *testing.T) {
-	// A metered link is no hub, so min_go changes nothing else in the plan.
+	// A metered link is no relay, so min_go changes nothing else in the plan.
 	p := newTestPlanner(t, 0, func(int) fleet.Link { return fleet.Link{Rate: radioLink.Rate, Delay: radioLink.Delay, Metered: true} })
 	conditions := makeConditions(p, 0.4, 0)
 	for _, isEarliest := range []bool{false, true} {

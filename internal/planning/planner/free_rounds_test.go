@@ -18,7 +18,8 @@ func TestGivenDeadlineLosesNoRoundsToTheProposalTime(t *testing.T) {
 	if free-nearest < 400*time.Millisecond {
 		t.Errorf("the nearest deadline is %v, expected well below the free one of %v", nearest, free)
 	}
-	if actual := requirePlan(t, p, makeRequest(p, 3, 0, free), conditions).Spec.Rounds; actual < 7*rounds/4 {
-		t.Errorf("a deadline of %v gives %d rounds, expected at least %d", free, actual, 7*rounds/4)
+	plan := requirePlan(t, p, makeRequest(p, 3, 0, free), conditions)
+	if expected := rounds + int((free-nearest)/plan.Pace.Period); plan.Spec.Rounds < expected {
+		t.Errorf("a deadline of %v gives %d rounds, expected at least %d", free, plan.Spec.Rounds, expected)
 	}
 }

@@ -17,9 +17,8 @@ type group struct {
 	conditions *prediction.Conditions
 	initiator  fleet.StationID
 	memberIDs  []fleet.StationID
-	// route is the area route, which carries the offers under every topology.
-	route wire.Route
-	tail  prediction.Tail
+	route      wire.Route
+	tail       prediction.Tail
 	// capacityShare is the least share of its nominal capacity that a member's cell has, and slowestSync bounds their writes.
 	capacityShare, slowestSync float64
 	// singleSync bounds one write, whose variation no other round averages out.
@@ -44,7 +43,7 @@ func (p *Planner) newGroup(request Request, conditions *prediction.Conditions) *
 		crossing := conditions.GetCrossing(member)
 		g.slowestSync, g.singleSync = max(g.slowestSync, g.tail.BoundSync(crossing)), max(g.singleSync, singleTail.BoundSync(crossing))
 	}
-	g.route = g.buildRoute(conditions.ChooseRelay)
+	g.route = g.buildRoute()
 	if len(g.route) == 1 {
 		if standby := g.findStandby(); standby != nil {
 			g.route = append(g.route, wire.Assignment{Relay: standby.ID})
@@ -69,16 +68,11 @@ func (g *group) applyCellLosses(pooled *prediction.Conditions) {
 // getRounds returns the least number of rounds that the plan can have.
 func (g *group) getRounds() int { return max(g.request.Rounds, g.request.MinRounds) }
 
-// countCellMembers returns the number of stations in the initiator's cell.
-func (g *group) countCellMembers() float64 {
-	return float64(len(g.planner.placement.FindAreaCell(g.initiator).Members))
-}
-
 // buildRoute orders the relays by their number of members, so that the most central one takes over
 // first. It includes relays that are down: the others serve their members, and give them back on their return.
-func (g *group) buildRoute(getRelay func(member *fleet.Station) *fleet.Station) (route wire.Route) {
+func (g *group) buildRoute() (route wire.Route) {
 	for member, station := range g.request.Members {
-		relay := getRelay(station).ID
+		relay := g.conditions.ChooseRelay(station).ID
 		index := route.FindRelay(relay)
 		if index < 0 {
 			index, route = len(route), append(route, wire.Assignment{Relay: relay})
@@ -96,15 +90,12 @@ func (g *group) findStandby() *fleet.Station {
 	if nearest := p.placement.ListNearestRelays(p.placement.FindAreaCell(g.route[0].Relay).Relay, 1); len(nearest) > 0 {
 		return nearest[0]
 	}
-	return g.chooseHub()
+	return g.chooseMemberStandby()
 }
 
-// chooseHub returns the member with the best link that is not an area relay, or nil. Ties go to
-// each member in rotation, which spreads the hubs over the fleet.
-func (g *group) chooseHub() *fleet.Station {
-	members := g.request.Members
-	first := (max(slices.Index(g.memberIDs, g.initiator), 0) + g.planner.planCount) % len(members)
-	candidates := slices.DeleteFunc(slices.Concat(members[first:], members[:first]), func(member *fleet.Station) bool {
+// chooseMemberStandby returns the member with the best link that is not an area relay, or nil.
+func (g *group) chooseMemberStandby() *fleet.Station {
+	candidates := slices.DeleteFunc(slices.Clone(g.request.Members), func(member *fleet.Station) bool {
 		return g.planner.placement.FindServedCell(member.ID) != nil || g.route.FindRelay(member.ID) == 0 || g.conditions.GetAnomaly(member.ID).IsUnreachable
 	})
 	if len(candidates) == 0 {
@@ -113,27 +104,27 @@ func (g *group) chooseHub() *fleet.Station {
 	return placement.ChooseRelay(candidates)
 }
 
-// boundRoundTrip bounds the time from a frame of hub to the saved answer of member.
-func (g *group) boundRoundTrip(hub, member *fleet.Station) float64 {
-	if hub.ID == member.ID {
+// boundRoundTrip bounds the time from a frame of relay to the saved answer of member.
+func (g *group) boundRoundTrip(relay, member *fleet.Station) float64 {
+	if relay.ID == member.ID {
 		return g.tail.BoundSync(g.conditions.GetCrossing(member))
 	}
-	return g.tail.BoundRoundTrip(g.conditions.GetCrossing(hub), g.conditions.GetCrossing(member)) + 2*g.getPathDelay(hub, member)
+	return g.tail.BoundRoundTrip(g.conditions.GetCrossing(relay), g.conditions.GetCrossing(member)) + 2*g.getPathDelay(relay, member)
 }
 
 func (g *group) getPathDelay(a, b *fleet.Station) float64 {
 	return g.conditions.GetPathDelay(g.planner.self, a, b).Seconds()
 }
 
-// getHubPathDelay returns prediction.Hub.PathDelay for a hub of route.
-func (g *group) getHubPathDelay(hub *fleet.Station, route wire.Route) float64 {
-	delay := g.getPathDelay(g.planner.self, hub)
-	if g.conditions.GetRemoteDelay(g.planner.self, hub) == 0 {
+// getRelayPathDelay returns prediction.Relay.PathDelay for a relay of route.
+func (g *group) getRelayPathDelay(relay *fleet.Station, route wire.Route) float64 {
+	delay := g.getPathDelay(g.planner.self, relay)
+	if g.conditions.GetRemoteDelay(g.planner.self, relay) == 0 {
 		return delay
 	}
 	for _, assignment := range route {
-		if assignment.Members != 0 && assignment.Relay != hub.ID {
-			delay = max(delay, g.getPathDelay(hub, g.planner.fleet.FindByID(assignment.Relay)))
+		if assignment.Members != 0 && assignment.Relay != relay.ID {
+			delay = max(delay, g.getPathDelay(relay, g.planner.fleet.FindByID(assignment.Relay)))
 		}
 	}
 	return delay
@@ -152,7 +143,7 @@ func (g *group) boundPaths(route wire.Route) (roundTrip, hop float64) {
 		for index := range assignment.Members.Indexes() {
 			roundTrip = max(roundTrip, g.boundRoundTrip(relay, g.request.Members[index]))
 		}
-		relayCount, pathDelay = relayCount+1, max(pathDelay, g.getHubPathDelay(relay, route))
+		relayCount, pathDelay = relayCount+1, max(pathDelay, g.getRelayPathDelay(relay, route))
 		crossing, none := g.conditions.GetCrossing(relay), prediction.Crossing{}
 		for index := range slowest {
 			if g.tail.BoundHop(crossing, none) > g.tail.BoundHop(slowest[index], none) {

@@ -14,15 +14,12 @@ import (
 
 // getInterval returns the interval at which the decision takes share of what messages leave.
 func (c *candidate) getInterval(share float64) float64 {
-	if c.topology != wire.TopologyArea {
-		return c.minInterval * max(fastFrameShare/share, 1)
-	}
 	messageShare := c.conditions.MessageShare
 	// Under loss messages grow until the reserved intervals fill the relay, so an urgent plan must not lengthen its own for them.
 	if c.request.IsUrgent && c.conditions.Loss >= minCertainLoss {
 		messageShare = min(messageShare, stormMessageShare)
 	}
-	interval := c.getSharedInterval(share * max(1-messageShare-c.conditions.DirectShare, minFrameShare))
+	interval := c.getSharedInterval(share * max(1-messageShare, minFrameShare))
 	return max(interval, c.minInterval, c.roundTrip*idleRoundTripShare/share)
 }
 
@@ -30,12 +27,12 @@ func (c *candidate) getInterval(share float64) float64 {
 func (c *candidate) getFastInterval() float64 { return c.getInterval(fastFrameShare) }
 
 // getAvailableInterval returns the interval that the area relay with the given index can give its links.
-func (c *candidate) getAvailableInterval(hubIndex int) float64 {
-	capacityShare := 1 - c.conditions.GetAnomaly(c.hubs[hubIndex].Relay).LostCapacity
+func (c *candidate) getAvailableInterval(relayIndex int) float64 {
+	capacityShare := 1 - c.conditions.GetAnomaly(c.relays[relayIndex].Relay).LostCapacity
 	// A storm may begin while the decision runs.
 	messageShare := max(c.conditions.MessageShare, stormMessageShare*capacityShare)
 	share := max(capacityShare-messageShare, minFrameShare*capacityShare, 1e-3)
-	interval := c.cells[hubIndex].getInterval(share / admission.GetFrameGrowth(c.conditions.Sharing))
+	interval := c.cells[relayIndex].getInterval(share / admission.GetFrameGrowth(c.conditions.Sharing))
 	if capacityShare < 1 {
 		return interval
 	}
@@ -43,25 +40,17 @@ func (c *candidate) getAvailableInterval(hubIndex int) float64 {
 	return min(interval, intervalScaleMargin*max(c.conditions.IntervalScale, scheduler.MinIntervalScale)*c.getFastInterval())
 }
 
-// buildModel returns the stations that the levels pass, each hub with the interval that getInterval gives it.
-func (c *candidate) buildModel(getCrossing func(*fleet.Station) prediction.Crossing, getInterval func(hubIndex int) float64) *prediction.Group {
-	model := &prediction.Group{Hubs: make([]prediction.Hub, len(c.hubs)), Members: make([]prediction.Member, len(c.memberIDs)), HasRoot: c.hasRoot}
-	if c.topology == wire.TopologyArea || c.topology == wire.TopologyWired {
-		model.Sharing = c.conditions.Sharing
-	}
-	for hubIndex, assignment := range c.hubs {
-		hub, interval := c.planner.fleet.FindByID(assignment.Relay), getInterval(hubIndex)
-		model.Hubs[hubIndex] = prediction.Hub{Crossing: getCrossing(hub), Interval: interval, PeerInterval: interval * c.relayFactor, PathDelay: c.getHubPathDelay(hub, c.hubs)}
+// buildModel returns the stations that the levels pass, each relay with the interval that getInterval gives it.
+func (c *candidate) buildModel(getCrossing func(*fleet.Station) prediction.Crossing, getInterval func(relayIndex int) float64) *prediction.Group {
+	model := &prediction.Group{Relays: make([]prediction.Relay, len(c.relays)), Members: make([]prediction.Member, len(c.memberIDs)), Sharing: c.conditions.Sharing}
+	for relayIndex, assignment := range c.relays {
+		relay, interval := c.planner.fleet.FindByID(assignment.Relay), getInterval(relayIndex)
+		model.Relays[relayIndex] = prediction.Relay{Crossing: getCrossing(relay), Interval: interval, PeerInterval: interval * c.relayFactor, PathDelay: c.getRelayPathDelay(relay, c.relays)}
 		for index := range assignment.Members.Indexes() {
 			station := c.request.Members[index]
-			model.Members[index] = prediction.Member{Crossing: getCrossing(station), Hub: hubIndex, IsHub: station.ID == hub.ID}
-			model.Members[index].Delay += c.getPathDelay(hub, station)
-			if c.topology == wire.TopologyArea {
-				model.Members[index].Slack = c.getSlack(hub, station)
-			}
-			if station.ID == c.initiator {
-				model.Root = hubIndex
-			}
+			model.Members[index] = prediction.Member{Crossing: getCrossing(station), Relay: relayIndex, IsRelay: station.ID == relay.ID}
+			model.Members[index].Delay += c.getPathDelay(relay, station)
+			model.Members[index].Slack = c.getSlack(relay, station)
 		}
 	}
 	return model
@@ -69,25 +58,18 @@ func (c *candidate) buildModel(getCrossing func(*fleet.Station) prediction.Cross
 
 func (c *candidate) sampleExpected() {
 	c.expectedInterval = 0
-	c.expected = c.buildModel(c.conditions.GetCrossing, func(hubIndex int) float64 {
-		interval := c.minInterval
-		if c.topology == wire.TopologyArea {
-			interval = c.getAvailableInterval(hubIndex)
-		}
+	c.expected = c.buildModel(c.conditions.GetCrossing, func(relayIndex int) float64 {
+		interval := c.getAvailableInterval(relayIndex)
 		c.expectedInterval = max(c.expectedInterval, interval)
 		return interval
 	}).Sample(c.conditions.GetLoss())
 }
 
-// getBoundCrossing returns the crossing of station for a bound, in which its tower is as full as it may be. A member
-// that is an area relay also carries offers, so the levels of another topology may wait for a full datagram on its link.
+// getBoundCrossing returns the crossing of station for a bound, in which its tower is as full as it may be.
 func (c *candidate) getBoundCrossing(station *fleet.Station) prediction.Crossing {
 	crossing := c.conditions.GetUncongestedCrossing(station)
 	if rate := station.Tower.Rate; rate > 0 {
 		crossing.Delay += towerQueueFrames * scheduler.FrameBytes / rate.BytesPerSecond()
-	}
-	if c.topology != wire.TopologyArea && c.area.hubs.FindRelay(station.ID) >= 0 {
-		crossing.Delay += station.Link.GetSendTime(scheduler.MaxPacketBytes).Seconds()
 	}
 	return crossing
 }
@@ -101,7 +83,7 @@ func (c *candidate) sampleLevelTimes() {
 	c.sampleExpected()
 	c.sampleLossFree(c.getFastInterval())
 	// A relay truncates the time of a stalled level, so in long fades a slowdown below 1 is a bias.
-	if c.topology == wire.TopologyArea && (c.expected.Stall == 0 || c.conditions.Slowdown > 1) {
+	if c.expected.Stall == 0 || c.conditions.Slowdown > 1 {
 		c.expected = c.expected.Scale(cmp.Or(c.conditions.Slowdown, 1))
 	}
 }
@@ -109,37 +91,29 @@ func (c *candidate) sampleLevelTimes() {
 // getLossFree returns the level time without loss, if the links get no more than interval.
 func (c *candidate) getLossFree(interval float64) prediction.LevelTime {
 	levelTime := c.lossFree.ScaleIntervals(interval / c.sampledInterval)
-	levelTime.Mean = max(levelTime.Mean+c.burst, c.minLevelTime*periodRounding)
+	levelTime.Mean += c.burst
 	return levelTime
 }
 
 // getGivenInterval returns the interval that the schedulers now give a decision that reserves interval.
 func (c *candidate) getGivenInterval(interval float64) float64 {
-	if c.topology != wire.TopologyArea {
-		return interval
-	}
 	return min(max(c.expectedInterval, scheduler.MinIntervalScale*interval), interval/c.capacityShare/c.capacityShare)
 }
 
 // getExpected returns the level time of a decision that reserves interval, and gets its part of the spare capacity.
 func (c *candidate) getExpected(interval float64) prediction.LevelTime {
-	if c.topology == wire.TopologyArea {
-		return c.expected.ScaleIntervals(c.getGivenInterval(interval) / c.expectedInterval)
-	}
-	levelTime := c.expected.ScaleIntervals(interval / c.expectedInterval)
-	levelTime.Mean = max(levelTime.Mean+c.burst/2, c.minLevelTime)
-	return levelTime
+	return c.expected.ScaleIntervals(c.getGivenInterval(interval) / c.expectedInterval)
 }
 
 // getReserved is getExpected once later decisions have taken all spare capacity.
 func (c *candidate) getReserved(interval float64) prediction.LevelTime {
-	if c.topology == wire.TopologyArea && interval > c.expectedInterval {
+	if interval > c.expectedInterval {
 		return c.expected.ScaleIntervals(interval / c.expectedInterval)
 	}
 	return c.getExpected(interval)
 }
 
-// PredictLevelTime returns the level time that the model gives a live decision of the area route, without
+// PredictLevelTime returns the level time that the model gives a live decision, without
 // the correction of conditions.Slowdown. It returns zero if the offer is of another fleet file.
 func (p *Planner) PredictLevelTime(offer *wire.Offer, conditions *prediction.Conditions) prediction.LevelTime {
 	if p.placement.FindAreaCell(p.self.ID) == nil {
@@ -154,8 +128,8 @@ func (p *Planner) PredictLevelTime(offer *wire.Offer, conditions *prediction.Con
 	}
 	g := p.newGroup(request, conditions)
 	g.route, g.initiator = offer.Route, offer.Spec.ID.Initiator()
-	c := g.newAreaCandidate()
-	c.hasRoot, c.roundTrip = offer.Pace.HasRoot, offer.Pace.RoundTrip.Seconds()
+	c := g.newCandidate()
+	c.roundTrip = offer.Pace.RoundTrip.Seconds()
 	c.sampleExpected()
 	return c.getExpected(offer.Pace.Interval.Seconds())
 }

@@ -13,7 +13,7 @@ func TestSurgeLengthensNoUrgentInterval(t *testing.T) {
 	for _, isUrgent := range []bool{false, true} {
 		request, conditions := makeRequest(p, 20, 50, time.Minute), makeConditions(p, 0.2, 0)
 		request.IsUrgent, conditions.MessageShare = isUrgent, stormMessageShare
-		c := p.newGroup(request, conditions).newAreaCandidate()
+		c := p.newGroup(request, conditions).newCandidate()
 		stormInterval := c.getFastInterval()
 		conditions.MessageShare = 0.6
 		require.Equal(t, !isUrgent, c.getFastInterval() > stormInterval, fmt.Sprint("whether the interval grows with IsUrgent ", isUrgent))

@@ -1,6 +1,7 @@
 package planner
 
 import (
+	"math"
 	"time"
 
 	"github.com/pelham-grid/gonogo/internal/base/clock"
@@ -15,40 +16,25 @@ import (
 // buildOffer returns the offer without its times.
 func (s *schedule) buildOffer() wire.Offer {
 	expected := s.getExpected(s.interval)
-	offer := wire.Offer{
+	return wire.Offer{
 		Spec: decision.Spec{Members: s.memberIDs, Rounds: s.rounds, Action: s.request.Action}, Route: s.route,
 		Pace: wire.Pace{
-			Topology: s.topology, HasRoot: s.hasRoot, IsUrgent: s.request.IsUrgent, IsLossy: s.isLossCertain(),
+			IsUrgent: s.request.IsUrgent, IsLossy: s.isLossCertain(),
 			LevelTime: clock.FromSeconds(s.getLevelTime()), FixedTime: clock.FromSeconds(expected.Mean - expected.Waiting),
-			Interval: clock.FromSeconds(s.interval), AreaInterval: clock.FromSeconds(s.getAreaInterval()), RelayFactor: s.area.relayFactor,
-			RoundTrip: clock.FromSeconds(s.area.roundTrip), OfferTime: min(toDuration(s.getOfferTime()), wire.MaxOfferTime), Period: clock.FromSeconds(s.period),
+			Interval: clock.FromSeconds(max(s.interval, min(s.getFastInterval(), maxRelaxation*s.interval))), WaitTime: clock.FromSeconds(waitConvexity * s.getPromised().Waiting),
+			AreaInterval: clock.FromSeconds(s.interval), RelayFactor: s.relayFactor,
+			RoundTrip: clock.FromSeconds(s.roundTrip), OfferTime: min(toDuration(s.getOfferTime()), wire.MaxOfferTime), Period: clock.FromSeconds(s.period),
 		},
 	}
-	if s.topology != wire.TopologyArea {
-		offer.Hubs = s.hubs
-	} else {
-		offer.Pace.Interval = clock.FromSeconds(max(s.interval, min(s.getFastInterval(), maxRelaxation*s.interval)))
-		offer.Pace.WaitTime = clock.FromSeconds(waitConvexity * s.getPromised().Waiting)
-	}
-	if star := s.backup.star; star != nil {
-		offer.Hubs = star.hubs
-		offer.Pace.Backup = wire.Backup{
-			FirstLevel: protocol.Level(s.rounds - int(s.backup.levelCount)), LevelTime: clock.FromSeconds(s.backup.levelTime), Interval: clock.FromSeconds(star.minInterval),
-		}
-	}
-	if s.topology == wire.TopologyStar || s.topology == wire.TopologyFlood {
-		offer.Pace.Period = clock.FromSeconds(max(s.minLevelTime, directPeriodRatio*expected.Mean))
-	}
-	return offer
 }
 
-// visitCosts calls visit with the cost of offer at each relay of the area route.
+// visitCosts calls visit with the cost of offer at each relay of the route.
 func (s *schedule) visitCosts(offer *wire.Offer, visit func(capacity scheduler.Capacity, relay *fleet.Station, links []admission.LinkCost)) {
 	p := s.planner
-	for index, assignment := range s.area.hubs {
+	for index, assignment := range s.relays {
 		relay := p.fleet.FindByID(assignment.Relay)
 		visit(p.placement.GetCapacity(relay), relay, admission.ListLinkCosts(offer, index, admission.Terms{
-			Fleet: p.fleet, Initiator: p.self.ID, Loss: s.conditions.GetLoss(), GetSlack: func(member *fleet.Station) float64 { return s.area.getSlack(relay, member) },
+			Fleet: p.fleet, Initiator: p.self.ID, Loss: s.conditions.GetLoss(), GetSlack: func(member *fleet.Station) float64 { return s.getSlack(relay, member) },
 		}))
 	}
 }
@@ -67,13 +53,13 @@ func (s *schedule) buildPlan() Plan {
 	// The initiator shows its YES only after the answer.
 	plan.Start.AnswerBy = spec.VoteBy
 	plan.Start.RouteTime = toDuration(s.predictRouteTime())
-	plan.Start.TimeoutAt = min(max(spec.VoteBy, spec.CommitAt)+toDuration(lastVoteExchanges*max(s.boundAreaExchange(), s.getLevelTime())+s.getStallTime()), spec.SettleAt-time.Millisecond)
+	plan.Start.TimeoutAt = min(max(spec.VoteBy, spec.CommitAt)+toDuration(lastVoteExchanges*max(s.boundExchange(), s.getLevelTime())+s.getStallTime()), spec.SettleAt-time.Millisecond)
 
 	expected := s.getExpected(s.interval)
 	cutoffs.Last = settleAt - startAt
 	spec.PredictedGo = decision.RoundProbability(s.predictGo(cutoffs))
 	// One fade of a relay stalls all its levels, so the slowdown then rises without a change of the conditions.
-	if plan.Pace.IsLossy && s.topology == wire.TopologyArea && s.conditions.Fade == 0 {
+	if plan.Pace.IsLossy && s.conditions.Fade == 0 {
 		plan.Start.forecast = forecast{expected, cutoffs, s.rounds, s.conditions.Slowdown, s.request.MinGo}
 	}
 	var meanCutoff float64
@@ -101,15 +87,21 @@ func (s *schedule) estimateBytes(offer *wire.Offer) int {
 			bytes += link.GetTotal().Sent
 		}
 	})
-	frameCount := admission.GetDirectCopies(s.conditions.GetLoss())
-	if s.topology == wire.TopologyArea || s.topology == wire.TopologyWired {
-		// Decisions on one link share frames: all of them in a period, and otherwise once the link is busy.
-		sharers := 1 + s.conditions.Sharing
-		if s.period == 0 {
-			frameCount = min(frameCount*sharers, s.getLevelTime()/s.expectedInterval)
-		}
-		frameCount /= sharers
+	// Decisions on one link share frames: all of them in a period, and otherwise once the link is busy.
+	frameCount, sharers := estimateCopyCount(s.conditions.GetLoss()), 1+s.conditions.Sharing
+	if s.period == 0 {
+		frameCount = min(frameCount*sharers, s.getLevelTime()/s.expectedInterval)
 	}
+	frameCount /= sharers
 	const extraExchanges = 3 // The votes, the group's result and the confirmation.
 	return int(bytes + (float64(s.rounds+1)/2+extraExchanges)*s.edgeCount*frameCount*scheduler.FrameBytes)
+}
+
+// estimateCopyCount returns the mean number of frames that a value takes on a link of its own.
+func estimateCopyCount(loss scheduler.Loss) float64 {
+	const assurance, fadeCopyCount = 7.5, 7
+	if loss.Fade > 0 {
+		return fadeCopyCount
+	}
+	return math.Ceil(assurance / -math.Log(min(max(loss.Probability, 1e-9), 0.6)))
 }

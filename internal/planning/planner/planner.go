@@ -49,7 +49,7 @@ func (p *Plan) Summarize() decision.Plan {
 	spec := &p.Spec
 	return decision.Plan{
 		Rounds: spec.Rounds, Deadline: spec.Deadline, VoteBy: spec.VoteBy, CommitAt: spec.CommitAt,
-		PredictedGo: spec.PredictedGo, ExpectedBytes: p.ExpectedBytes, Topology: p.Pace.Topology.String(),
+		PredictedGo: spec.PredictedGo, ExpectedBytes: p.ExpectedBytes, Topology: "area",
 		ExpectedWait: p.ExpectedWait, ExpectedExposure: p.ExpectedExposure, Unreachable: spec.ListMembers(p.Unreachable),
 	}
 }
@@ -60,7 +60,6 @@ type Planner struct {
 	fleet         *fleet.Fleet
 	placement     *placement.Placement
 	maxClockError time.Duration
-	planCount     int
 }
 
 // New returns the planner of self.
@@ -79,16 +78,7 @@ func (p *Planner) SetFleet(self *fleet.Station, f *fleet.Fleet) {
 // If there is none it returns CodeBusy where an idle fleet would have one, and else
 // CodeInfeasible with the nearest possible plan.
 func (p *Planner) Plan(request Request, conditions *prediction.Conditions) (Plan, error) {
-	plan, err := p.findPlan(request, conditions)
-	// A refusal does not rotate the hubs, so that its nearest plan holds for the next request.
-	if err == nil {
-		p.planCount++
-	}
-	return plan, err
-}
-
-func (p *Planner) findPlan(request Request, conditions *prediction.Conditions) (Plan, error) {
-	best := p.chooseSchedule(request, conditions)
+	best := p.solveSchedule(request, conditions)
 	if best.isFeasible {
 		return best.buildPlan(), nil
 	}
@@ -98,13 +88,13 @@ func (p *Planner) findPlan(request Request, conditions *prediction.Conditions) (
 	shortest := best
 	if request.Deadline > 0 {
 		// The two searches try different intervals, and a deadline that one has named must work.
-		if shortest = p.chooseSchedule(free, conditions); shortest.isFeasible && toDuration(shortest.deadline) <= request.Deadline {
+		if shortest = p.solveSchedule(free, conditions); shortest.isFeasible && toDuration(shortest.deadline) <= request.Deadline {
 			shortest.deadline = request.Deadline.Seconds()
 			return shortest.buildPlan(), nil
 		}
 	}
-	if conditions.MessageShare > stormMessageShare || conditions.DirectShare > 0 || conditions.Sharing > 0 || len(conditions.Anomalies) > 0 || conditions.Slowdown > 1 {
-		if p.chooseSchedule(request, getIdleConditions(conditions)).isFeasible {
+	if conditions.MessageShare > stormMessageShare || conditions.Sharing > 0 || len(conditions.Anomalies) > 0 || conditions.Slowdown > 1 {
+		if p.solveSchedule(request, getIdleConditions(conditions)).isFeasible {
 			return Plan{}, decision.NewRetryError(decision.CodeBusy, "the area has no capacity for %d rounds in %v now", best.rounds, toDuration(best.deadline))
 		}
 	}
@@ -131,7 +121,7 @@ func (p *Planner) findPlan(request Request, conditions *prediction.Conditions) (
 // getIdleConditions returns conditions without what load may explain.
 func getIdleConditions(conditions *prediction.Conditions) *prediction.Conditions {
 	idle := *conditions
-	idle.MessageShare, idle.DirectShare, idle.RelayedShare, idle.PeerCount, idle.Sharing, idle.Slowdown, idle.Anomalies = 0, 0, 0, 0, 0, 1, nil
+	idle.MessageShare, idle.PeerCount, idle.Sharing, idle.IntervalScale, idle.Slowdown, idle.Anomalies = 0, 0, 0, 0, 1, nil
 	for _, anomaly := range conditions.Anomalies {
 		switch {
 		case anomaly.Loss > 0 || anomaly.IsPath:
@@ -154,76 +144,18 @@ func getIdleConditions(conditions *prediction.Conditions) *prediction.Conditions
 // chooseLongestSchedule returns the schedule with the most rounds that a request for decision.MaxDeadline may name.
 func (p *Planner) chooseLongestSchedule(request Request, conditions *prediction.Conditions) schedule {
 	request.Rounds, request.Deadline = 0, decision.MaxDeadline
-	longest := p.chooseSchedule(request, conditions)
+	longest := p.solveSchedule(request, conditions)
 	if !longest.isFeasible {
 		return longest
 	}
 	// The model depends on Request.Rounds, so the same rounds may not fit once a request names them.
 	request.Rounds = int(findLargest(float64(request.MinRounds), float64(longest.rounds), func(rounds float64) bool {
 		request.Rounds = int(rounds)
-		return p.chooseSchedule(request, conditions).isFeasible
+		return p.solveSchedule(request, conditions).isFeasible
 	}))
-	return p.chooseSchedule(request, conditions)
+	return p.solveSchedule(request, conditions)
 }
 
-// chooseSchedule prefers the area route, whose frames all decisions share, unless another is worth
-// its own links.
-func (p *Planner) chooseSchedule(request Request, conditions *prediction.Conditions) schedule {
-	g := p.newGroup(request, conditions)
-	areaCandidate, isFree := g.newAreaCandidate(), request.Rounds == 0 || request.Deadline == 0
-	if !isFree {
-		if rooted, isBetter := areaCandidate.solveWithRoot(); isBetter {
-			return rooted
-		}
-	}
-	area := areaCandidate.solve()
-	best := area
-	// A hub's short levels cross the link of any member that is an area relay, and wait there behind a surge
-	// of offers. A guarantee does not take that risk for a gain in time alone.
-	isSatisfied := func() bool {
-		return best.isFeasible && (isFree && conditions.IsQueueing || !isFree && best.predictedGo >= targetGo)
-	}
-	if !isSatisfied() {
-		if c := g.newDirectCandidate(wire.TopologyWired, area.candidate); c != nil {
-			best = c.solve().chooseOver(best)
-		}
-	}
-	// Under loss the relays' shared frames take all that a surge leaves, so links of its own would slow every other decision.
-	if g.capacityShare < 1 || conditions.IsQueueing && area.isLossCertain() {
-		return best
-	}
-	if !isFree && (!best.isFeasible || best.predictedGo < decision.DefaultMinGo) {
-		best = area.solveWithBackup().chooseOver(best)
-	}
-	for _, topology := range [...]wire.Topology{wire.TopologyStar, wire.TopologyFlood} {
-		if isSatisfied() {
-			break
-		}
-		// In place of a refusal, it is enough that the relays' ledgers have room for this one decision.
-		if c := g.newDirectCandidate(topology, area.candidate); c != nil && (!best.isFeasible || c.fitsTowerAtCurrentLoad() && (!isFree || c.isCheap())) {
-			best = c.solve().chooseOver(best)
-		}
-	}
-	return best
-}
-
-// chooseOver returns s if it is feasible and gains enough over other, and else other.
-func (s schedule) chooseOver(other schedule) schedule {
-	if s.isFeasible && s.isBetterThan(&other) {
-		return s
-	}
-	return other
-}
-
-func (s *schedule) isBetterThan(other *schedule) bool {
-	switch {
-	case !other.isFeasible:
-		return true
-	case s.request.Deadline == 0:
-		return s.deadline*directGain < other.deadline
-	case s.request.Rounds == 0:
-		return float64(s.rounds) > directGain*float64(other.rounds)
-	default:
-		return s.predictedGo > other.predictedGo+directGoGain
-	}
+func (p *Planner) solveSchedule(request Request, conditions *prediction.Conditions) schedule {
+	return p.newGroup(request, conditions).newCandidate().solve()
 }

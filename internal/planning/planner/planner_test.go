@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net/netip"
-	"slices"
 	"testing"
 	"time"
 
@@ -69,6 +68,16 @@ func requirePlan(t *testing.T, p *Planner, request Request, conditions *predicti
 	plan, err := p.Plan(request, conditions)
 	require.NoError(t, err)
 	return plan
+}
+
+// findShortestDeadline returns the shortest deadline, in whole seconds, for which request has a plan.
+func findShortestDeadline(p *Planner, request Request, conditions *prediction.Conditions) time.Duration {
+	for request.Deadline = time.Second; request.Deadline < decision.MaxDeadline; request.Deadline += time.Second {
+		if _, err := p.Plan(request, conditions); err == nil {
+			break
+		}
+	}
+	return request.Deadline
 }
 
 func requireRefusal(t *testing.T, err error, code decision.ErrorCode) *decision.Error {
@@ -142,7 +151,7 @@ func checkPlan(p *Planner, request Request, conditions *prediction.Conditions, p
 
 // checkIdleLedgers returns an error if an idle relay would refuse the plan.
 func checkIdleLedgers(p *Planner, request Request, conditions *prediction.Conditions, plan Plan) (err error) {
-	s := p.chooseSchedule(request, conditions)
+	s := p.solveSchedule(request, conditions)
 	s.visitCosts(&plan.Offer, func(capacity scheduler.Capacity, relay *fleet.Station, links []admission.LinkCost) {
 		cost := admission.Cost{Links: links, DueAt: plan.Pace.OfferTime}
 		if admission.NewLedger(admission.NewCapacity(relay.ID, capacity)).Reserve(0, plan.Spec.ID, cost, false) == nil {
@@ -153,8 +162,8 @@ func checkIdleLedgers(p *Planner, request Request, conditions *prediction.Condit
 }
 
 func TestRandomRequestsGetValidPlansOrANearestOneThatWorks(t *testing.T) {
-	topologies, nearestCount := map[wire.Topology]bool{}, 0
-	// With these seeds the nearest plan has decision.MaxDeadline, or depends on the choice of a hub.
+	nearestCount := 0
+	// With these seeds the nearest plan has decision.MaxDeadline, or depends on the choice of a relay.
 	seeds := []uint64{172, 414, 417, 487, 521}
 	for seed := range *seedCount {
 		seeds = append(seeds, seed)
@@ -182,12 +191,9 @@ func TestRandomRequestsGetValidPlansOrANearestOneThatWorks(t *testing.T) {
 				request.Members = nil
 				t.Errorf("seed %d: %v, for %d members on %v, %+v, loss %g: %+v", seed, err, size, links, request, conditions.Loss, plan.Summarize())
 			}
-			topologies[plan.Pace.Topology] = true
 		}
 	}
-	if len(topologies) < 4 || nearestCount == 0 {
-		t.Errorf("the cases covered the topologies %v and %d nearest plans", topologies, nearestCount)
-	}
+	require.NotZero(t, nearestCount, "the number of nearest plans")
 }
 
 func TestFreeDeadlineMeetsTheTargetAndGrowsWithTheDemands(t *testing.T) {
@@ -230,8 +236,8 @@ func TestRefusalIsBusyOnlyIfAnIdleFleetHasAPlan(t *testing.T) {
 	nearest := requireRefusal(t, err, decision.CodeInfeasible).Nearest
 	require.Equal(t, 100, nearest.Rounds, "the rounds of the nearest plan")
 	loaded := makeConditions(p, 0, 0)
-	loaded.MessageShare, loaded.DirectShare, loaded.Sharing = 0.7, 1, 50
-	_, err = p.Plan(makeRequest(p, 5, 100, nearest.Deadline), loaded)
+	loaded.MessageShare, loaded.Sharing, loaded.Loss, loaded.IntervalScale = 0.7, 50, 0.2, 1
+	_, err = p.Plan(makeRequest(p, 5, 100, findShortestDeadline(p, makeRequest(p, 5, 100, 0), makeConditions(p, 0.2, 0))), loaded)
 	if requireRefusal(t, err, decision.CodeBusy).RetryAfter <= 0 {
 		t.Error("the busy refusal has no RetryAfter")
 	}
@@ -269,22 +275,12 @@ func TestBusyHostLengthensPlansAndThenRefusesAsBusy(t *testing.T) {
 	conditions.Anomalies = []wire.Anomaly{{Station: p.placement.FindAreaCell(p.self.ID).Relay.ID, IsCellWide: true, Sync: 50 * time.Millisecond}}
 	conditions.Classes[0].Sync += 30 * time.Millisecond
 	require.Greater(t, requirePlan(t, p, request, conditions).Spec.Deadline, idleDeadline+100*80*time.Millisecond, "the free deadline")
-	request.Deadline = idleDeadline
+	request.Deadline = findShortestDeadline(p, request, makeConditions(p, 0, 0))
 	_, err := p.Plan(request, conditions)
 	_ = requireRefusal(t, err, decision.CodeBusy)
 	request.Deadline = 2 * time.Second
 	_, err = p.Plan(request, conditions)
 	_ = requireRefusal(t, err, decision.CodeInfeasible)
-}
-
-func TestMeteredMembersCarryNoLevelsOfOthers(t *testing.T) {
-	for _, isMetered := range []bool{false, true} {
-		p := newTestPlanner(t, 0, func(index int) fleet.Link {
-			return fleet.Link{Rate: radioLink.Rate, Delay: radioLink.Delay, Metered: isMetered && index >= 3}
-		})
-		topology := requirePlan(t, p, makeRequest(p, 5, 100, 0), makeConditions(p, 0, 0)).Pace.Topology
-		require.Equal(t, isMetered, topology == wire.TopologyArea, fmt.Sprint("whether the route is the area's, if isMetered is ", isMetered))
-	}
 }
 
 func TestRouteWithOneRelayNamesAStandby(t *testing.T) {
@@ -302,7 +298,7 @@ func TestSlowStationLengthensOnlyThePlansOfItsGroups(t *testing.T) {
 	p := newTestPlanner(t, 0, getRadioLink)
 	getDeadline := func(anomalies ...wire.Anomaly) time.Duration {
 		conditions := makeConditions(p, 0, 0)
-		conditions.Anomalies, p.planCount = anomalies, 0 // The choice of a hub rotates with planCount.
+		conditions.Anomalies = anomalies
 		return requirePlan(t, p, makeRequest(p, size, rounds, 0), conditions).Spec.Deadline
 	}
 	usual := getDeadline()
@@ -334,24 +330,12 @@ func TestCloseMarginDoesNotShrinkWithTheRounds(t *testing.T) {
 func TestObservedSlowdownLengthensAFreeDeadlineAndStartsTheLevelsEarlier(t *testing.T) {
 	p := newTestPlanner(t, 0, getRadioLink)
 	conditions := makeConditions(p, 0.2, 0)
-	conditions.Sharing = 10 // A busy area uses the area route.
 	usual := requirePlan(t, p, makeRequest(p, 20, 50, 0), conditions).Spec
 	conditions.Slowdown = 1.5
 	slow := requirePlan(t, p, makeRequest(p, 20, 50, 0), conditions).Spec
 	if ratio := float64(slow.SettleAt-max(slow.CommitAt, decision.DefaultVoteTime)) / float64(usual.SettleAt-max(usual.CommitAt, decision.DefaultVoteTime)); ratio < 1.5 || ratio > 2 {
 		t.Errorf("the levels get %g times as long, expected 1.5 to 2", ratio)
 	}
-}
-
-func TestRefusalDoesNotChangeTheNextPlan(t *testing.T) {
-	p := newTestPlanner(t, 0, getCellularLink)
-	request, conditions := makeRequest(p, 30, 100, 22*time.Second), makeConditions(p, 0, 0)
-	expected := requirePlan(t, p, request, conditions).Hubs
-	require.False(t, slices.Equal(requirePlan(t, p, request, conditions).Hubs, expected), "whether the next plan has the same hubs")
-	p = newTestPlanner(t, 0, getCellularLink)
-	_, err := p.Plan(makeRequest(p, 30, 100, time.Second), conditions)
-	_ = requireRefusal(t, err, decision.CodeInfeasible)
-	require.Equal(t, expected, requirePlan(t, p, request, conditions).Hubs, "the hubs after a refusal")
 }
 
 func TestLessLossNeverTurnsAStormPlanIntoARefusal(t *testing.T) {

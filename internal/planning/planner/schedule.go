@@ -98,12 +98,8 @@ func (s *schedule) measureOffers() {
 // is queueing or a modem may be idle, it leaves time for that, since a refusal costs more.
 func (s *schedule) solveFree() {
 	levelTime := s.getLevelTime()
-	offerCount := burstOfferCount
-	if s.topology == wire.TopologyStar || s.topology == wire.TopologyFlood {
-		offerCount = max(offerCount, s.countCellMembers()) // The burst that isCheap allows.
-	}
-	// A level of the area route is longer than the handshake that the offer may wait for.
-	s.offerTime = max(offerCount*s.leastOfferTime, min(offerTimeShare*cmp.Or(s.deadline, float64(s.rounds)*levelTime), maxOfferTime), levelTime, s.area.pathTime)
+	// A level is longer than the handshake that the offer may wait for.
+	s.offerTime = max(burstOfferCount*s.leastOfferTime, min(offerTimeShare*cmp.Or(s.deadline, float64(s.rounds)*levelTime), maxOfferTime), levelTime, s.pathTime)
 	if s.request.Deadline == 0 && !s.request.replacesDeadline {
 		s.offerTime += max(minFreeProposalTime-s.boundProposalTime(), 0)
 	}
@@ -182,11 +178,7 @@ func (s *schedule) solveFixed() {
 		shortest = fast
 	}
 	s.interval, s.offerTime = shortest, s.leastOfferTime
-	slackShare := queueSlackShare
-	if s.topology != wire.TopologyArea {
-		slackShare = directQueueSlackShare
-	}
-	s.offerTime += slackShare * max(s.getBoundSpareTime(), 0)
+	s.offerTime += queueSlackShare * max(s.getBoundSpareTime(), 0)
 	longest := max(s.getInterval(spareFrameShare), fast)
 	if s.request.IsEarliest && (!s.conditions.IsQueueing || s.request.IsUrgent) {
 		longest = fast
@@ -215,9 +207,6 @@ func (s *schedule) solveFixed() {
 // choosePeriod returns a period of at most limit in which a level completes, or zero. It takes the
 // one that the area uses, if that fits.
 func (s *schedule) choosePeriod(limit float64) float64 {
-	if s.topology != wire.TopologyArea {
-		return 0
-	}
 	slotted, margin := s.expected.ScaleIntervals(slotIntervalRatio*max(s.getSharedInterval(1-stormMessageShare)/s.expectedInterval, 1)), 1.0
 	if s.request.Deadline > 0 {
 		margin = periodMargin // A second period in an area costs more than a few missed ones.
@@ -248,20 +237,16 @@ func (s *schedule) predictGo(cutoffs prediction.Cutoffs) float64 {
 		return 1
 	}
 	expected := s.getExpected(s.interval)
-	cutoffs.GetGain = func(threshold float64) float64 { return s.getCatchUpGain(threshold, expected, s.backup.levelTime) }
+	cutoffs.GetGain = func(threshold float64) float64 { return s.getCatchUpGain(threshold, expected) }
 	return expected.PredictGo(s.rounds, cutoffs)
 }
 
-// getCatchUpGain returns the time that the levels up to threshold gain in a late decision: from shorter
-// intervals, and from a backup hub whose levels take hubLevelTime.
-func (s *schedule) getCatchUpGain(threshold float64, levelTime prediction.LevelTime, hubLevelTime float64) float64 {
-	if s.topology != wire.TopologyArea || !s.isLossCertain() || s.capacityShare < 1 {
+// getCatchUpGain returns the time that the levels up to threshold gain from shorter intervals in a late decision.
+func (s *schedule) getCatchUpGain(threshold float64, levelTime prediction.LevelTime) float64 {
+	if !s.isLossCertain() || s.capacityShare < 1 {
 		return 0
 	}
-	rounds, levelGain := float64(s.rounds), (1-wire.CatchUpIntervalRatio)*levelTime.Waiting
-	// The hub's first level goes to its invitations.
-	hubLevelCount := max(threshold-rounds+s.backup.levelCount-1, 0)
-	return max(threshold-(1-wire.CatchUpRoundShare)*rounds-hubLevelCount, 0)*levelGain + hubLevelCount*max(levelTime.Mean-hubLevelTime, levelGain)
+	return max(threshold-(1-wire.CatchUpRoundShare)*float64(s.rounds), 0) * (1 - wire.CatchUpIntervalRatio) * levelTime.Waiting
 }
 
 // getLastCutoff returns the cutoffs of a schedule in which only the last one counts.

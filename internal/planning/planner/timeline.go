@@ -7,7 +7,6 @@ import (
 
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
 	"github.com/pelham-grid/gonogo/internal/link/scheduler"
-	"github.com/pelham-grid/gonogo/internal/link/wire"
 	"github.com/pelham-grid/gonogo/internal/planning/admission"
 	"github.com/pelham-grid/gonogo/internal/planning/prediction"
 )
@@ -19,47 +18,35 @@ func toDuration(seconds float64) time.Duration {
 	return time.Duration(math.Ceil(min(seconds, 1e6)*1000-1e-6)) * time.Millisecond
 }
 
-// getAreaInterval returns the interval that the decision reserves on the area route.
-func (s *schedule) getAreaInterval() float64 {
-	if s.topology != wire.TopologyArea {
-		return s.area.fallbackInterval
-	}
-	return s.interval
-}
-
-// boundAreaExchange bounds one exchange through the area route, such as that of the offer.
-func (s *schedule) boundAreaExchange() float64 {
-	levelTime := s.area.getLossFree(s.getAreaInterval())
-	return max(levelTime.BoundMean(), s.area.pathTime+levelTime.Waiting+levelTime.Deviation)
+// boundExchange bounds one exchange through the route, such as that of the offer.
+func (s *schedule) boundExchange() float64 {
+	levelTime := s.getLossFree(s.interval)
+	return max(levelTime.BoundMean(), s.pathTime+levelTime.Waiting+levelTime.Deviation)
 }
 
 // boundProposalTime bounds the time from the opening call to the last proposed event.
 func (s *schedule) boundProposalTime() float64 {
-	return s.boundAreaExchange() + s.slowestSync + offerStageCount*s.offerSendTime + max(s.offerTime, s.leastOfferTime) + s.offerCreditTime
+	return s.boundExchange() + s.slowestSync + offerStageCount*s.offerSendTime + max(s.offerTime, s.leastOfferTime) + s.offerCreditTime
 }
 
 // predictRouteTime returns the time in which an idle route answers. The last relay's offer waits behind those of all
 // the others, and perhaps for a handshake. The answer timeout covers a route on which that wait is shorter than an exchange.
 func (s *schedule) predictRouteTime() float64 {
-	if s.offerSendTime < s.area.pathTime {
+	if s.offerSendTime < s.pathTime {
 		return 0
 	}
-	return s.offerSendTime/admission.GetMessageShare(0) + 2*s.area.pathTime
+	return s.offerSendTime/admission.GetMessageShare(0) + 2*s.pathTime
 }
 
 // getOfferTime returns wire.Pace.OfferTime.
 func (s *schedule) getOfferTime() float64 {
-	lastHop := min(s.area.roundTrip/2+s.area.burst+s.getAreaInterval(), s.boundAreaExchange()/2)
+	lastHop := min(s.roundTrip/2+s.burst+s.interval, s.boundExchange()/2)
 	return s.boundProposalTime() - s.offerCreditTime - lastHop
 }
 
-// getFirstLevelExtra returns by how much the first level exceeds a later one. It overlaps no other, and takes the area route.
+// getFirstLevelExtra returns by how much the first level exceeds a later one, since it overlaps no other.
 func (s *schedule) getFirstLevelExtra() float64 {
-	if s.topology == wire.TopologyArea {
-		return s.boundAreaExchange() - s.getLossFree(s.interval).BoundMean()
-	}
-	// Contact is made while the members vote, and the first level takes the place of a direct one.
-	return max(s.boundAreaExchange(), s.contactTime-s.request.VoteTime.Seconds()) - s.getPromised().Mean + max(s.pathTime-s.lossFree.Mean, 0)
+	return s.boundExchange() - s.getLossFree(s.interval).BoundMean()
 }
 
 // getStartAt returns when the levels start, if the last vote is cast at votedAt and an exchange takes exchangeTime.
@@ -71,8 +58,8 @@ func (s *schedule) getStartAt(votedAt, exchangeTime float64) float64 {
 // getVoteBy returns the latest time of a YES after which all levels fit if nothing is lost. It is never before the
 // last controller's vote_time ends. The offers of a surge may delay the levels that follow it.
 func (s *schedule) getVoteBy() float64 {
-	latestStartAt := s.getSettleAt() - s.getPromised().BoundSum(float64(s.rounds)) - s.getFirstLevelExtra() + s.area.lastHop
-	voteBy := max(latestStartAt-s.boundAreaExchange()-s.offerCreditTime, s.getEarliestVoteBy())
+	latestStartAt := s.getSettleAt() - s.getPromised().BoundSum(float64(s.rounds)) - s.getFirstLevelExtra() + s.lastHop
+	voteBy := max(latestStartAt-s.boundExchange()-s.offerCreditTime, s.getEarliestVoteBy())
 	if s.isLossCertain() {
 		return max(voteBy, s.getEarliestVoteBy()+min(s.boundRepeatTime(), s.getMeanSpareTime()))
 	}
@@ -82,10 +69,10 @@ func (s *schedule) getVoteBy() float64 {
 // boundRepeatTime returns the time for which loss holds up the last invitation with at most fadeMissProbability.
 func (s *schedule) boundRepeatTime() float64 {
 	if s.conditions.Fade > 0 {
-		return s.getFadeWait() + repeatRoundTrips*s.area.roundTrip
+		return s.getFadeWait() + repeatRoundTrips*s.roundTrip
 	}
-	repeatCount := math.Log(s.area.edgeCount/2/fadeMissProbability) / -math.Log(min(s.conditions.Loss, 0.9))
-	return math.Floor(repeatCount) * repeatRoundTrips * s.area.roundTrip
+	repeatCount := math.Log(s.edgeCount/2/fadeMissProbability) / -math.Log(min(s.conditions.Loss, 0.9))
+	return math.Floor(repeatCount) * repeatRoundTrips * s.roundTrip
 }
 
 // getEarliestVoteBy returns when the last controller's vote_time ends. Only a guarantee allows for a surge of offers
@@ -96,12 +83,12 @@ func (s *schedule) getEarliestVoteBy() float64 {
 
 // boundStartAt returns by when the levels start if nothing is lost, and every controller takes all of vote_time.
 func (s *schedule) boundStartAt() float64 {
-	return s.getStartAt(s.boundProposalTime()+s.request.VoteTime.Seconds(), s.boundAreaExchange()) + s.getFirstLevelExtra() - s.area.lastHop
+	return s.getStartAt(s.boundProposalTime()+s.request.VoteTime.Seconds(), s.boundExchange()) + s.getFirstLevelExtra() - s.lastHop
 }
 
 // predictStartAt returns when the levels are expected to start. It allows for all of vote_time.
 func (s *schedule) predictStartAt() float64 {
-	proposalTime := s.area.getExpected(s.getAreaInterval()).Mean + offerStageCount*s.offerSendTime
+	proposalTime := s.getExpected(s.interval).Mean + offerStageCount*s.offerSendTime
 	return s.predictStartAfter(proposalTime + max(s.request.VoteTime.Seconds(), s.predictRepeatTime()))
 }
 
@@ -120,12 +107,7 @@ func (s *schedule) predictStartWith(commitAt time.Duration) float64 {
 
 // predictStartAfter returns when the levels are expected to start if the last vote is cast at votedAt.
 func (s *schedule) predictStartAfter(votedAt float64) float64 {
-	exchangeTime, voteTime := s.area.getExpected(s.getAreaInterval()).Mean, s.request.VoteTime.Seconds()
-	startAt := s.getStartAt(votedAt, exchangeTime)
-	if s.topology != wire.TopologyArea {
-		startAt += max(exchangeTime-s.getExpected(s.interval).Mean, s.contactTime-voteTime, 0)
-	}
-	return startAt - s.area.lastHop
+	return s.getStartAt(votedAt, s.getExpected(s.interval).Mean) - s.lastHop
 }
 
 // predictRepeatTime returns the mean time for which the last invitation waits for retransmissions. It is seldom that of the
@@ -135,7 +117,7 @@ func (s *schedule) predictRepeatTime() float64 {
 	if s.conditions.Fade > 0 || s.conditions.MessageShare*(1-loss) < scheduler.MaxCopiedMessageShare {
 		return 0
 	}
-	return s.area.roundTrip * math.Log(float64(len(s.memberIDs))) / -math.Log(loss)
+	return s.roundTrip * math.Log(float64(len(s.memberIDs))) / -math.Log(loss)
 }
 
 func (s *schedule) getCloseAt() float64 {
@@ -177,12 +159,9 @@ func (s *schedule) fitsWithoutLoss() bool {
 
 // getMeanSpareTime returns the time that the mean loss-free run leaves over, if the last vote takes all of vote_time.
 func (s *schedule) getMeanSpareTime() float64 {
-	levelTime, hubLevelTime, rounds := s.getPromised(), s.backup.levelTime, float64(s.rounds)
+	levelTime, rounds := s.getPromised(), float64(s.rounds)
 	levelTime.Mean = min(levelTime.Mean-s.burst, s.getExpected(s.interval).Mean)
-	if star := s.backup.star; star != nil {
-		hubLevelTime = min(hubLevelTime, star.lossFree.Mean)
-	}
-	return s.getSettleAt() - s.predictStartAfter(s.getEarliestVoteBy()) - levelTime.Mean*rounds + s.getCatchUpGain(rounds, levelTime, hubLevelTime)
+	return s.getSettleAt() - s.predictStartAfter(s.getEarliestVoteBy()) - levelTime.Mean*rounds + s.getCatchUpGain(rounds, levelTime)
 }
 
 // predictGoByDeadline returns the probability of GO with levels of levelTime, if only the last cutoff counts.

@@ -16,7 +16,7 @@ func TestVoteByCoversVoteTimeAndLeavesTimeForAllLevels(t *testing.T) {
 		for range 5 {
 			request, conditions := drawCase(random, p)
 			request.VoteTime *= time.Duration(1 + random.IntN(20))
-			s := p.chooseSchedule(request, conditions)
+			s := p.solveSchedule(request, conditions)
 			if !s.isFeasible {
 				continue
 			}

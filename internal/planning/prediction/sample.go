@@ -31,33 +31,30 @@ const (
 	maxSampleCopies = 32
 )
 
-// Hub is a station that merges levels.
-type Hub struct {
+// Relay is a station that merges levels.
+type Relay struct {
 	Crossing
-	// Interval is the time between its frames to its slowest members, and PeerInterval to other hubs.
+	// Interval is the time between its frames to its slowest members, and PeerInterval to other relays.
 	Interval, PeerInterval float64
-	// PathDelay is added to a hop to another hub, unless the PathDelay of that hub is higher.
+	// PathDelay is added to a hop to another relay, unless the PathDelay of that relay is higher.
 	PathDelay float64
 }
 
 // Member is one member of a Group.
 type Member struct {
 	Crossing
-	// Hub is an index into Group.Hubs. IsHub means that the member is that station itself.
-	Hub   int
-	IsHub bool
-	Slack float64
+	// Relay is an index into Group.Relays. IsRelay means that the member is that station itself.
+	Relay   int
+	IsRelay bool
+	Slack   float64
 }
 
 // Group is the stations that one decision's levels pass.
 type Group struct {
-	Hubs    []Hub
+	Relays  []Relay
 	Members []Member
 	// Sharing is the number of other decisions on a link.
 	Sharing float64
-	// With HasRoot the hubs exchange their reports through the one with the index Root.
-	HasRoot bool
-	Root    int
 }
 
 // instant is a time, and how much of the chain of events that led to it was waiting for frames.
@@ -74,8 +71,8 @@ type hopKind uint8
 
 const (
 	hopToMember hopKind = iota
-	// hopToHub is a reply, which waits for no interval of its own.
-	hopToHub
+	// hopToRelay is a reply, which waits for no interval of its own.
+	hopToRelay
 	hopToPeer
 )
 
@@ -87,7 +84,7 @@ type sampledLink struct {
 	fades []span
 	// drawnUntil is the end of the last fade.
 	drawnUntil float64
-	// nextLevelAt is the earliest time at which a member's hub may send it another level.
+	// nextLevelAt is the earliest time at which a member's relay may send it another level.
 	nextLevelAt float64
 }
 
@@ -152,7 +149,7 @@ func (s *sampler) drawHop(ready instant, from, to *sampledLink, interval, slack 
 	demand := scheduler.Demand{Interval: clock.FromSeconds(interval + slack)}
 	sent, share := ready, interval/(interval+slack)
 	wait := func(seconds float64) { sent.at, sent.waiting = sent.at+seconds, sent.waiting+share*seconds }
-	if kind != hopToHub {
+	if kind != hopToRelay {
 		wait(s.minWait*interval + s.drawUniform()*((1-s.minWait)*interval+slack))
 	}
 	if kind == hopToMember {
@@ -193,45 +190,20 @@ func (s *sampler) drawHop(ready instant, from, to *sampledLink, interval, slack 
 	return first
 }
 
-// drawReport returns when a report that is ready at the hub sender reaches the hub receiver.
+// drawReport returns when a report that is ready at the relay sender reaches the relay receiver.
 func (g *Group) drawReport(s *sampler, links []sampledLink, ready instant, sender, receiver int) instant {
-	ready.at += max(g.Hubs[sender].PathDelay, g.Hubs[receiver].PathDelay)
-	return s.drawHop(ready, &links[sender], &links[receiver], max(g.Hubs[sender].PeerInterval, g.Hubs[receiver].PeerInterval), 0, hopToPeer)
+	ready.at += max(g.Relays[sender].PathDelay, g.Relays[receiver].PathDelay)
+	return s.drawHop(ready, &links[sender], &links[receiver], max(g.Relays[sender].PeerInterval, g.Relays[receiver].PeerInterval), 0, hopToPeer)
 }
 
-// exchangeDirectly sets when each hub creates the next level, from when each has collected the last.
-func (g *Group) exchangeDirectly(s *sampler, links []sampledLink, collected, created []instant) {
-	for receiver := range g.Hubs {
+// exchangeReports sets when each relay creates the next level, from when each has collected the last.
+func (g *Group) exchangeReports(s *sampler, links []sampledLink, collected, created []instant) {
+	for receiver := range g.Relays {
 		created[receiver] = collected[receiver]
-		for sender := range g.Hubs {
+		for sender := range g.Relays {
 			if sender != receiver {
 				created[receiver] = getLater(created[receiver], g.drawReport(s, links, collected[sender], sender, receiver))
 			}
-		}
-	}
-}
-
-// exchangeThroughRoot is exchangeDirectly for a group with a root, which tells each hub when all others have reported.
-func (g *Group) exchangeThroughRoot(s *sampler, links []sampledLink, collected, created []instant) {
-	last, secondLast, lastSender := collected[g.Root], collected[g.Root], g.Root
-	for sender := range g.Hubs {
-		if sender == g.Root {
-			continue
-		}
-		if at := g.drawReport(s, links, collected[sender], sender, g.Root); at.at > last.at {
-			last, secondLast, lastSender = at, last, sender
-		} else {
-			secondLast = getLater(secondLast, at)
-		}
-	}
-	for receiver := range g.Hubs {
-		switch receiver {
-		case g.Root:
-			created[receiver] = last
-		case lastSender:
-			created[receiver] = getLater(collected[receiver], g.drawReport(s, links, secondLast, g.Root, receiver))
-		default:
-			created[receiver] = g.drawReport(s, links, last, g.Root, receiver)
 		}
 	}
 }
@@ -261,14 +233,14 @@ func (g *Group) SampleLossFree() LevelTime {
 func (g *Group) GetPathTime() float64 {
 	var longest float64
 	for _, member := range g.Members {
-		path, hub := member.Sync, g.Hubs[member.Hub].Delay
-		if !member.IsHub {
-			path += 2 * (hub + member.Delay)
+		path, relay := member.Sync, g.Relays[member.Relay].Delay
+		if !member.IsRelay {
+			path += 2 * (relay + member.Delay)
 		}
 		longest = max(longest, path)
-		for index, other := range g.Hubs {
-			if index != member.Hub {
-				longest = max(longest, path+hub+other.Delay+max(g.Hubs[member.Hub].PathDelay, other.PathDelay))
+		for index, other := range g.Relays {
+			if index != member.Relay {
+				longest = max(longest, path+relay+other.Delay+max(g.Relays[member.Relay].PathDelay, other.PathDelay))
 			}
 		}
 	}
@@ -277,15 +249,15 @@ func (g *Group) GetPathTime() float64 {
 
 // getMeasurementError returns the standard error that the measurements of the links leave in a level's time.
 func (g *Group) getMeasurementError() float64 {
-	var hubError, memberError float64
-	for _, hub := range g.Hubs {
-		hubError = max(hubError, hub.Deviation*hub.Error)
+	var relayError, memberError float64
+	for _, relay := range g.Relays {
+		relayError = max(relayError, relay.Deviation*relay.Error)
 	}
 	for _, member := range g.Members {
 		memberError = max(memberError, member.Deviation*member.Error)
 	}
 	// A level has up to a round trip and a half, whose mean and whose deviation are both uncertain.
-	return measurementErrorGain * math.Hypot(hubError, memberError)
+	return measurementErrorGain * math.Hypot(relayError, memberError)
 }
 
 func (g *Group) sample(loss scheduler.Loss, minWait float64) LevelTime {
@@ -302,48 +274,41 @@ func (g *Group) sample(loss scheduler.Loss, minWait float64) LevelTime {
 		s.fade, budget = loss.Fade.Seconds(), budget*fadeBudgetFactor
 		s.gap = s.fade * (1 - s.linkLoss) / s.linkLoss
 	}
-	hubCount := len(g.Hubs)
-	links := make([]sampledLink, hubCount+len(g.Members))
-	for index, hub := range g.Hubs {
-		links[index].Crossing = hub.Crossing
+	relayCount := len(g.Relays)
+	links := make([]sampledLink, relayCount+len(g.Members))
+	for index, relay := range g.Relays {
+		links[index].Crossing = relay.Crossing
 	}
 	for index, member := range g.Members {
-		links[hubCount+index].Crossing = member.Crossing
+		links[relayCount+index].Crossing = member.Crossing
 	}
-	reportCount := hubCount * (hubCount - 1)
-	if g.HasRoot {
-		reportCount = 2 * (hubCount - 1)
-	}
+	reportCount := relayCount * (relayCount - 1)
 	levelCount := min(max(budget/(2*len(g.Members)+reportCount), minSampleLevels), maxSampleLevels)
-	created, collected := make([]instant, hubCount), make([]instant, hubCount)
+	created, collected := make([]instant, relayCount), make([]instant, relayCount)
 	var previous, start instant
 	var sumOfSquares float64
-	// The first level is left out: all hubs start it at once, which later levels do not.
+	// The first level is left out: all relays start it at once, which later levels do not.
 	for level := -1; level < levelCount; level++ {
 		copy(collected, created)
 		for index := range g.Members {
 			member := &g.Members[index]
-			hub, at := &links[member.Hub], created[member.Hub]
-			interval, link := g.Hubs[member.Hub].Interval, &links[hubCount+index]
-			if !member.IsHub {
-				at = s.drawHop(at, hub, link, interval, member.Slack, hopToMember)
+			relay, at := &links[member.Relay], created[member.Relay]
+			interval, link := g.Relays[member.Relay].Interval, &links[relayCount+index]
+			if !member.IsRelay {
+				at = s.drawHop(at, relay, link, interval, member.Slack, hopToMember)
 			}
 			at.at += member.Sync * (1 + 2*s.drawUniform()*syncVariation)
-			if !member.IsHub {
-				at = s.drawHop(at, link, hub, interval, member.Slack, hopToHub)
+			if !member.IsRelay {
+				at = s.drawHop(at, link, relay, interval, member.Slack, hopToRelay)
 			}
-			collected[member.Hub] = getLater(collected[member.Hub], at)
+			collected[member.Relay] = getLater(collected[member.Relay], at)
 		}
-		if g.HasRoot {
-			g.exchangeThroughRoot(&s, links, collected, created)
-		} else {
-			g.exchangeDirectly(&s, links, collected, created)
-		}
+		g.exchangeReports(&s, links, collected, created)
 		var mean instant
 		earliest := math.Inf(1)
 		for _, at := range created {
 			earliest = min(earliest, at.at)
-			mean.at, mean.waiting = mean.at+at.at/float64(hubCount), mean.waiting+at.waiting/float64(hubCount)
+			mean.at, mean.waiting = mean.at+at.at/float64(relayCount), mean.waiting+at.waiting/float64(relayCount)
 		}
 		for index := range links {
 			for link := &links[index]; len(link.fades) > 0 && link.fades[0].end < earliest; {

@@ -15,21 +15,21 @@ import (
 
 const testDelay = 0.03
 
-// makeGroup spreads memberCount like members over hubCount hubs.
-func makeGroup(hubCount, memberCount int, crossing Crossing, interval float64) *Group {
+// makeGroup spreads memberCount like members over relayCount relays.
+func makeGroup(relayCount, memberCount int, crossing Crossing, interval float64) *Group {
 	g := &Group{}
-	for range hubCount {
-		g.Hubs = append(g.Hubs, Hub{Crossing: crossing, Interval: interval, PeerInterval: interval})
+	for range relayCount {
+		g.Relays = append(g.Relays, Relay{Crossing: crossing, Interval: interval, PeerInterval: interval})
 	}
 	for index := range memberCount {
-		g.Members = append(g.Members, Member{Crossing: crossing, Hub: index % hubCount})
+		g.Members = append(g.Members, Member{Crossing: crossing, Relay: index % relayCount})
 	}
 	return g
 }
 
-func TestLevelTakesTwoHopsThroughOneHubAndThreeThroughSeveral(t *testing.T) {
-	for hubCount, hopCount := range map[int]float64{1: 2, 2: 3, 5: 3} {
-		sample := makeGroup(hubCount, 10, Crossing{Delay: testDelay}, 1e-9).Sample(scheduler.Loss{})
+func TestLevelTakesTwoHopsThroughOneRelayAndThreeThroughSeveral(t *testing.T) {
+	for relayCount, hopCount := range map[int]float64{1: 2, 2: 3, 5: 3} {
+		sample := makeGroup(relayCount, 10, Crossing{Delay: testDelay}, 1e-9).Sample(scheduler.Loss{})
 		require.InDelta(t, hopCount*2*testDelay, sample.Mean, 1e-6, "the mean")
 		require.InDelta(t, 0, sample.Deviation+sample.Waiting, 1e-6, "the deviation and the waiting")
 	}
@@ -39,7 +39,7 @@ func TestOneMemberWaitsHalfAnIntervalAndOneMoreForEachLostFrame(t *testing.T) {
 	const interval = 0.05
 	for _, loss := range []float64{0, 0.2, 0.5} {
 		sample := makeGroup(1, 1, Crossing{Delay: testDelay}, interval).Sample(scheduler.Loss{Probability: loss})
-		// Each of two hops has a geometric number of lost frames. Only the hub's has a uniform wait too, since the other is a reply.
+		// Each of two hops has a geometric number of lost frames. Only the relay's has a uniform wait too, since the other is a reply.
 		waiting, deviation := interval*(0.5+2*loss/(1-loss)), interval*math.Sqrt(1.0/12+2*loss/(1-loss)/(1-loss))
 		require.InDelta(t, 4*testDelay+waiting, sample.Mean, 4*sample.Error, "the mean")
 		require.InDelta(t, waiting, sample.Waiting, 4*sample.Error, "the waiting")
@@ -47,7 +47,7 @@ func TestOneMemberWaitsHalfAnIntervalAndOneMoreForEachLostFrame(t *testing.T) {
 	}
 }
 
-func TestWiredHubsAddNoLoss(t *testing.T) {
+func TestWiredRelaysAddNoLoss(t *testing.T) {
 	const interval, loss = 0.05, 0.36
 	buildGroup := func(isMemberWired bool) *Group {
 		g := makeGroup(2, 1, Crossing{Delay: testDelay, IsWired: true}, interval)
@@ -60,7 +60,7 @@ func TestWiredHubsAddNoLoss(t *testing.T) {
 	}
 	// One radio link loses 0.2 of the frames in each direction.
 	g := buildGroup(false)
-	g.Hubs = g.Hubs[:1]
+	g.Relays = g.Relays[:1]
 	sample := g.Sample(scheduler.Loss{Probability: loss})
 	require.InDelta(t, interval*(0.5+2*0.2/0.8), sample.Waiting, 4*sample.Error, "the waiting with one radio link")
 }
@@ -110,13 +110,13 @@ func TestBoundIsAboveTheSampleWithoutLoss(t *testing.T) {
 	for _, class := range []wire.ClassDelay{{}, {SampleCount: 255, Sync: time.Millisecond}, {SampleCount: 5, Mean: 20 * time.Millisecond, Deviation: 12 * time.Millisecond, Sync: 80 * time.Millisecond}} {
 		for _, size := range [][2]int{{1, 2}, {1, 64}, {4, 8}, {16, 64}} {
 			t.Run(fmt.Sprint(class, size), func(t *testing.T) {
-				c, hubCount := NewCrossing(link, class), size[0]
+				c, relayCount := NewCrossing(link, class), size[0]
 				tail := NewTail(size[1], 10_000)
 				bound := tail.BoundRoundTrip(c, c)
-				if hubCount > 1 {
+				if relayCount > 1 {
 					bound += tail.BoundHop(c, c)
 				}
-				if mean := makeGroup(hubCount, size[1], c, 1e-9).Sample(scheduler.Loss{}).Mean; mean > bound || bound > 3*mean {
+				if mean := makeGroup(relayCount, size[1], c, 1e-9).Sample(scheduler.Loss{}).Mean; mean > bound || bound > 3*mean {
 					t.Errorf("the bound is %g for a sample of %g", bound, mean)
 				}
 				if NewTail(size[1], 10).BoundRoundTrip(c, c) <= tail.BoundRoundTrip(c, c) {

@@ -21,7 +21,6 @@ import (
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
 	"github.com/pelham-grid/gonogo/internal/domain/fleet"
 	"github.com/pelham-grid/gonogo/internal/domain/protocol"
-	"github.com/pelham-grid/gonogo/internal/link/wire"
 	"github.com/pelham-grid/gonogo/internal/server/api"
 	"github.com/pelham-grid/gonogo/internal/server/api/apitest"
 	"github.com/pelham-grid/gonogo/internal/station/engine"
@@ -169,8 +168,8 @@ func TestErrorsMapToStatuses(t *testing.T) {
 		{&decision.Error{Code: decision.CodeUnavailable, Message: "m"}, 503, "1", `{"code":"unavailable","message":"m"}`},
 		{&decision.Error{Code: decision.CodeConflict, Field: "vote", Message: "m"}, 409, "", `{"code":"conflict","message":"m","field":"vote"}`},
 		{
-			&decision.Error{Code: decision.CodeInfeasible, Message: "m", Nearest: &decision.Plan{Rounds: 4, Deadline: time.Second, PredictedGo: 1, Topology: "star"}}, 422, "",
-			`{"code":"infeasible","message":"m","nearest":{"deadline":"1s","vote_by":"0s","commit_at":"0s","rounds":4,"split_bound":0.25,"predicted_go":1,"expected_wait":"0s","expected_exposure":"0s","expected_bytes":0,"topology":"star"}}`,
+			&decision.Error{Code: decision.CodeInfeasible, Message: "m", Nearest: &decision.Plan{Rounds: 4, Deadline: time.Second, PredictedGo: 1, Topology: "area"}}, 422, "",
+			`{"code":"infeasible","message":"m","nearest":{"deadline":"1s","vote_by":"0s","commit_at":"0s","rounds":4,"split_bound":0.25,"predicted_go":1,"expected_wait":"0s","expected_exposure":"0s","expected_bytes":0,"topology":"area"}}`,
 		},
 		{errors.New("m"), 500, "", `{"code":"internal","message":"m"}`},
 	} {
@@ -326,11 +325,6 @@ func TestOpenAPIEnumsListEveryConstant(t *testing.T) {
 		}
 	}
 	require.NoError(t, json.Unmarshal(sendRaw(t, apitest.Start(t), http.MethodGet, "/openapi.json", "").body, &document))
-	for topology := range wire.TopologyFlood + 1 {
-		if !slices.Contains(document.Components.Schemas["Plan"].Properties["topology"].Enum, topology.String()) {
-			t.Errorf("the enum of Plan.topology in the client package lacks %q", topology)
-		}
-	}
 	paths, err := filepath.Glob("../../domain/decision/*.go")
 	require.NoError(t, err)
 	var source []byte

@@ -109,7 +109,6 @@ func TestGuaranteedPlansCoverDelayBetweenOtherTowers(t *testing.T) {
 			f.delayTowerPairs(test.delay, cells, test.pairs...)
 			f.advance(30 * time.Second)
 			for _, pair := range test.pairs[:min(len(test.pairs), 3)] {
-				// A group of relays has no hub, whose star could avoid the path.
 				for _, index := range []int{2, 0} {
 					goCount, admittedCount := f.countGo(20, cells[0][index], cells[pair[0]][index], cells[pair[1]][index])
 					require.Equal(t, admittedCount, goCount, fmt.Sprintf("the number of GO decisions across %v", pair))

@@ -35,8 +35,6 @@ type layout struct {
 	members  []int
 	deadline time.Duration
 	timing   decision.Timing
-	// skipsActionCalls leaves only the target's traffic between the relays.
-	skipsActionCalls bool
 }
 
 // newLayout returns a small fleet whose background load shares the target's links and batches.
@@ -69,34 +67,13 @@ func (l layout) startRun(t *testing.T, threshold protocol.Level, newEngine engin
 	return r, world.BuildRequest(target)
 }
 
-// findLayouts asks the planner for a layout of each topology, so that retuning it loses no coverage.
-func findLayouts(t *testing.T, timing decision.Timing) map[string]layout {
-	layouts := map[string]layout{}
-	topologies := []wire.Topology{wire.TopologyArea, wire.TopologyWired, wire.TopologyStar, wire.TopologyFlood}
-	candidates := []layout{newLayout(0, 10, 20*time.Second, timing), newLayout(1, 5, 0, timing), newLayout(1, 14, 0, timing)}
-	for deadline := 8 * time.Second; deadline >= 3*time.Second; deadline -= 500 * time.Millisecond {
-		for _, memberCount := range []int{5, 6, 10} {
-			candidates = append(candidates, newLayout(0, memberCount, deadline, timing))
-		}
+// listLayouts returns a layout for each kind of route.
+func listLayouts(timing decision.Timing) map[string]layout {
+	return map[string]layout{
+		"field relays":  newLayout(0, 10, 20*time.Second, timing),
+		"small group":   newLayout(0, 5, 0, timing),
+		"a wired relay": newLayout(1, 5, 0, timing),
 	}
-	for _, l := range candidates {
-		if len(layouts) == len(topologies) {
-			break
-		}
-		r, request := l.startRun(t, traceRounds, nil)
-		r.callEngine(r.target.Initiator, func(now clock.Now, e sim.Engine) {
-			plans, err := e.(fullEngine).Plan(now, request)
-			if _, isCovered := layouts[plans.Chosen.Topology]; err == nil && !isCovered {
-				layouts[plans.Chosen.Topology] = l
-			}
-		})
-	}
-	for _, topology := range topologies {
-		if _, isCovered := layouts[topology.String()]; !isCovered {
-			t.Errorf("the planner chose topology %q for no layout; add one", topology)
-		}
-	}
-	return layouts
 }
 
 // disturbance applies faults once every member holds faultLevel-1. Later faults are timed from
@@ -200,9 +177,7 @@ type trace struct {
 	closeAt time.Duration
 	// reportCount is the number of entries about the target that have reached the centre.
 	reportCount int
-	// datagramCounts is indexed by sender and receiver.
-	datagramCounts map[[2]int]int
-	relays         []int
+	relays      []int
 }
 
 // tracedEngine adds the timers and the centre's input to a trace.
@@ -248,7 +223,6 @@ func (tr *trace) attachHooks(r *run) {
 	r.hooks.OnSend = func(now time.Duration, datagram sim.Datagram) sim.Verdict {
 		tr.addLine(now, "datagram %d to %d, %d bytes", datagram.From, datagram.To, len(datagram.Payload))
 		tr.lines[len(tr.lines)-1].payload = string(datagram.Payload)
-		tr.datagramCounts[[2]int{datagram.From, datagram.To}]++
 		return sim.Verdict{}
 	}
 	r.hooks.OnBatch = func(now time.Duration, station int, batch *decision.Batch) {
@@ -283,7 +257,7 @@ func (tr *trace) startActionCall(r *run, station int, now clock.Now, e fullEngin
 }
 
 // pollStations records the API's answers at every station, members or not.
-func (tr *trace) pollStations(r *run, request decision.Request, skipsActionCalls bool) {
+func (tr *trace) pollStations(r *run, request decision.Request) {
 	for station := range r.GetFleet().Stations() {
 		r.Call(r.Now(), station, func(now clock.Now, e sim.Engine) {
 			if e == nil {
@@ -298,7 +272,7 @@ func (tr *trace) pollStations(r *run, request decision.Request, skipsActionCalls
 				tr.addLine(r.Now(), "list at %d: %v %v", station, listed, err)
 			}
 			// Until a member closes these calls are refused, and the refusal must not show the threshold.
-			if record, _ := r.ReadRecord(station, r.spec.ID); record.Level > 0 && r.Now() < tr.closeAt && !skipsActionCalls {
+			if record, _ := r.ReadRecord(station, r.spec.ID); record.Level > 0 && r.Now() < tr.closeAt {
 				tr.startActionCall(r, station, now, e.(fullEngine), request)
 				tr.addLine(r.Now(), "result at %d: %v", station, e.ReportResult(now, r.spec.ID, decision.ResultSwitched))
 			}
@@ -313,7 +287,7 @@ func (tr *trace) pollStations(r *run, request decision.Request, skipsActionCalls
 // recordTrace runs until the time end, or if that is zero until just after the members close.
 func recordTrace(t *testing.T, l layout, d *disturbance, threshold protocol.Level, newEngine engineFactory, end time.Duration) *trace {
 	var r *run
-	tr := &trace{allSavedAt: map[protocol.Level]time.Duration{}, datagramCounts: map[[2]int]int{}}
+	tr := &trace{allSavedAt: map[protocol.Level]time.Duration{}}
 	r, request := l.startRun(t, threshold, func(station int, now clock.Now, config engine.Config) (sim.Engine, error) {
 		inner, err := newEngine(station, now, config)
 		return tracedEngine{inner.(fullEngine), func(output *engine.Output) {
@@ -346,7 +320,7 @@ func recordTrace(t *testing.T, l layout, d *disturbance, threshold protocol.Leve
 	}
 	r.waitUntil("the initiator has saved the target", func() bool { return r.spec.Rounds > 0 })
 	for r.Now() < cmp.Or(end, tr.closeAt+pollInterval) {
-		tr.pollStations(r, request, l.skipsActionCalls)
+		tr.pollStations(r, request)
 		r.advanceTo(r.Now() + pollInterval)
 	}
 	return tr
@@ -405,9 +379,9 @@ func newProductionEngine(_ int, now clock.Now, config engine.Config) (sim.Engine
 
 func TestRules2And14ThresholdDoesNotShow(t *testing.T) {
 	for _, timing := range timings {
-		for topology, l := range findLayouts(t, timing) {
+		for name, l := range listLayouts(timing) {
 			for _, d := range disturbances {
-				t.Run(fmt.Sprint(timing, "/", topology, "/", d.name), func(t *testing.T) {
+				t.Run(fmt.Sprint(timing, "/", name, "/", d.name), func(t *testing.T) {
 					t.Parallel()
 					if leak := findLeak(t, l, &d, newProductionEngine); leak != "" {
 						t.Error(leak)

@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"fmt"
 	"testing"
 
 	"github.com/pelham-grid/gonogo/internal/testbed/report"
@@ -15,10 +14,8 @@ func TestGoRateFloors(t *testing.T) {
 	}{
 		"shorter intervals for late decisions": {`{duration: 15s, fleet: {stations: 160, towers: 4, tower_rate: 3Mbit},
 			load: {rate: 24, rounds: 50, deadline: 15300ms}}`, 0.97},
-		"root for long routes": {`{duration: 10s, fleet: {stations: 200, towers: 20, links: [{class: cellular, share: 1, delay: 20ms, jitter: 10ms, rate: 400kbit}]},
-			load: {rate: 45, group_size: {min: 15, max: 25}, spread: 0, rounds: 20, deadline: 12s}}`, 0.99},
 		"longer intervals after early votes": {`{duration: 15s, fleet: {stations: 400, towers: 10}, network: {loss: 0}, load: {rate: 80, rounds: 50, deadline: 16300ms}}`, 0.97},
-		"room for a burst of stars": {`{duration: 2s, fleet: {stations: 50, towers: 2},
+		"room for a burst of requests": {`{duration: 2s, fleet: {stations: 50, towers: 2},
 			load: {rate: [{at: 1s, rate: 1000}, {at: 1022ms, rate: 0}], group_size: {min: 5, max: 5}, spread: 0, rounds: 100}}`, 1},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -28,24 +25,6 @@ func TestGoRateFloors(t *testing.T) {
 				t.Errorf("the GO rate is %g with the violations %v, expected at least %g and none", *r.GoRate, r.ViolationList, test.minGoRate)
 			}
 		})
-	}
-}
-
-// One seed gives 0.19 to 0.35 with a backup hub, and 0.12 to 0.16 without.
-func TestBackupHubRaisesMeanGoRate(t *testing.T) {
-	t.Parallel()
-	const minGoRate, seedCount = 0.25, 8
-	var meanGoRate float64
-	for seed := 1; seed <= seedCount; seed++ {
-		r := report.New(checkRun(t, Config{World: expandScenario(t, fmt.Sprintf(`{seed: %d, duration: 40s,
-			fleet: {stations: 120, towers: 3, links: [{class: cellular, share: 1, delay: 30ms, jitter: 10ms, rate: 1Mbit}]},
-			load: {rate: 10, group_size: {min: 25, max: 30}, rounds: 50, deadline: 13500ms}}`, seed))}))
-		if meanGoRate += *r.GoRate / seedCount; len(r.ViolationList) > 0 {
-			t.Errorf("with seed %d the violations are %v, expected none", seed, r.ViolationList)
-		}
-	}
-	if meanGoRate < minGoRate {
-		t.Errorf("the mean GO rate is %g, expected at least %g", meanGoRate, minGoRate)
 	}
 }
 

@@ -31,7 +31,6 @@ func TestGoRateCostAndPredictionStayWithinLimits(t *testing.T) {
 		"short fades":   {"duration: 8s, network: {loss: 0.1, burst: 100ms}, load: {rate: 6, rounds: 30, deadline: 20s}", limits{0.985, 0.015, 115_000, 5.8}, 143_000},
 		"overload":      {"duration: 5s, load: {rate: 180, rounds: 15, deadline: 10s}", limits{0.7, 0.01, 17_500, 5.8}, 21_000},
 		"calm start":    {"duration: 8s, network: {loss: 0.02}, load: {rate: 1, group_size: {min: 25, max: 40}, deadline: 60s}", limits{1, 0.005, 740_000, 3}, 838_000},
-		"wired":         {"duration: 6s, load: {rate: 18, rounds: 50, deadline: 10500ms}", limits{0.99, 0.015, 98_000, 1.84}, 115_000},
 		"lossless":      {"duration: 8s, network: {loss: 0}, load: {rate: 8, rounds: 30}", limits{1, 0, 41_000, 3.5}, 44_650},
 	} {
 		for timing, maxBytes := range map[string]float64{"fixed": c.maxBytesPerDecision, "earliest": c.maxEarliestBytes} {
@@ -42,16 +41,12 @@ func TestGoRateCostAndPredictionStayWithinLimits(t *testing.T) {
 				if name == "fades" && timing == "earliest" {
 					c.maxStretch = 15 // The deadline has the cutoffs' margin, and time for a faded invitation.
 				}
-				wiredRelayCount := 0
-				if name == "wired" {
-					wiredRelayCount = 1
-				}
 				seedCount := 2
 				if name == "lossless" && timing == "earliest" {
 					seedCount = 8 // Any change of the first datagrams moves the bytes of one seed by about 3%.
 				}
 				sweep := Sweep{FirstSeed: 1, SeedCount: seedCount, Config: sim.Config{Workers: 1}, NewScenario: func(seed uint64) (*scenario.Scenario, error) {
-					return scenario.Parse(fmt.Appendf(nil, "{seed: %d, fleet: {stations: 120, towers: 3, wired_relays: %d}, %s}", seed, wiredRelayCount, c.keys), "load.execution="+timing)
+					return scenario.Parse(fmt.Appendf(nil, "{seed: %d, fleet: {stations: 120, towers: 3}, %s}", seed, c.keys), "load.execution="+timing)
 				}}
 				s, err := sweep.Run(t.Context())
 				require.NoError(t, err)
