@@ -14,9 +14,10 @@ const (
 	// MaxClasses is the number of link classes that are measured separately.
 	MaxClasses     = 8
 	MaxSampleCount = 255
-	// MaxAnomalies keeps an advert within a third of a frame.
+	// MaxAnomalies and MaxLostRelays keep an advert within half of a frame.
+	MaxLostRelays  = 8
 	MaxAnomalies   = 12
-	MaxAdvertBytes = 10 + 4*MaxClasses + 9*MaxAnomalies
+	MaxAdvertBytes = 10 + 4*MaxClasses + 4*MaxLostRelays + 13*MaxAnomalies
 )
 
 // ClassDelay is what has been measured of the stations of one link class, outliers excluded.
@@ -57,7 +58,8 @@ type Anomaly struct {
 
 // Anomaly.IsPath is encoded as an unreachable summary, and IsQuiet as a replaced one, which have no other meaning.
 // A path has its RemoteDelay in the byte of Sync.
-const pathFlags, quietFlags = 4 | 8, 2 | 8
+// An entry of LostRelays has the flags of both, and no further bytes.
+const pathFlags, quietFlags, lostRelayFlags = 4 | 8, 2 | 8, 2 | 4 | 8
 
 // slowdownSteps is the resolution of Advert.Slowdown. It multiplies the time of all rounds, so a scalar is too coarse.
 const slowdownSteps = 64
@@ -88,9 +90,11 @@ type Advert struct {
 	// IntervalScale is the mean of its Load.IntervalScale.
 	IntervalScale float64
 	// Slowdown is the ratio of the time that its levels have lately taken to the time that the model gives them.
-	Slowdown  float64
-	Classes   []ClassDelay
-	Anomalies []Anomaly
+	Slowdown float64
+	Classes  []ClassDelay
+	// LostRelays is the wired relays that the sender takes for lost.
+	LostRelays []fleet.StationID
+	Anomalies  []Anomaly
 	// Extensions are ignored by a receiver that does not know them. They are not counted in MaxAdvertBytes.
 	Extensions codec.Fields
 }
@@ -115,6 +119,9 @@ func (a *Advert) Append(out []byte) []byte {
 		byte(min(a.PeerCount, 255)), compressScalar(a.Sharing/sharingUnit), compressDuration(a.Period), compressScalar(a.IntervalScale), byte(min(math.Round(a.Slowdown*slowdownSteps), math.MaxUint8)))
 	for _, class := range a.Classes {
 		out = append(out, compressDuration(class.Mean), compressDuration(class.Deviation), compressDuration(class.Sync), byte(min(class.SampleCount, MaxSampleCount)))
+	}
+	for _, relay := range a.LostRelays[:min(len(a.LostRelays), MaxLostRelays)] {
+		out = binary.AppendUvarint(out, uint64(relay)<<4|lostRelayFlags)
 	}
 	for _, anomaly := range a.Anomalies[:min(len(a.Anomalies), MaxAnomalies)] {
 		flags := packFlags(anomaly.IsCellWide, anomaly.IsReplaced, anomaly.IsUnreachable, anomaly.IsSummary)
@@ -154,7 +161,13 @@ func (a *Advert) Decode(encoded []byte) error {
 		a.Classes[index] = ClassDelay{Mean: readDuration(), Deviation: readDuration(), Sync: readDuration(), SampleCount: int(reader.ReadUint8())}
 	}
 	for reader.Len() > 0 && len(a.Classes) > 0 && len(a.Anomalies) < MaxAnomalies {
-		key := reader.ReadUvarint(uint64(fleet.MaxStationID)<<4 | 15)
+		key := reader.ReadUvarint(uint64(fleet.MaxNodeID)<<4 | 15)
+		if key&15 == lostRelayFlags {
+			if a.LostRelays = append(a.LostRelays, fleet.StationID(key>>4)); len(a.LostRelays) > MaxLostRelays || fleet.StationID(key>>4).IsCell() {
+				reader.Fail(codec.ErrOutOfRange)
+			}
+			continue
+		}
 		anomaly := Anomaly{
 			Station: fleet.StationID(key >> 4), IsCellWide: key&1 != 0, IsReplaced: key&2 != 0, IsUnreachable: key&4 != 0, IsSummary: key&8 != 0,
 			Delay: readDuration(), Sync: readDuration(), LostCapacity: min(expandShare(reader.ReadUint8()), 1),

@@ -32,18 +32,52 @@ func (r Route) FindAssignment(member int) int {
 // write codes the relays, then the index of each member's relay.
 func (r Route) write(w *bitWriter, memberCount int) {
 	w.writeGolomb(uint64(len(r)-1), 2)
-	for _, assignment := range r {
-		writeStation(w, assignment.Relay)
-	}
+	r.writeRelays(w)
 	for member := range memberCount {
 		w.writeIndex(r.FindAssignment(member), len(r))
 	}
 }
 
+func (r Route) writeRelays(w *bitWriter) {
+	var process fleet.StationID
+	for _, assignment := range r {
+		process = writeRelay(w, assignment.Relay, process)
+	}
+}
+
+// writeRelay codes a station, or the anchor of a cell node and its process unless that is lastProcess. It returns the
+// lastProcess of the next relay.
+func writeRelay(w *bitWriter, relay, lastProcess fleet.StationID) fleet.StationID {
+	w.writeBool(relay.IsCell())
+	if !relay.IsCell() {
+		writeStation(w, relay)
+		return lastProcess
+	}
+	writeStation(w, relay.GetAnchor())
+	w.writeBool(relay.GetProcess() != lastProcess)
+	if relay.GetProcess() != lastProcess {
+		writeStation(w, relay.GetProcess())
+	}
+	return relay.GetProcess()
+}
+
+func readRelay(r *bitReader, lastProcess fleet.StationID) (relay, process fleet.StationID) {
+	isCell, station := r.readBool(), readStation(r)
+	if !isCell {
+		return station, lastProcess
+	}
+	if process = lastProcess; r.readBool() {
+		process = readStation(r)
+	}
+	r.require(station != 0 && process != 0)
+	return fleet.NewCellID(process, station), process
+}
+
 func readRoute(r *bitReader, memberCount int) Route {
 	route := make(Route, 1+r.readGolomb(2, MaxRelays-1))
+	var relay, process fleet.StationID
 	for index := range route {
-		relay := readStation(r)
+		relay, process = readRelay(r, process)
 		r.require(route.FindRelay(relay) < 0)
 		route[index].Relay = relay
 	}

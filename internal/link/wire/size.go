@@ -38,9 +38,8 @@ func (o *Offer) GetOfferBytes(sealCount int) int {
 }
 
 func (r Route) getBytes(memberCount int) int {
-	bitCount := memberCount * bits.Len(uint(len(r)-1))
-	for _, assignment := range r {
-		bitCount += 2*bits.Len(uint(assignment.Relay)+1<<stationOrder) - 1 - stationOrder
-	}
-	return (bitCount + 7) / 8
+	var buffer [64]byte
+	w := bitWriter{out: buffer[:0]}
+	r.writeRelays(&w)
+	return len(w.finish()) + (memberCount*bits.Len(uint(len(r)-1))+7)/8
 }
