@@ -72,7 +72,9 @@ func (r *relay) reviewCoverage(now clock.Now) {
 	var covered, forwarded protocol.MemberSet
 	hasLostPeer := false
 	for index := range r.peers {
-		if e := &r.peers[index]; e.isUsable() {
+		if e := &r.peers[index]; r.isIdleSecondary() && !e.isPartner() {
+			covered |= e.getAssigned()
+		} else if e.isUsable() {
 			covered, forwarded = covered|e.received.Served, forwarded|e.received.Forwarded
 		} else if !e.isSelf() && e.isServing() {
 			hasLostPeer, r.needsReview = true, true
@@ -113,7 +115,9 @@ func (r *relay) handleOrphans(now clock.Now, owner *peerEdge, orphans protocol.M
 	}
 	switch {
 	case !isOwnAttemptDue(helpers, owner, orphans, attempt):
-	case owner.isUsable() || r.confirmArea(now, owner):
+	case owner.isPartner() && owner.isUsable():
+		r.takeOver(now, r.probeMembers(now, orphans))
+	case owner.isUsable() || owner.isPartner() || r.confirmArea(now, owner):
 		r.takeOver(now, orphans)
 	default:
 		r.takeOver(now, orphans&r.getSelfMember())
@@ -149,18 +153,22 @@ func (r *relay) checkSilence(now clock.Now) {
 func (r *relay) compareHelpers(owner, a, b *peerEdge) int {
 	getPosition := func(e *peerEdge) uint64 {
 		if e.getAssigned() == 0 {
-			return 1<<32 + uint64(e.index)
+			return uint64(fleet.MaxNodeID) + 1 + uint64(e.index)
 		}
-		return uint64(uint32(e.getRelay()) - uint32(owner.getRelay()))
+		return uint64((e.getRelay() - owner.getRelay()) & fleet.MaxNodeID)
 	}
 	return cmp.Compare(getPosition(a), getPosition(b))
 }
 
 // listHelpers returns the first relays, this one included, that could serve or forward the members of owner.
 func (r *relay) listHelpers(owner *peerEdge, includesStandbys bool) (helpers []*peerEdge) {
+	if e := owner.partner; e != nil && (e.isSelf() && !r.node.isDraining || e.isUsable()) {
+		return []*peerEdge{e}
+	}
 	for index := range r.peers {
 		switch e := &r.peers[index]; {
-		case e == owner:
+		case e.getRelay().GetProcess() == owner.getRelay().GetProcess():
+		case e.isSecondary() && !e.isServing() && !e.isSelf():
 		case e.isSelf() && !r.node.isDraining,
 			e.isUsable() && e.received.Served != 0,
 			e.isUsable() && e.getAssigned() == 0 && includesStandbys:
@@ -199,7 +207,22 @@ func (r *relay) takeOver(now clock.Now, orphans protocol.MemberSet) {
 			l.Probe(now)
 		}
 	}
+	if orphans != 0 {
+		r.engage(now)
+	}
 	r.serveMembers(now, orphans)
+}
+
+// probeMembers returns those of members that answer now, and probes the others. A member that its own relay has lost is
+// usually dark, and an idle link would not show that.
+func (r *relay) probeMembers(now clock.Now, members protocol.MemberSet) protocol.MemberSet {
+	for index := range members.Indexes() {
+		if l := r.ensureMemberLink(index); !isResponsive(now, l) {
+			members &^= protocol.OnlyMember(index)
+			l.Probe(now)
+		}
+	}
+	return members
 }
 
 // confirmArea reports whether the members of a lost relay answer without it. In a dark tower,

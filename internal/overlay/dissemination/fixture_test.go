@@ -55,6 +55,8 @@ type cluster struct {
 	loss     float64
 	jitter   time.Duration
 	trials   map[decision.ID]*trial
+	// secondaries maps a relay to its secondary relay.
+	secondaries map[fleet.StationID]fleet.StationID
 	// levelLimit is the highest level that members claim.
 	levelLimit protocol.Level
 	// observe, unless nil, sees each event before its node does.
@@ -96,6 +98,8 @@ type station struct {
 	skewedPeer fleet.StationID
 	// clockSampleAt is when CheckCreationTime has a sample of every peer's clock.
 	clockSampleAt time.Duration
+	// secondaries is that of the cluster.
+	secondaries map[fleet.StationID]fleet.StationID
 	// mayBeMisdated is that of the last NoticeInvited.
 	mayBeMisdated bool
 }
@@ -119,6 +123,10 @@ func (*station) RecordLevelTime(clock.Now, *wire.Offer, time.Duration, time.Dura
 func (*station) Relax(*admission.Reservation, float64)                                      {}
 
 func (*station) RecordRoundTrip(clock.Now, *transport.Link, transport.RoundTrip) bool { return false }
+
+func (s *station) FindSecondaryRelay(relay fleet.StationID) fleet.StationID {
+	return s.secondaries[relay]
+}
 
 func (*station) ListHelpers(*decision.Spec) []fleet.StationID { return nil }
 
@@ -159,7 +167,7 @@ func startCluster(t testing.TB, seed uint64) *cluster {
 	require.NoError(t, err)
 	c := &cluster{
 		TB: t, fleet: f, random: rand.New(rand.NewPCG(seed, 0)), keys: rand.NewChaCha8([32]byte{byte(seed)}), now: clock.Now{Wall: testEpoch},
-		isCut: map[path]bool{}, trials: map[decision.ID]*trial{}, levelLimit: protocol.MaxRounds,
+		isCut: map[path]bool{}, trials: map[decision.ID]*trial{}, levelLimit: protocol.MaxRounds, secondaries: map[fleet.StationID]fleet.StationID{},
 	}
 	for index := range stations {
 		c.start(stations[index].ID)
@@ -173,7 +181,7 @@ func (c *cluster) start(id fleet.StationID) {
 	self := c.fleet.FindByID(id)
 	sessions, err := session.New(id, makeKey(id), c.fleet, c.keys)
 	require.NoError(c, err)
-	s := &station{id: id}
+	s := &station{id: id, secondaries: c.secondaries}
 	s.transport = transport.New(transport.Config{
 		Self: self, Fleet: c.fleet, Sessions: mux.New(sessions).GetRoot(), Scheduler: scheduler.New(scheduler.Capacity{Link: self.Link.Rate}),
 		Clocks: &clockoffset.Estimator{}, Random: c.random, Host: s,

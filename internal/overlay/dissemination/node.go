@@ -48,6 +48,8 @@ type Host interface {
 	IsQueueing() bool
 	// ListHelpers returns the stations that are likely to take this member of spec over from its relay, in order.
 	ListHelpers(spec *decision.Spec) []fleet.StationID
+	// FindSecondaryRelay returns the cell node that replaces the cell node relay, or zero.
+	FindSecondaryRelay(relay fleet.StationID) fleet.StationID
 	// Relax multiplies the frame intervals of a reservation by factor.
 	Relax(reservation *admission.Reservation, factor float64)
 	Release(offer *wire.Offer, reservation *admission.Reservation)
@@ -128,7 +130,8 @@ func (n *Node) HasNotice() bool { return len(n.notices) > 0 }
 // event's message was valid.
 func (n *Node) HandleEvent(now clock.Now, event transport.Event) (isValid bool) {
 	c := event.Channel
-	if event.Link.Peer().ID != n.self {
+	// A cell node shares no link with its peers' tower.
+	if event.Link.Peer().ID != n.self && !n.self.IsCell() {
 		n.isolation.observe(now, event, n.transport.ListLinks())
 	}
 	switch event.Kind {

@@ -67,8 +67,10 @@ func (r *relay) setOffer(now clock.Now, offer *wire.Offer, route wire.Route) boo
 	r.isSettling = now.Mono >= r.pacer.settleAt
 	r.members, r.peers = make([]memberEdge, len(spec.Members)), make([]peerEdge, len(route))
 	for index := range r.peers {
-		r.peers[index] = r.newPeerEdge(index)
+		r.peers[index] = peerEdge{relay: r, index: index}
+		r.peers[index].reset()
 	}
+	r.pairSecondaries()
 	return true
 }
 
@@ -111,15 +113,13 @@ func (r *relay) takeOffer(now clock.Now, sender fleet.StationID, opening *wire.O
 	r.isResumed = r.isResumed || opening.IsResumed
 	if opening.Role == wire.RoleInitiator {
 		r.isDistributor, r.isConfirmed = true, r.isConfirmed || opening.IsConfirmed
+		r.engage(now)
 	}
 	r.update(now)
 }
 
 func (r *relay) start(now clock.Now, sender fleet.StationID, opening *wire.Opening) (isStarted bool) {
-	offer, route := opening.Offer, opening.Offer.Route
-	if initiator := r.id.Initiator(); route.FindRelay(initiator) < 0 {
-		route = append(slices.Clip(route), wire.Assignment{Relay: initiator})
-	}
+	offer, route := opening.Offer, r.node.extendRoute(opening.Offer)
 	if route.FindRelay(sender) < 0 || !r.setOffer(now, offer, route) {
 		return false
 	}
@@ -150,9 +150,10 @@ func (r *relay) start(now clock.Now, sender fleet.StationID, opening *wire.Openi
 	r.attachEarlyChannels(now)
 	// Of two relays the earlier one opens their channel, unless one of them has brought the offer. A
 	// relay that joins after the opening call may have missed those channels.
-	for index := range r.offer.Route {
-		r.peers[index].silentAt = reportDueAt + silenceAttempts*r.pacer.getAttemptTimeout()
-		r.peers[index].mustOpen = route[index].Members != 0 && (index > r.selfIndex || opening.IsConfirmed || r.getAssigned() == 0)
+	if r.isIdleSecondary() {
+		r.isResumed = true // The members may hold any level by the time of a takeover.
+	} else {
+		r.expectPeers(reportDueAt, opening.IsConfirmed || r.getAssigned() == 0)
 	}
 	r.serveMembers(now, r.getAssigned())
 	return true
@@ -215,7 +216,7 @@ func (r *relay) refuse(now clock.Now, c *transport.Channel) {
 
 // isRefusing reports whether a refusal is on its way to the initiator. The relay that refused has not failed.
 func (r *relay) isRefusing() bool {
-	return !r.isConfirmed && slices.ContainsFunc(r.peers, func(e peerEdge) bool { return e.isRefused })
+	return !r.isConfirmed && slices.ContainsFunc(r.peers, func(e peerEdge) bool { return e.isRefused && e.getAssigned() != 0 })
 }
 
 // answerInitiator reports a refusal at once, and acceptance when every relay has answered or failed.

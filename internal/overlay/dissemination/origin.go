@@ -21,6 +21,8 @@ type origin struct {
 	channel *transport.Channel
 	// isAnswered means that the engine has its answer, and isDelivered that the distributor has accepted.
 	isAnswered, isDelivered bool
+	// usesSecondary means that the secondary relay of the initiator's relay has become the distributor.
+	usesSecondary bool
 	// isForced means that the offer on channel was marked as confirmed.
 	isForced bool
 	// lostAt is when the distributor was found to be unreachable or the helpers' attempts end, and routeHeardAt
@@ -42,12 +44,31 @@ func (n *Node) Originate(now clock.Now, offer *wire.Offer, answerTime time.Durat
 }
 
 func (o *origin) refreshLink() {
-	o.link = o.node.transport.EnsureLink(o.offer.Route[o.offer.FindRelayIndex(o.node.self)].Relay)
+	if o.link = o.node.transport.EnsureLink(o.getRelay()); o.usesSecondary {
+		o.link = o.node.transport.EnsureLink(o.node.host.FindSecondaryRelay(o.getRelay()))
+	}
+}
+
+func (o *origin) getRelay() fleet.StationID {
+	return o.offer.Route[o.offer.FindRelayIndex(o.node.self)].Relay
+}
+
+// trySecondary sends the offer to the secondary relay, and reports whether there is one that has yet to be tried and may answer.
+func (o *origin) trySecondary(now clock.Now) bool {
+	secondary := o.node.host.FindSecondaryRelay(o.getRelay())
+	if o.usesSecondary || secondary == 0 || !o.node.transport.EnsureLink(secondary).IsReachable() {
+		return false
+	}
+	o.usesSecondary, o.lostAt = true, clock.Never
+	o.node.timers.Set(&o.timer, o.getEndAt())
+	o.sendOffer(now)
+	return true
 }
 
 // hasOtherRelays reports whether other relays have had the offer, and so watch the distributor.
 func (o *origin) hasOtherRelays() bool {
-	return o.isDelivered && len(o.offer.Route) > 1 && o.offer.Route[len(o.offer.Route)-1].Members != 0
+	hasPeers := len(o.offer.Route) > 1 && o.offer.Route[len(o.offer.Route)-1].Members != 0
+	return o.isDelivered && (hasPeers || o.node.host.FindSecondaryRelay(o.getRelay()) != 0)
 }
 
 func (o *origin) sendOffer(now clock.Now) {
@@ -126,6 +147,9 @@ func (o *origin) handleReachability(now clock.Now) {
 	}
 	// Something has failed, so nothing is guaranteed.
 	o.answer(wire.Value{Kind: wire.KindAccepted})
+	if !o.isDelivered && o.trySecondary(now) {
+		return
+	}
 	o.lostAt, o.routeHeardAt = now.Mono, clock.Never
 	if !o.isDelivered {
 		o.channel.Close()
@@ -155,7 +179,9 @@ func (o *origin) reviewLoss(now clock.Now) {
 			o.sendOffer(now)
 		}
 	case o.routeHeardAt != clock.Never && hasWaitedForReturn(now, o.lostAt, o.routeHeardAt, o.pacer.getAttemptTimeout()):
-		o.takeOver(now)
+		if !o.trySecondary(now) {
+			o.takeOver(now)
+		}
 	default:
 		o.link.Probe(now)
 		o.node.timers.Set(&o.timer, now.Mono+reviewInterval)

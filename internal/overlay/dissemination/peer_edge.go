@@ -21,6 +21,8 @@ type peerEdge struct {
 	relay *relay
 	index int
 	link  *transport.Link
+	// partner is the secondary relay of a relay, the relay of a secondary one, or nil.
+	partner *peerEdge
 	// opened and accepted are the newest channels that each side has opened. Either may be nil.
 	opened, accepted *transport.Channel
 	// sent is the coverage of opened and received that of accepted. Without a channel it is the assigned members.
@@ -141,6 +143,9 @@ func (e *peerEdge) takeValue(now clock.Now, c *transport.Channel) (isNew bool) {
 		}
 		e.isRefused, e.isHeard = true, false
 		return true
+	case value.Kind == wire.KindReleased:
+		e.relay.takeRelease(now)
+		return true
 	case c == e.accepted:
 		scope = getScope(e.received)
 	}
@@ -162,7 +167,7 @@ func (e *peerEdge) handleReset(now clock.Now, c *transport.Channel) {
 		return
 	}
 	previous := *e
-	*e = r.newPeerEdge(e.index)
+	e.reset()
 	e.isSilent = previous.isHeard || previous.isSilent
 	if !e.isSilent {
 		// The restart may precede the decision, and then only this side's channel is lost.
@@ -180,11 +185,12 @@ func (e *peerEdge) handleReachability(now clock.Now) {
 	r.update(now)
 }
 
-func (r *relay) newPeerEdge(index int) peerEdge {
-	assignment := r.route[index]
-	return peerEdge{
-		relay: r, index: index, link: r.node.transport.EnsureLink(assignment.Relay), heldSeals: assignment.Members, orphanedAt: clock.Never,
-		sent: wire.Coverage{Served: r.getAssigned()}, received: wire.Coverage{Served: assignment.Members},
+// reset forgets everything that the two relays have exchanged.
+func (e *peerEdge) reset() {
+	r, assigned := e.relay, e.getAssigned()
+	*e = peerEdge{
+		relay: r, index: e.index, partner: e.partner, link: r.node.transport.EnsureLink(e.getRelay()), heldSeals: assigned,
+		orphanedAt: clock.Never, silentAt: clock.Never, sent: wire.Coverage{Served: r.getAssigned()}, received: wire.Coverage{Served: assigned},
 	}
 }
 
@@ -223,7 +229,9 @@ func (r *relay) needsOffer(now clock.Now, e *peerEdge) bool {
 	case now.Mono > r.pacer.voteBy && e.getAssigned()&^r.voted != 0 && !r.isResumed:
 		return false // A member that it invited now could no longer vote YES.
 	case e.getAssigned() == 0:
-		return e.requested&r.missing != 0
+		return e.requested&r.missing != 0 || e.needsStandbyOffer()
+	case r.isIdleSecondary():
+		return false
 	case e.isSilent && r.served&e.getAssigned() != 0:
 		return true // It has restarted since the takeover, and nobody else would watch this relay.
 	}
@@ -266,6 +274,9 @@ func (r *relay) maintainChannel(now clock.Now, e *peerEdge) {
 
 // mayOffer reports whether an offer goes out now.
 func (r *relay) mayOffer(now clock.Now, e *peerEdge) bool {
+	if e.isSecondary() {
+		return true
+	}
 	if e.getAssigned() == 0 {
 		// A relay that is losing its own link must not engage standbys.
 		e.link.Probe(now)
@@ -296,7 +307,7 @@ func (e *peerEdge) mayDeclare(now clock.Now) bool {
 // sendCoverage replaces the channel that this relay has opened.
 func (r *relay) sendCoverage(now clock.Now, e *peerEdge, coverage wire.Coverage, isOffer bool) {
 	// Only the distributor can pass a refusal on.
-	opening := wire.Opening{IsConfirmed: r.isConfirmed || !r.isDistributor, IsResumed: r.isResumed}
+	opening := wire.Opening{IsConfirmed: r.isConfirmed || !r.isDistributor || e.isSecondary(), IsResumed: r.isResumed}
 	demand := r.pacer.getStartDemand(r.pacer.RelayFactor, 0)
 	if isOffer {
 		e.heldSeals, e.isRefused, e.offerState = 0, false, offerRefusable
@@ -311,7 +322,9 @@ func (r *relay) sendCoverage(now clock.Now, e *peerEdge, coverage wire.Coverage,
 		}
 	}
 	// The previous opening may never arrive, so its seals are sent again.
-	e.sentSeals = r.getDueSeals(e)
+	if e.sentSeals = r.getDueSeals(e); isOffer && e.isPartner() {
+		e.sentSeals = r.offer.Sealed &^ r.voted
+	}
 	if isOffer || e.sentSeals != 0 {
 		offer := *r.offer
 		offer.Sealed, opening.Offer = e.sentSeals, &offer

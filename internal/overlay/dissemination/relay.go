@@ -21,7 +21,7 @@ type relay struct {
 	isSpecWithheld bool
 	phase          phase
 	offer          *wire.Offer
-	// route is the offer's route and then the initiator as the relay of last resort.
+	// route is the offer's route, and then the secondary relays and the initiator.
 	route     wire.Route
 	selfIndex int
 	all       protocol.MemberSet
@@ -62,6 +62,8 @@ type relay struct {
 	isQueued bool
 	// isDistributor means that the offer came from the initiator, and isConfirmed that its opening call has succeeded.
 	isDistributor, isConfirmed bool
+	// isEngaged means that a secondary relay is no longer idle, and hasReleasedSecondary that this relay no longer needs one.
+	isEngaged, hasReleasedSecondary bool
 	// isResumed is wire.Opening.IsResumed of any of its offers.
 	isResumed bool
 	// clockPeer has brought the offer, and its clock is checked again at clockCheckAt, unless that is zero.
@@ -186,6 +188,7 @@ func (r *relay) update(now clock.Now) {
 	if r.publishToMembers(now, r.getMemberValue(now)) {
 		r.publishedUnreachable = r.unreachable
 	}
+	r.releaseSecondary(now)
 	r.publishToPeers(now)
 	r.finishUpdate(now, r.isComplete(now), r.partialAt, r.renewPartialAt, r.getStallAt(), r.getProbeAt(), r.getCloseAt(), r.clockCheckAt)
 }

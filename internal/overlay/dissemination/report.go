@@ -81,6 +81,10 @@ func (r *relay) publishToPeers(now clock.Now) {
 func (r *relay) getPeerValue(now clock.Now, e *peerEdge) wire.Value {
 	scope := getScope(e.sent)
 	switch {
+	case e.isIdlePartner():
+		return r.getStandbyValue()
+	case r.isIdleSecondary() && e.sent.Forwarded == 0:
+		return wire.Value{}
 	case r.phase == phaseVetoed:
 		return r.veto
 	case r.phase == phaseResults:

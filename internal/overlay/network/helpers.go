@@ -8,11 +8,26 @@ import (
 	"github.com/pelham-grid/gonogo/internal/domain/fleet"
 )
 
+func (h *host) FindSecondaryRelay(relay fleet.StationID) fleet.StationID {
+	if !relay.IsCell() {
+		return 0
+	}
+	for _, cell := range h.placement.ListWiredCells(relay) {
+		if cell.Relay.ID == relay && cell.SecondaryRelay != nil {
+			return cell.SecondaryRelay.ID
+		}
+	}
+	return 0
+}
+
 // ListHelpers derives the route from the fleet file, since an invitation does not carry it. It returns the two relays
 // whose IDs follow that of the station's own, or else the standby, and then the initiator's relay and the initiator.
 func (h *host) ListHelpers(spec *decision.Spec) (helpers []fleet.StationID) {
 	if h.home == nil {
 		return nil
+	}
+	if h.home.IsWired() && h.home.SecondaryRelay != nil {
+		return []fleet.StationID{h.home.SecondaryRelay.ID, h.home.Relay.ID, spec.ID.Initiator()}
 	}
 	own, lastResorts := h.home.Relay, []fleet.StationID{spec.ID.Initiator()}
 	for _, member := range spec.Members {
@@ -29,7 +44,9 @@ func (h *host) ListHelpers(spec *decision.Spec) (helpers []fleet.StationID) {
 			helpers = append(helpers, standby.ID)
 		}
 	}
-	slices.SortFunc(helpers, func(a, b fleet.StationID) int { return cmp.Compare(uint32(a-own.ID), uint32(b-own.ID)) })
+	slices.SortFunc(helpers, func(a, b fleet.StationID) int {
+		return cmp.Compare((a-own.ID)&fleet.MaxNodeID, (b-own.ID)&fleet.MaxNodeID)
+	})
 	helpers = slices.Compact(helpers)
 	return append(helpers[:min(len(helpers), 2)], lastResorts...)
 }
