@@ -15,8 +15,8 @@ func TestLinkThatBypassesTheRelayFollowsItsIntervalScale(t *testing.T) {
 	relay := newLink(e.Transport, e.link.peer)
 	relay.load.IntervalScale, relay.loadAt = 2*scheduler.CongestedIntervalScale, p.now.Mono
 	e.SetHomeRelay(relay)
-	require.Equal(t, 2*time.Second, e.redundancy.GetSpacing(&demand, 0, e.link.getIntervalScale(p.now.Mono)), "the spacing beside a congested relay")
-	require.Equal(t, time.Second, e.redundancy.GetSpacing(&demand, 0, e.link.getIntervalScale(p.now.Mono+time.Minute)), "the spacing once its report is outdated")
+	require.Equal(t, 2*time.Second, e.link.getRedundancy().GetSpacing(&demand, 0, e.link.getIntervalScale(p.now.Mono)), "the spacing beside a congested relay")
+	require.Equal(t, time.Second, e.link.getRedundancy().GetSpacing(&demand, 0, e.link.getIntervalScale(p.now.Mono+time.Minute)), "the spacing once its report is outdated")
 	require.Equal(t, scheduler.MinIntervalScale, relay.getOwnIntervalScale(p.now.Mono), "the interval scale that the relay is told")
 }
 

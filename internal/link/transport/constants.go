@@ -56,6 +56,8 @@ const (
 	backoffFades = 3
 	// idleProbeInterval takes the place of maxProbeInterval when no decision waits for the peer.
 	idleProbeInterval = 3 * time.Second
+	// wiredProbeSpacing is that of a link between two wired relays, which crosses no tower.
+	wiredProbeSpacing = 20 * time.Millisecond
 	// probeLifetime is how long one request to probe a peer lasts.
 	probeLifetime = 4 * time.Second
 	// initiationInterval is the time between handshakes with a silent peer that may have restarted.

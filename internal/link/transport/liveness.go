@@ -100,6 +100,9 @@ func (l *Link) getMeasurementSpacing() time.Duration {
 // getProbeSpacing keeps probes and handshakes within the rate of the link's values. Congestion causes
 // timeouts too, and must not be answered with more traffic.
 func (l *Link) getProbeSpacing() time.Duration {
+	if l.countWiredEnds() == 2 {
+		return wiredProbeSpacing
+	}
 	return max(cmp.Or(l.role.ProbeSpacing, l.transport.probeSpacing), min(l.spacing, maxProbeInterval))
 }
 
@@ -119,7 +122,7 @@ func (l *Link) getProbeCount() int {
 	loss := min(max(l.getRedundancy().Probability, coldLoss), 0.5)
 	// The queue of a relay that was last full drops probes too. Where loss is rare, suspecting it would
 	// let decisions skip its admission and break its guarantees.
-	if l.getRedundancy().Probability < rareLoss && l.load.IntervalScale >= 1 {
+	if l.getRedundancy().Probability < rareLoss && l.load.IntervalScale >= 1 && l.countWiredEnds() < 2 {
 		loss = 0.5
 	}
 	return int(suspicionAssurance / -math.Log(loss*(2-loss)))

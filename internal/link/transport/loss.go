@@ -160,9 +160,11 @@ func (t *Transport) MeasureLoss(now time.Duration) LossReport {
 	return LossReport{Loss: loss, SampleCount: e.count, MayHaveEnded: e.countMissingLosses(now, t.countMeasuredLinks()) > lossDoubtAssurance}
 }
 
-// SetLoss sets the loss for which the links send copies.
+// SetLoss sets the loss between two field stations, for which the links send copies.
 func (t *Transport) SetLoss(loss scheduler.Loss) {
-	t.redundancy = scheduler.NewRedundancy(loss)
+	for wiredEndCount := range t.redundancies {
+		t.redundancies[wiredEndCount] = newRedundancy(loss, wiredEndCount)
+	}
 	t.scheduler.SetLoss(loss.Probability)
 }
 
@@ -178,7 +180,7 @@ func (l *Link) updateRedundancy() {
 	l.redundancy = nil
 	if getLoss := l.transport.getPeerLoss; getLoss != nil {
 		if loss := getLoss(l.peer.ID); loss.Probability > 0 {
-			l.redundancy = new(scheduler.NewRedundancy(loss))
+			l.redundancy = new(newRedundancy(loss, l.countWiredEnds()))
 		}
 	}
 }
@@ -187,7 +189,27 @@ func (l *Link) getRedundancy() *scheduler.Redundancy {
 	if l.redundancy != nil {
 		return l.redundancy
 	}
-	return &l.transport.redundancy
+	return &l.transport.redundancies[l.countWiredEnds()]
+}
+
+func (l *Link) countWiredEnds() (count int) {
+	for _, end := range [...]*fleet.Station{l.transport.self, l.peer} {
+		if end.RelayOnly {
+			count++
+		}
+	}
+	return count
+}
+
+// newRedundancy takes the loss between two field stations, of which a wired relay's link causes none.
+func newRedundancy(loss scheduler.Loss, wiredEndCount int) scheduler.Redundancy {
+	switch wiredEndCount {
+	case 1:
+		loss.Probability = 1 - math.Sqrt(1-loss.Probability)
+	case 2:
+		loss = scheduler.Loss{}
+	}
+	return scheduler.NewRedundancy(loss)
 }
 
 // recordFates takes the frames of a full acknowledgement whose fate is certain: those sent before

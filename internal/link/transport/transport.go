@@ -123,7 +123,8 @@ type Transport struct {
 
 	loss         lossEstimator
 	hasLongFades bool
-	redundancy   scheduler.Redundancy
+	// redundancies is indexed by the number of a link's ends that are wired relays.
+	redundancies [3]scheduler.Redundancy
 	getPeerLoss  func(peer fleet.StationID) scheduler.Loss
 	probeSpacing time.Duration
 	counters     Counters

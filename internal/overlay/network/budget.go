@@ -60,7 +60,7 @@ func (n *Network) hasSpareCapacity(now clock.Now, station *fleet.Station) bool {
 
 // requestLoad keeps the relay's load recent while a packet waits, since an idle link carries none.
 func (n *Network) requestLoad(now clock.Now) {
-	if n.home == nil || n.isAreaRelay() || now.Mono < n.budgets.loadRequestAt {
+	if n.home == nil || n.cell != nil || now.Mono < n.budgets.loadRequestAt {
 		return
 	}
 	l := n.transport.EnsureLink(n.home.Relay.ID)
@@ -174,7 +174,7 @@ func (n *Network) paceCentreRequests(now clock.Now, destination *fleet.Station, 
 // the relay and the next hop must both have spare capacity.
 func (n *Network) allowForwarding(now clock.Now, envelope *wire.Envelope, messageBytes int) bool {
 	b, relayRate := &n.budgets, scheduler.GetUsableRate(n.config.Self.Link.Rate)
-	if n.isAreaRelay() {
+	if n.cell != nil || n.config.Self.RelayOnly && n.home != nil {
 		relayRate = n.getCellRate()
 	}
 	share := n.getControlShare(now, n.config.Self)

@@ -6,6 +6,7 @@ import (
 	"github.com/pelham-grid/gonogo/internal/link/scheduler"
 	"github.com/pelham-grid/gonogo/internal/link/transport"
 	"github.com/pelham-grid/gonogo/internal/link/wire"
+	"github.com/pelham-grid/gonogo/internal/planning/placement"
 )
 
 // Control messages travel through the two stations' relays. They then share frames with the levels,
@@ -16,11 +17,11 @@ import (
 func (n *Network) listHops(source, destination *fleet.Station) []*fleet.Station {
 	self := n.config.Self
 	hops := make([]*fleet.Station, 0, 3)
-	if n.home != nil && source.ID == self.ID && !n.isAreaRelay() {
-		hops = append(hops, n.home.Relay)
+	if n.home != nil && source.ID == self.ID && n.cell == nil {
+		hops = appendRelays(hops, n.home)
 	}
-	if cell := n.placement.FindAreaCell(destination.ID); cell != nil && cell.Relay.ID != self.ID {
-		hops = append(hops, cell.Relay)
+	if cell := n.placement.FindAreaCell(destination.ID); cell != nil && cell.Relay.ID != self.ID && (cell != n.home || !cell.IsWired()) {
+		hops = appendRelays(hops, cell)
 	}
 	if source.ID == self.ID && (source.IsCentre || destination.IsCentre) {
 		station := source
@@ -30,11 +31,22 @@ func (n *Network) listHops(source, destination *fleet.Station) []*fleet.Station 
 		if n.placement.FindServedCell(station.ID) != nil {
 			// A relay has no relay of its own, so the nearest one forwards for it.
 			hops = n.placement.ListNearestRelays(station, 1)
+		} else if cell := n.placement.FindFieldCell(station.ID); source.IsCentre && cell != n.placement.FindAreaCell(station.ID) && cell != nil && cell.Relay != station {
+			// A centre gets no adverts, which would tell it that the wired relays are lost.
+			hops = append(hops, cell.Relay)
 		}
 		// A centre's link is fast, and each station keeps its path to it open.
 		return append([]*fleet.Station{destination}, hops...)
 	}
 	return append(hops, destination)
+}
+
+// appendRelays adds the relay of cell, and a wired secondary relay, which has a session with each member too.
+func appendRelays(hops []*fleet.Station, cell *placement.Cell) []*fleet.Station {
+	if cell.IsWired() && cell.SecondaryRelay != nil {
+		return append(hops, cell.Relay, cell.SecondaryRelay)
+	}
+	return append(hops, cell.Relay)
 }
 
 func (n *Network) routeEnvelope(now clock.Now, envelope *wire.Envelope) {
@@ -80,17 +92,17 @@ func (n *Network) receiveEnvelope(now clock.Now, l *transport.Link, message []by
 	switch {
 	case err != nil || len(envelope.Body) == 0:
 		return false
-	case envelope.Source != sender && n.placement.FindServedCell(sender) == nil:
+	case envelope.Source != sender && !n.placement.CanRelay(sender):
 		// Only a relay may speak for another station.
 		n.recordRelayMismatch(now, envelope.Source)
 		return false
 	case envelope.Destination == n.config.Self.ID:
 		n.recordControlArrival(now, envelope.Source, sender)
 		return n.rpc.Receive(now, envelope.Source, envelope.Body) == nil
-	case n.cell == nil:
+	case n.cell == nil && !n.config.Self.ID.IsCell():
 	case n.allowForwarding(now, &envelope, len(message)):
 		// A relay passes a message on only toward its own cell or from it, so none can circle.
-		if destination := n.placement.FindAreaCell(envelope.Destination); envelope.Source == sender || destination == n.cell {
+		if destination := n.placement.FindAreaCell(envelope.Destination); envelope.Source == sender || destination != nil && destination == n.home {
 			n.routeEnvelope(now, &envelope)
 		}
 	}

@@ -44,7 +44,7 @@ type Config struct {
 type Network struct {
 	config    Config
 	placement *placement.Placement
-	// home is the station's area cell, and cell the one that it serves. Either may be nil.
+	// home is the node's cell, and cell is the same if the node serves it. Either may be nil.
 	home, cell *placement.Cell
 	timers     clock.Timers
 
@@ -84,7 +84,7 @@ func New(now clock.Now, config Config) *Network {
 		AddLoad: func(now time.Duration, advert *wire.Advert) { n.gate.AddLoad(now, advert) },
 	})
 	n.gate, n.dispatchTimer.Fire = admission.NewGate(n.linkState.GetConditions(), n.scheduler, config.Random.Float64()), n.dispatchInvitations
-	n.applyPlacement(now)
+	n.applyPlacement(now, placement.Get(config.Fleet))
 	return n
 }
 
@@ -94,12 +94,27 @@ func (n *Network) SetFleet(now clock.Now, self *fleet.Station, f *fleet.Fleet, r
 	n.now, n.config.Self, n.config.Fleet = now, self, f
 	n.transport.SetFleet(self, f, rekeyed)
 	n.planner.SetFleet(self, f)
-	n.applyPlacement(now)
+	n.applyPlacement(now, placement.Get(f).WithLostRelays(n.placement.ListLostRelays()))
 	n.node.RefreshLinks(now)
 }
 
-func (n *Network) applyPlacement(now clock.Now) {
-	self, p := n.config.Self, placement.Get(n.config.Fleet)
+// followLostRelays takes over the placement that the loss or the return of a wired relay has caused, if any.
+func (n *Network) followLostRelays(now clock.Now) {
+	next := n.linkState.TakePlacement()
+	if next == nil {
+		return
+	}
+	// The other links to a lost process would each take a timeout of their own to show it.
+	for _, l := range n.transport.ListLinks() {
+		if id := l.Peer().ID; next.IsLost(id) && !n.placement.IsLost(id) {
+			l.Suspect(now)
+		}
+	}
+	n.applyPlacement(now, next)
+}
+
+func (n *Network) applyPlacement(now clock.Now, p *placement.Placement) {
+	self := n.config.Self
 	n.placement, n.home, n.cell = p, p.FindAreaCell(self.ID), p.FindServedCell(self.ID)
 	n.scheduler.SetCapacity(p.GetCapacity(self))
 	n.gate.SetFleet(now.Mono, self, n.config.Fleet, p.GetCapacity(self))
@@ -136,6 +151,7 @@ func (n *Network) Accept(now clock.Now, delivery *mux.Delivery) {
 func (n *Network) RunTimers(now clock.Now) {
 	n.now = now
 	n.timers.FireDue(now)
+	n.followLostRelays(now)
 	n.rpc.Advance(now)
 }
 
@@ -153,6 +169,7 @@ func (n *Network) Poll(now clock.Now) (notices []dissemination.Notice, found boo
 			isValid = n.receiveEnvelope(now, event.Link, event.Message)
 		case transport.EventAdvert:
 			isValid = n.linkState.ReceiveAdvert(now, event.Link, event.Message)
+			n.followLostRelays(now)
 		case transport.EventConnected:
 			n.linkState.MeasureLink(now, event.Link)
 		case transport.EventReachability:
@@ -266,5 +283,3 @@ func (h *host) RecordRoundTrip(now clock.Now, l *transport.Link, sample transpor
 }
 
 func (h *host) GetBusyShare() float64 { return h.gate.GetBusyShare(h.now.Mono) }
-
-func (n *Network) isAreaRelay() bool { return n.cell != nil && n.cell == n.home }

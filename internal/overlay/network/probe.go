@@ -16,7 +16,7 @@ func (n *Network) RequestAcks(now clock.Now, peers []fleet.StationID) {
 
 // AnnouncePause sends an area relay's clock sample to its members.
 func (n *Network) AnnouncePause(now clock.Now) {
-	if !n.isAreaRelay() {
+	if n.cell == nil {
 		return
 	}
 	for _, member := range n.cell.Members {

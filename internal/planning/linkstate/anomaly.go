@@ -17,6 +17,9 @@ func (s *Monitor) isCongested() bool { return s.lostCapacity > loadStep }
 // listOwnAnomalies returns how the relay's cell and its members differ from what is usual.
 func (s *Monitor) listOwnAnomalies() (anomalies []wire.Anomaly) {
 	s.lostCapacity += (1 - s.config.Scheduler.GetCapacityShare() - s.lostCapacity) * capacityGain
+	if s.isTowerDark() {
+		return []wire.Anomaly{{Station: s.self.ID, IsCellWide: true, IsUnreachable: true}}
+	}
 	cellExcess := s.getCellExcess()
 	// A round trip has four crossings, two at each end.
 	cell := wire.Anomaly{Station: s.self.ID, IsCellWide: true, Delay: clock.FromSeconds(cellExcess / 4), LostCapacity: s.lostCapacity}
@@ -47,6 +50,22 @@ func (s *Monitor) listOwnAnomalies() (anomalies []wire.Anomaly) {
 		}
 	}
 	return anomalies
+}
+
+// isTowerDark reports whether a cell node has lost several members, and has heard no other since.
+func (s *Monitor) isTowerDark() bool {
+	if !s.self.RelayOnly {
+		return false
+	}
+	lostCount, lostSilence, reachableSilence := 0, clock.Never, clock.Never
+	for _, member := range s.cell.Members {
+		if l := s.config.Transport.EnsureLink(member.ID); l.IsReachable() {
+			reachableSilence = min(reachableSilence, l.GetSilence(s.updatedAt))
+		} else {
+			lostCount, lostSilence = lostCount+1, min(lostSilence, l.GetSilence(s.updatedAt))
+		}
+	}
+	return lostCount == len(s.cell.Members) || lostCount >= darkMemberCount && reachableSilence >= lostSilence
 }
 
 // getCellExcess returns the part of the members' excess that is the tower's or the relay's own. That is their
@@ -85,8 +104,8 @@ func (s *Monitor) appendPeerAnomalies(now clock.Now, anomalies []wire.Anomaly, p
 	isImpaired := 2*len(anomalies) > len(s.home.Members) || len(anomalies) > 0 && anomalies[0].IsCellWide && anomalies[0].Delay > 0
 	var unused, deputies []wire.Anomaly
 	for _, l := range s.config.Transport.ListLinks() {
-		cell := s.conditions.Placement.FindAreaCell(l.Peer().ID)
-		if cell == nil || cell == s.home || cell.Relay.ID != l.Peer().ID {
+		cell := s.conditions.Placement.FindServedCell(l.Peer().ID)
+		if cell == nil || cell == s.home {
 			continue
 		}
 		var reported, secondaryRelayReported []wire.Anomaly
@@ -132,6 +151,13 @@ func (s *Monitor) reviewRelay(now clock.Now, cell *placement.Cell, reported []wi
 	if index := slices.IndexFunc(reported, isOfCell); index >= 0 {
 		anomaly = reported[index]
 	}
+	if cell.IsWired() {
+		// The placement follows the loss of a wired relay, so a member that has lost both is cut off itself.
+		if !relay.IsReachable() && !s.self.RelayOnly && cell == s.home && (cell.SecondaryRelay == nil || !s.config.Transport.FindLink(cell.SecondaryRelay.ID).IsReachable()) {
+			return append(slices.DeleteFunc(slices.Clone(reported), isOfCell), wire.Anomaly{Station: cell.Relay.ID, IsCellWide: true, IsUnreachable: true}), true
+		}
+		return reported, false
+	}
 	anomaly.IsUnreachable = !relay.IsReachable()
 	lostCapacity := anomaly.LostCapacity
 	// A relay that doubles the time of a level is worth replacing.
@@ -175,7 +201,7 @@ func (s *Monitor) watchWitness(now clock.Now, cell *placement.Cell, isNeeded boo
 			witness = cell.Members[index]
 		}
 	}
-	if witness == nil || !isNeeded && s.config.Transport.FindLink(witness.ID) == nil {
+	if witness == nil || cell.IsWired() || !isNeeded && s.config.Transport.FindLink(witness.ID) == nil {
 		return nil
 	}
 	l := s.config.Transport.EnsureLink(witness.ID)

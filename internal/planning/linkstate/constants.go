@@ -39,6 +39,17 @@ const (
 	announceTimeout       = 4 * time.Second
 	// A secondary relay takes over the monitor if its relay is still unreachable takeoverDelay after another peer has answered.
 	takeoverDelay = 4 * time.Second
+	// A secondary cell node probes the primary one after standbyKeepaliveInterval, which is a third of the time to notice its
+	// loss. A cell node probes a wired relay that is lost, or its own secondary node, after wiredKeepaliveInterval.
+	standbyKeepaliveInterval, wiredKeepaliveInterval = 100 * time.Millisecond, time.Second
+	// A field station takes a wired relay for lost once other stations have answered for lossConfirmationTime without it. After
+	// an outage of the tower nearly all links return within that time. It probes witnessCount stations for those answers.
+	lossConfirmationTime = 2 * time.Second
+	witnessCount         = 2
+	// A wired relay counts as returned only if it was heard within returnSilence.
+	returnSilence = time.Second
+	// darkMemberCount members that are lost together show a dark tower.
+	darkMemberCount = 3
 	// minFirstSamples round trips end the first measurement on slow links.
 	minFirstSamples = 24
 

@@ -117,6 +117,9 @@ func (s *Monitor) getClassMoments(peer *fleet.Station) moments {
 // getTolerance returns how much longer than usual a round trip to peer may be without a standing queue.
 func (s *Monitor) getTolerance(peer *fleet.Station) time.Duration {
 	slowest := fleet.Link{Rate: min(s.self.Link.Rate, peer.Link.Rate, cmp.Or(s.self.Tower.Rate, peer.Link.Rate))}
+	if s.self.RelayOnly && peer.Tower.Rate > 0 {
+		slowest.Rate = min(slowest.Rate, peer.Tower.Rate)
+	}
 	return minQueueDelay + slowest.GetSendTime(queueFrameCount*scheduler.FrameBytes)
 }
 
@@ -221,7 +224,7 @@ func (s *Monitor) measureClasses() []wire.ClassDelay {
 	var links, remoteLinks [wire.MaxClasses][]moments
 	var nominals [wire.MaxClasses]float64
 	for _, l := range s.config.Transport.ListLinks() {
-		if usual := s.ensurePeer(l.Peer().ID).delay.usual; usual.weight > 1 && !l.Peer().IsCentre {
+		if usual := s.ensurePeer(l.Peer().ID).delay.usual; usual.weight > 1 && !l.Peer().IsCentre && l.Peer().ID.GetProcess() != s.self.ID.GetProcess() {
 			class := p.GetClass(l.Peer())
 			usual.weight--
 			nominals[class] = l.Peer().Link.Delay.Seconds()

@@ -14,17 +14,18 @@ func (s *Monitor) IsMeasured(now time.Duration) bool {
 	if s.home == nil || s.conditions.IsMeasured || now-s.startedAt >= s.getMeasurementTimeout()+announceTimeout {
 		return true
 	}
-	return !s.isAreaRelay() && !s.config.Transport.FindLink(s.home.Relay.ID).IsReachable()
+	return s.cell == nil && !s.config.Transport.FindLink(s.home.Relay.ID).IsReachable()
 }
 
 // MeasureLink starts the first measurement of a link that has just connected, if the relay needs one.
 func (s *Monitor) MeasureLink(now clock.Now, l *transport.Link) {
 	switch isMeasuredPeer := slices.Contains(s.measuredPeers, l.Peer()); {
+	case s.cell == nil && !isMeasuredPeer:
 	case l.GetRole().IsInCell:
 		l.Measure(now, max(memberProbeCount, 2*minFirstSamples/max(len(s.cell.Members)-1, 1)))
-	case isMeasuredPeer && s.isAreaRelay() && s.isCellSmall():
+	case isMeasuredPeer && s.cell != nil && s.isCellSmall():
 		l.Measure(now, max(memberProbeCount, 2*minFirstSamples/(len(s.cell.Members)-1+len(s.measuredPeers))))
-	case isMeasuredPeer || l.Peer().RelayOnly && s.isAreaRelay():
+	case isMeasuredPeer:
 		l.Measure(now, peerProbeCount)
 	}
 }
@@ -53,5 +54,8 @@ func (s *Monitor) getMeasurementTimeout() time.Duration {
 		return measurementTimeout
 	}
 	roundTrip := 2 * s.home.Relay.Link.GetHopTime(s.home.Relay.Link, 0)
+	if s.home.IsWired() {
+		roundTrip = 2 * s.home.Relay.Link.GetHopTime(s.home.Members[0].Link, 0)
+	}
 	return measurementTimeout + startWindowCount*getStartWindow(getCellRole(s.home)) + measurementRoundTrips*roundTrip
 }

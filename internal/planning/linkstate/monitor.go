@@ -33,10 +33,14 @@ type Config struct {
 type Monitor struct {
 	config Config
 	self   *fleet.Station
-	// home is the station's area cell, and cell the one that it serves. Either may be nil.
+	// home is the node's cell, and cell is the same if the node serves it. Either may be nil.
 	home, cell *placement.Cell
-	conditions prediction.Conditions
-	peers      map[fleet.StationID]*peer
+	// wiredCells and fieldCell are the cells that home may be, in order of rank. A cell node has no fieldCell.
+	wiredCells    []*placement.Cell
+	fieldCell     *placement.Cell
+	nextPlacement *placement.Placement
+	conditions    prediction.Conditions
+	peers         map[fleet.StationID]*peer
 	// measuredPeers are the relays that the first measurement includes.
 	measuredPeers []*fleet.Station
 
@@ -71,6 +75,9 @@ type peer struct {
 	isSuperseded bool
 	// usedUntil is until when the peer counts as a relay that this one's decisions pass.
 	usedUntil time.Duration
+	service   service
+	// doubtedAt is since when the peer has been unreachable while others answer, or zero.
+	doubtedAt time.Duration
 	delay     linkDelay
 	loss      lossExcess
 }
@@ -84,8 +91,6 @@ func New(now clock.Now, config Config) *Monitor {
 
 // GetConditions returns what plans rest on. The result stays current, and must not be modified.
 func (s *Monitor) GetConditions() *prediction.Conditions { return &s.conditions }
-
-func (s *Monitor) isAreaRelay() bool { return s.cell != nil && s.cell == s.home }
 
 func (s *Monitor) ensurePeer(id fleet.StationID) *peer {
 	p := s.peers[id]
@@ -108,7 +113,7 @@ func (s *Monitor) RecordRoute(now time.Duration, route wire.Route) {
 // HasRelayStoppedAdvertising reports whether the station's relay answers its keepalives without an advert, as it does once
 // its own fleet file names another relay.
 func (s *Monitor) HasRelayStoppedAdvertising() bool {
-	if s.home == nil || s.isAreaRelay() {
+	if s.home == nil || s.cell != nil {
 		return false
 	}
 	l := s.config.Transport.EnsureLink(s.home.Relay.ID)
@@ -128,6 +133,7 @@ func (s *Monitor) ReceiveAdvert(now clock.Now, l *transport.Link, encoded []byte
 	if advert.Decode(encoded) != nil {
 		return false
 	}
+	s.recordService(now, l, &advert)
 	// A relay that has restarted knows less than it last said.
 	if p := s.ensurePeer(l.Peer().ID); advert.IsMeasured || !p.advert.IsMeasured || len(advert.Classes) == 0 {
 		p.advert, p.heardAt, p.isSuperseded = advert, now.Mono, p.isSuperseded && !advert.IsMeasured
@@ -150,6 +156,7 @@ func (s *Monitor) update(now clock.Now) {
 	switch {
 	case s.cell != nil:
 		s.updateRelay(now)
+		s.reviewLostRelays(now)
 	case s.home != nil:
 		s.updateMember(now)
 	}
@@ -176,7 +183,7 @@ func (s *Monitor) updateMember(now clock.Now) {
 	anomalies, isWatching := s.reviewRelay(now, s.home, advert.Anomalies)
 	advert.Anomalies = append(slices.Clip(anomalies), secondaryRelayAnomalies...)
 	s.setConditions(advert)
-	if isWatching {
+	if s.reviewLostRelays(now) || isWatching {
 		s.config.Timers.Set(&s.timer, now.Mono+monitorPeriod)
 	}
 }
@@ -184,6 +191,10 @@ func (s *Monitor) updateMember(now clock.Now) {
 func (s *Monitor) updateRelay(now clock.Now) {
 	loss := s.config.Transport.MeasureLoss(now.Mono)
 	own := wire.Advert{Sync: s.sync.mean, Loss: loss.Probability, Fade: loss.Fade, Classes: s.measureClasses(), Slowdown: s.slowdown.getRatio(now.Mono)}
+	if s.self.RelayOnly {
+		own.Loss = loss.Probability * (2 - loss.Probability) // A frame to a member crosses only one of two lossy links.
+	}
+	own.LostRelays = s.conditions.Placement.ListLostRelays()
 	own.IsMeasured = s.conditions.IsMeasured || s.hasMeasured(now.Mono, own.Classes)
 	own.IntervalScale = s.conditions.IntervalScale + capacityGain*(s.config.Scheduler.GetIntervalScale()-s.conditions.IntervalScale)
 	s.config.AddLoad(now.Mono, &own)
@@ -193,7 +204,7 @@ func (s *Monitor) updateRelay(now clock.Now) {
 		// The first measured advert replaces one that may have had anomalies, so it needs its own.
 		s.setConditions(pooled)
 	}
-	if s.isAreaRelay() && s.conditions.IsMeasured {
+	if s.conditions.IsMeasured {
 		s.updateReorderExcess(now.Mono)
 		own.Anomalies = s.listOwnAnomalies()
 		var ownPaths []wire.Anomaly

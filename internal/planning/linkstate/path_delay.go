@@ -20,8 +20,8 @@ func (s *Monitor) listPathAnomalies(now time.Duration, anomalies []wire.Anomaly)
 	var delays []time.Duration
 	for _, l := range s.config.Transport.ListLinks() {
 		relay := l.Peer()
-		cell := known.Placement.FindAreaCell(relay.ID)
-		if cell == nil || cell.Relay.ID != relay.ID || known.HaveSameTower(s.self, relay) {
+		cell := known.Placement.FindServedCell(relay.ID)
+		if cell == nil || known.HaveSameTower(s.self, relay) {
 			continue
 		}
 		// The history of a lost relay stands for the path until the link to its secondary relay has one.

@@ -31,7 +31,9 @@ func (s *Monitor) GetAdvert(l *transport.Link) (advert []byte, version uint32) {
 
 func (s *Monitor) findPublication(l *transport.Link) *publication {
 	switch role := l.GetRole(); {
-	case role.IsInCell, role.HasAdvert && s.isActingSecondaryRelay() && l.Peer().ID != s.home.Relay.ID && s.conditions.Placement.FindAreaCell(l.Peer().ID) == s.home:
+	case s.self.RelayOnly && s.cell == nil:
+		return &s.forPeers
+	case role.IsInCell, s.self.RelayOnly && s.cell.SecondaryRelay == l.Peer(), role.HasAdvert && s.isActingSecondaryRelay() && l.Peer().ID != s.home.Relay.ID && s.conditions.Placement.FindAreaCell(l.Peer().ID) == s.home:
 		return &s.forMembers
 	case role.HasAdvert:
 		return &s.forPeers
@@ -55,6 +57,9 @@ func (s *Monitor) publish(now clock.Now, p *publication, advert *wire.Advert) {
 		p.version, p.versioned = p.version+1, *advert
 	}
 	isTooSoon := p.announced.IsMeasured && now.Mono < p.announcedAt+2*getProbeInterval(s.getMeasuredCell())
+	if !slices.Equal(advert.LostRelays, p.announced.LostRelays) {
+		isTooSoon = false
+	}
 	if !advert.IsMeasured || isTooSoon || !hasChanged(advert, &p.announced) {
 		return
 	}
@@ -78,7 +83,7 @@ func hasLoadChanged(a, b *wire.Advert) bool {
 }
 
 func hasChanged(a, b *wire.Advert) bool {
-	return a.IsMeasured != b.IsMeasured || differs(a.Loss, b.Loss, lossStep) || differs(a.Fade, b.Fade, minQueueDelay) ||
+	return a.IsMeasured != b.IsMeasured || !slices.Equal(a.LostRelays, b.LostRelays) || differs(a.Loss, b.Loss, lossStep) || differs(a.Fade, b.Fade, minQueueDelay) ||
 		!slices.EqualFunc(a.Classes, b.Classes, func(a, b wire.ClassDelay) bool {
 			// A plan's margin falls with the root of the number of samples.
 			getPrecision := func(class wire.ClassDelay) float64 {

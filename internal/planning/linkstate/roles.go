@@ -6,13 +6,19 @@ import (
 
 	"github.com/pelham-grid/gonogo/internal/base/clock"
 	"github.com/pelham-grid/gonogo/internal/domain/fleet"
+	"github.com/pelham-grid/gonogo/internal/link/scheduler"
 	"github.com/pelham-grid/gonogo/internal/link/transport"
 	"github.com/pelham-grid/gonogo/internal/planning/placement"
 )
 
 // getPollTime returns the time for a keepalive on each link of cell, at share of its relay.
 func getPollTime(cell *placement.Cell, share float64) time.Duration {
-	return clock.FromSeconds(keepaliveBytes * float64(len(cell.Members)) / (share * cell.Capacity.GetCellRate()))
+	seconds := keepaliveBytes * float64(len(cell.Members)) / (share * cell.Capacity.GetCellRate())
+	if cell.IsWired() {
+		// A field relay has the best link of its cell, and a wired one may be far faster than any.
+		seconds = max(seconds, keepaliveBytes/(share*scheduler.GetUsableRate(cell.SlowestRate)))
+	}
+	return clock.FromSeconds(seconds)
 }
 
 func getProbeInterval(cell *placement.Cell) time.Duration {
@@ -77,7 +83,13 @@ func (s *Monitor) keepOpen(now clock.Now, peer *fleet.Station, role transport.Ro
 // SetFleet gives each link that every decision may need its role, which keeps it open. Measurements stay.
 func (s *Monitor) SetFleet(now clock.Now, self *fleet.Station, p *placement.Placement) {
 	t := s.config.Transport
+	wasRelay := s.cell != nil
+	s.wiredCells, s.fieldCell, s.nextPlacement = p.ListWiredCells(self.ID), p.FindFieldCell(self.ID), nil
 	s.self, s.conditions.Placement, s.home, s.cell, s.measuredPeers = self, p, p.FindAreaCell(self.ID), p.FindServedCell(self.ID), nil
+	if wasRelay && s.cell == nil {
+		// The peers learn that the node has stopped serving, and a later start is announced again.
+		s.forMembers, s.forPeers = publication{version: s.forMembers.version}, publication{version: max(s.forMembers.version, s.forPeers.version) + 1}
+	}
 	s.takeover = nil
 	if s.findSecondaryRelayCell(self.ID) == nil {
 		s.secondaryRelayReport = nil
@@ -89,33 +101,64 @@ func (s *Monitor) SetFleet(now clock.Now, self *fleet.Station, p *placement.Plac
 	t.SetHomeRelay(nil)
 	if s.home == nil {
 		t.SetProbeSpacing(wiredProbeSpacing)
-		for index := 0; s.cell != nil && index < len(s.cell.Members); index++ {
-			t.EnsureLink(s.cell.Members[index].ID).SetRole(now, transport.Role{MeasuresLoss: true})
-		}
 		return
 	}
 	role := getCellRole(s.home)
 	t.SetProbeSpacing(role.ProbeSpacing)
-	if wired := p.FindWiredCell(self.ID); wired != nil {
-		s.keepOpen(now, wired.Relay, transport.Role{Keepalive: role.Keepalive, ProbeSpacing: role.ProbeSpacing}, getStartWindow(role))
-	}
-	if s.isAreaRelay() {
-		s.openRelayLinks(now, role)
-	} else {
+	switch {
+	case s.cell != nil:
+		s.openMemberLinks(now, s.getMemberRole(now.Mono), 0)
+		s.openPeerLinks(now, role)
+		for index := 0; !wasRelay && !s.conditions.IsMeasured && index < len(t.ListLinks()); index++ {
+			if l := t.ListLinks()[index]; l.HasSession() {
+				s.MeasureLink(now, l)
+			}
+		}
+	case self.RelayOnly:
+		// A failover that began with a handshake for each member would overflow the tower.
+		role.IsInCell, role.Keepalive = true, getPassiveKeepalive(role)
+		s.openMemberLinks(now, role, getStartWindow(role))
+		s.config.Scheduler.SetIdle(true)
+	default:
 		role.MinKeepalive = getMinKeepalive(s.home)
 		s.keepOpen(now, s.home.Relay, role, 0)
-		t.SetHomeRelay(t.FindLink(s.home.Relay.ID))
+	}
+	if s.cell == nil {
+		t.SetHomeRelay(t.EnsureLink(s.home.Relay.ID))
+	}
+	s.openWiredLinks(now)
+}
+
+// openMemberLinks contacts the members that have not made contact themselves, which they do after delay.
+func (s *Monitor) openMemberLinks(now clock.Now, role transport.Role, delay time.Duration) {
+	for _, member := range s.home.Members {
+		if member.ID != s.self.ID {
+			s.keepOpen(now, member, role, delay+2*getStartWindow(role)+memberContactDelay)
+		}
 	}
 }
 
-func (s *Monitor) openRelayLinks(now clock.Now, role transport.Role) {
-	startWindow, memberRole := getStartWindow(role), s.getMemberRole(now.Mono)
-	for _, member := range s.cell.Members {
-		if member.ID != s.self.ID {
-			s.keepOpen(now, member, memberRole, 2*startWindow+memberContactDelay)
+// openWiredLinks opens the links to the tower's other cell nodes. A relay also opens one to each wired relay that is lost,
+// to see its return, and to all others once its tower has lost both of its own.
+func (s *Monitor) openWiredLinks(now clock.Now) {
+	p, role := s.conditions.Placement, getCellRole(s.home)
+	delay := getStartWindow(role)
+	if s.self.RelayOnly {
+		role, delay = transport.Role{HasAdvert: true, Keepalive: wiredKeepaliveInterval}, 0
+	}
+	for index := 0; s.cell != nil && index < len(p.ListWiredRelays()); index++ {
+		if relay := p.ListWiredRelays()[index]; p.IsLost(relay) || !s.home.IsWired() && len(s.wiredCells) > 0 {
+			s.keepOpen(now, p.FindNearestCellRelay(s.self, relay), role, delay)
 		}
 	}
-	s.openPeerLinks(now, role)
+	if s.self.RelayOnly && s.cell == nil {
+		role.Keepalive = standbyKeepaliveInterval
+	}
+	for _, cell := range s.wiredCells {
+		if cell.Relay.ID != s.self.ID && (cell != s.home || s.self.RelayOnly) {
+			s.keepOpen(now, cell.Relay, role, delay)
+		}
+	}
 }
 
 // openPeerLinks opens the links to the nearest relays of other cells, and returns the longest delay of a first handshake.
@@ -126,8 +169,8 @@ func (s *Monitor) openPeerLinks(now clock.Now, role transport.Role) (maxDelay ti
 	s.measuredPeers = peers[:min(len(peers), measuredPeerCount)]
 	for rank, peer := range peers {
 		delay, peerRole := clock.Scale(startWindow, float64(rank)/float64(len(s.home.Members))), role
-		peerRole.MeasuresLoss = s.isAreaRelay() && s.isCellSmall()
-		if len(s.home.Members) == 1 && rank == 0 {
+		peerRole.MeasuresLoss = s.cell != nil && s.isCellSmall() && !s.self.RelayOnly && !peer.RelayOnly
+		if len(s.home.Members) == 1 && rank == 0 && !s.self.RelayOnly {
 			peerRole.MinKeepalive = getMinKeepalive(s.home) // No member keeps this relay's modem awake.
 		}
 		// Of two relays the one with the lower ID goes first, so that they rarely shake hands twice.

@@ -32,9 +32,14 @@ func (s *Monitor) isActingSecondaryRelay() bool { return s.takeover != nil && s.
 // getMeasuredCell returns the cell of a relay or of an acting secondary relay.
 func (s *Monitor) getMeasuredCell() *placement.Cell { return cmp.Or(s.cell, s.home) }
 
-// findSecondaryRelayCell returns the cell whose secondary relay is station, or nil.
+// hasFieldSecondaryRelay is false for a wired cell, whose secondary relay takes over by the rules of lost_relays.go.
+func hasFieldSecondaryRelay(cell *placement.Cell) bool {
+	return cell.SecondaryRelay != nil && !cell.IsWired()
+}
+
+// findSecondaryRelayCell returns the field cell whose secondary relay is station, or nil.
 func (s *Monitor) findSecondaryRelayCell(station fleet.StationID) *placement.Cell {
-	if cell := s.conditions.Placement.FindAreaCell(station); cell != nil && cell.SecondaryRelay != nil && cell.SecondaryRelay.ID == station {
+	if cell := s.conditions.Placement.FindAreaCell(station); cell != nil && hasFieldSecondaryRelay(cell) && cell.SecondaryRelay.ID == station {
 		return cell
 	}
 	return nil
@@ -43,7 +48,7 @@ func (s *Monitor) findSecondaryRelayCell(station fleet.StationID) *placement.Cel
 // findSecondaryRelayReport returns the secondary relay of cell if its advert supersedes that of the relay, or nil. That lasts until the
 // relay's next measured advert.
 func (s *Monitor) findSecondaryRelayReport(cell *placement.Cell) *peer {
-	if cell.SecondaryRelay == nil {
+	if !hasFieldSecondaryRelay(cell) {
 		return nil
 	}
 	relay, secondaryRelay := s.ensurePeer(cell.Relay.ID), s.peers[cell.SecondaryRelay.ID]
@@ -59,7 +64,7 @@ func (s *Monitor) findSecondaryRelayReport(cell *placement.Cell) *peer {
 
 // needsSecondaryRelayLink reports whether the link to the secondary relay of another cell must be open even if no decision uses that cell.
 func (s *Monitor) needsSecondaryRelayLink(now time.Duration, cell *placement.Cell) bool {
-	if cell.SecondaryRelay == nil || s.config.Transport.FindLink(cell.Relay.ID).IsReachable() {
+	if !hasFieldSecondaryRelay(cell) || s.config.Transport.FindLink(cell.Relay.ID).IsReachable() {
 		return false
 	}
 	// Two acting secondary relays first contact each other's relay, so neither hears the other.
@@ -122,6 +127,7 @@ func (s *Monitor) updateActingSecondaryRelay(now clock.Now) {
 	if now.Mono < s.takeover.measuredAt || !advert.IsMeasured {
 		return
 	}
+	advert.LostRelays = s.conditions.Placement.ListLostRelays()
 	advert.Anomalies = s.limitAnomalies(mergeAnomalies(all, s.takeover.inherited))
 	ownPaths = mergeAnomalies(ownPaths, slices.DeleteFunc(slices.Clone(s.takeover.inherited), func(a wire.Anomaly) bool { return !a.IsPath || a.Delay == 0 }))
 	self := s.ensurePeer(s.self.ID)

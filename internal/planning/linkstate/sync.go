@@ -101,7 +101,7 @@ func isSlowSync(sync, usual time.Duration) bool { return sync > slowSyncRatio*us
 // measureSync returns the longest sync time of the cell's members of a class, without the slow disks.
 func (s *Monitor) measureSync(class int) time.Duration {
 	var syncs []time.Duration
-	for index := 0; s.isAreaRelay() && index < len(s.cell.Members); index++ {
+	for index := 0; s.cell != nil && index < len(s.cell.Members); index++ {
 		if member := s.cell.Members[index]; s.getSync(member) > 0 && s.conditions.Placement.GetClass(member) == class {
 			syncs = append(syncs, s.getSync(member))
 		}

@@ -37,6 +37,16 @@ func (p *Placement) ListNearestRelays(station *fleet.Station, count int) (neares
 	return nearest
 }
 
+// FindNearestCellRelay returns the cell node of a wired relay that is nearest to station, and a primary one if it has any.
+func (l *layout) FindNearestCellRelay(station *fleet.Station, process fleet.StationID) *fleet.Station {
+	getRank := func(node *fleet.Station) int {
+		return slices.Index(l.ListWiredCells(node.ID), l.positions[node.ID].cell)
+	}
+	return slices.MinFunc(l.cellRelays[process], func(a, b *fleet.Station) int {
+		return cmp.Or(cmp.Compare(getRank(a), getRank(b)), compareDistance(station, a, b))
+	})
+}
+
 // insertNearest keeps the count stations that are nearest to origin, in order.
 func insertNearest(nearest []*fleet.Station, origin, other *fleet.Station, count int) []*fleet.Station {
 	if other.ID == origin.ID || len(nearest) == count && (count == 0 || compareDistance(origin, other, nearest[count-1]) >= 0) {

@@ -4,6 +4,7 @@ package placement
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 
 	"github.com/pelham-grid/gonogo/internal/domain/fleet"
@@ -18,6 +19,8 @@ type Cell struct {
 	// SecondaryRelay, unless nil, replaces the relay. That of a wired cell is a cell node of another wired relay.
 	SecondaryRelay *fleet.Station
 	Members        []*fleet.Station
+	// SlowestRate is that of the members' links, in a wired cell.
+	SlowestRate fleet.BitRate
 	// Capacity is the relay's link, and the members' part of their tower.
 	Capacity scheduler.Capacity
 }
@@ -47,9 +50,10 @@ type layout struct {
 	fleet     *fleet.Fleet
 	sites     []*site
 	positions map[fleet.StationID]position
-	// cellRelays maps a wired relay to its cell nodes.
-	cellRelays map[fleet.StationID][]*fleet.Station
-	classes    map[classKey]int
+	// cellRelays maps each of wiredRelays to its cell nodes.
+	wiredRelays []fleet.StationID
+	cellRelays  map[fleet.StationID][]*fleet.Station
+	classes     map[classKey]int
 }
 
 // Placement is the cells and link classes of one fleet.
@@ -113,6 +117,7 @@ func buildLayout(f *fleet.Fleet) *layout {
 		rest = rest[towerSize:]
 	}
 	l.addWiredCells(wiredRelays)
+	l.wiredRelays = slices.Sorted(maps.Keys(l.cellRelays))
 	return l
 }
 
@@ -194,6 +199,17 @@ func (l *layout) ListWiredCells(node fleet.StationID) []*Cell {
 // ListCellRelays returns the cell nodes that a wired relay runs, primary and secondary. The caller must not modify the result.
 func (l *layout) ListCellRelays(process fleet.StationID) []*fleet.Station {
 	return l.cellRelays[process]
+}
+
+// ListWiredRelays returns the wired relays that have a cell node, in order of ID. The caller must not modify the result.
+func (l *layout) ListWiredRelays() []fleet.StationID { return l.wiredRelays }
+
+// HasWiredCells reports whether any tower has a wired relay.
+func (l *layout) HasWiredCells() bool { return len(l.wiredRelays) > 0 }
+
+// HaveSameSite reports whether two members or cell nodes belong to one tower or, if the fleet file names none, one field cell.
+func (l *layout) HaveSameSite(a, b fleet.StationID) bool {
+	return l.positions[a].site == l.positions[b].site
 }
 
 // CanRelay reports whether node is a cell node, or the relay of a field cell, whether or not it serves a cell now.

@@ -55,6 +55,7 @@ func (l *layout) addWiredSite(s *site, cellCount int, wiredRelays ...*fleet.Stat
 		node := l.fleet.FindByID(fleet.NewCellID(process.ID, s.anchor.ID))
 		towerRate := s.fieldCells[0].Capacity.TowerRate
 		cell := &Cell{Relay: node, Members: s.members, Capacity: scheduler.Capacity{Link: link.Rate, TowerShare: towerRate, TowerRate: towerRate}}
+		cell.SlowestRate = slices.MinFunc(s.members, func(a, b *fleet.Station) int { return cmp.Compare(a.Link.Rate, b.Link.Rate) }).Link.Rate
 		s.wiredCells, l.cellRelays[process.ID], l.positions[node.ID] = append(s.wiredCells, cell), append(l.cellRelays[process.ID], node), position{s, cell}
 	}
 	if cells := s.wiredCells; len(cells) == 2 {
@@ -73,6 +74,3 @@ func (s *site) isFieldRelayFaster(wiredLink fleet.Link) bool {
 		return cell.Relay.Link.Metered || float64(getLevelTime(cell.Relay.Link)) >= maxFieldTimeRatio*float64(getLevelTime(wiredLink))
 	})
 }
-
-// FindWiredCell returns nil.
-func (p *Placement) FindWiredCell(fleet.StationID) *Cell { return nil }

@@ -94,8 +94,11 @@ func (c *Conditions) IsHostBusy(station fleet.StationID) bool {
 	return cell != nil && slices.ContainsFunc(c.Anomalies, func(a wire.Anomaly) bool { return a.IsCellWide && a.Station == cell.Relay.ID && a.Sync > 0 })
 }
 
-// HaveSameTower reports whether two stations share a tower or, if the fleet file names none, a cell.
+// HaveSameTower reports whether two stations share a tower or, if the fleet file names none, a cell. A cell node has the tower that it serves.
 func (c *Conditions) HaveSameTower(a, b *fleet.Station) bool {
+	if a.RelayOnly || b.RelayOnly {
+		return c.Placement.HaveSameSite(a.ID, b.ID)
+	}
 	return a.Tower.Name == b.Tower.Name && (a.Tower.Name != "" || c.Placement.FindAreaCell(a.ID) == c.Placement.FindAreaCell(b.ID))
 }
 

@@ -25,10 +25,8 @@ func (w *World) BuildHeader(declared *fleet.Fleet, mode history.Mode, start time
 		if !station.IsWired() {
 			header.Stations[index].Tower = w.Towers[station.Tower].Name
 		}
-		for _, cell := range []*placement.Cell{cells.FindAreaCell(station.ID), cells.FindWiredCell(station.ID)} {
-			if cell != nil {
-				header.Relays[index] = append(header.Relays[index], ToIndex(cell.Relay.ID.GetProcess()))
-			}
+		if cell := cells.FindAreaCell(station.ID); cell != nil {
+			header.Relays[index] = append(header.Relays[index], ToIndex(cell.Relay.ID.GetProcess()))
 		}
 	}
 	return header
