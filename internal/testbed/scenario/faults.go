@@ -110,6 +110,10 @@ func (w *World) generateFaults(stationGrid *grid) {
 				for rank := range spec.Count {
 					fault.Stations = append(fault.Stations, len(w.Stations)-w.Scenario.Fleet.Centres+rank)
 				}
+			case spec.Select == SelectWiredRelays:
+				for _, rank := range slices.Sorted(slices.Values(random.Perm(w.Scenario.Fleet.WiredRelays)[:spec.Count])) {
+					fault.Stations = append(fault.Stations, w.Scenario.Fleet.Stations+rank)
+				}
 			case spec.Kind.TargetsTowers():
 				fault.Towers = towers.selectTargets(spec.Select, spec.Count, random)
 			default:

@@ -328,12 +328,16 @@ func readFault(v value, fleetSpec *FleetSpec) FaultSpec {
 	if f.Count != 0 {
 		selections := []Selection{SelectBusiest, SelectRandom, SelectAdjacent}
 		if kind == FaultKill || kind == FaultPause || kind == FaultStationOutage {
-			selections = append(selections, SelectCentres)
+			selections = append(selections, SelectCentres, SelectWiredRelays)
 		}
 		f.Select = readChoice(m.get("select"), f.Select, selections...)
 		population := fleetSpec.Stations
 		if kind.TargetsTowers() {
 			population = fleetSpec.Towers
+		} else if f.Select == SelectWiredRelays {
+			if population = fleetSpec.WiredRelays; population == 0 {
+				m.fail("select is wired_relays, and fleet.wired_relays is 0")
+			}
 		} else if f.Select == SelectCentres {
 			if population = fleetSpec.Centres; population == 0 {
 				m.fail("select is centres, and fleet.centres is 0")

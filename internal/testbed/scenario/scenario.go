@@ -157,6 +157,8 @@ const (
 	SelectAdjacent Selection = "adjacent"
 	// SelectCentres picks the first control centres.
 	SelectCentres Selection = "centres"
+	// SelectWiredRelays picks wired relays at random.
+	SelectWiredRelays Selection = "wired_relays"
 )
 
 // Disk says which disk a killed station restarts with.
