@@ -62,6 +62,12 @@ const (
 	recoveryTime       = 2 * time.Second
 	// alternatePeerInterval is half of a probe's lifetime, so an isolated station tests two further links at once.
 	alternatePeerInterval = 2 * time.Second
+	// A station of a wired tower contacts one new station in handshakeInterval for want of a relay, in bursts of up to handshakeBurst.
+	handshakeInterval = time.Second
+	handshakeBurst    = 3
+	// fieldTakeoverTime is how long the field relays need to replace a tower's wired relays. An initiator becomes a relay only
+	// if they have not, or if commit_at is that far off.
+	fieldTakeoverTime = 6 * time.Second
 	// An offer is late after lateOfferLevels level times. It then waits until its link has fewer than
 	// lateOfferBacklog bytes of messages, and its invitations get lateAssurance.
 	lateOfferLevels  = 6

@@ -256,7 +256,7 @@ func (n *Node) probeAny(now clock.Now, stations []fleet.StationID, lost *transpo
 		}
 		if l != lost && probeCount < areaProbeCount {
 			probeCount++
-			if n.AllowAlternatePeer(now) {
+			if n.AllowAlternatePeer(now) && n.AllowHandshake(now, l) {
 				l.Probe(now)
 			}
 		}

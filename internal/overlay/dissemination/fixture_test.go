@@ -128,6 +128,9 @@ func (s *station) FindSecondaryRelay(relay fleet.StationID) fleet.StationID {
 	return s.secondaries[relay]
 }
 
+func (*station) HasWiredTower() bool         { return false }
+func (*station) IsLost(fleet.StationID) bool { return false }
+
 func (*station) ListHelpers(*decision.Spec) []fleet.StationID { return nil }
 
 func (s *station) IsQueueing() bool { return s.isQueueing }

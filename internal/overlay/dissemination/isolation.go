@@ -14,6 +14,22 @@ type isolation struct {
 	recoveredAt time.Duration
 	// alternateAt is the earliest time at which an isolated station tries another link.
 	alternateAt time.Duration
+	// handshakeAt is the earliest time at which AllowHandshake permits another.
+	handshakeAt time.Duration
+}
+
+// AllowHandshake reports whether the station may use l in place of a relay. The loss of a tower's wired relays makes all its
+// stations do so at once, while they hear each other. Their handshakes would overflow the tower that the field relays need.
+func (n *Node) AllowHandshake(now clock.Now, l *transport.Link) bool {
+	i := &n.isolation
+	switch {
+	case l.HasSession() || l.Peer().RelayOnly || l.GetIdleTime(now.Mono) < handshakeInterval || !n.host.HasWiredTower():
+		return true
+	case now.Mono < i.handshakeAt:
+		return false
+	}
+	i.handshakeAt = max(i.handshakeAt, now.Mono-(handshakeBurst-1)*handshakeInterval) + handshakeInterval
+	return true
 }
 
 // AllowAlternatePeer reports whether the station may contact a further peer in place of one that is suspected.

@@ -50,6 +50,10 @@ type Host interface {
 	ListHelpers(spec *decision.Spec) []fleet.StationID
 	// FindSecondaryRelay returns the cell node that replaces the cell node relay, or zero.
 	FindSecondaryRelay(relay fleet.StationID) fleet.StationID
+	// HasWiredTower reports whether this is a field station whose tower has a wired relay, lost or not.
+	HasWiredTower() bool
+	// IsLost reports whether the wired relay of a cell node has been replaced.
+	IsLost(relay fleet.StationID) bool
 	// Relax multiplies the frame intervals of a reservation by factor.
 	Relax(reservation *admission.Reservation, factor float64)
 	Release(offer *wire.Offer, reservation *admission.Reservation)

@@ -166,7 +166,7 @@ func (o *origin) reviewLoss(now clock.Now) {
 	if m := o.node.members[o.offer.Spec.ID]; o.hasOtherRelays() && (m == nil || !m.awaitsRelay(now) || m.hasReachableRelay()) {
 		o.deferTakeover(now)
 	}
-	if o.routeHeardAt == clock.Never && now.Mono >= o.lostAt && o.probeRoute(now) {
+	if o.routeHeardAt == clock.Never && now.Mono >= o.lostAt && o.mayTakeOver(now) && o.probeRoute(now) {
 		o.routeHeardAt = now.Mono
 	}
 	switch {
@@ -178,13 +178,24 @@ func (o *origin) reviewLoss(now clock.Now) {
 		if !o.channel.IsOpen() {
 			o.sendOffer(now)
 		}
-	case o.routeHeardAt != clock.Never && hasWaitedForReturn(now, o.lostAt, o.routeHeardAt, o.pacer.getAttemptTimeout()):
-		if !o.trySecondary(now) {
-			o.takeOver(now)
-		}
+	case now.Mono >= o.lostAt && o.trySecondary(now):
+	case o.routeHeardAt != clock.Never && hasWaitedForReturn(now, o.lostAt, o.routeHeardAt, o.pacer.getAttemptTimeout()) && o.mayTakeOver(now):
+		o.takeOver(now)
 	default:
 		o.link.Probe(now)
 		o.node.timers.Set(&o.timer, now.Mono+reviewInterval)
+	}
+}
+
+// mayTakeOver keeps the initiators of all towers from becoming relays at once, when every wired relay is lost.
+func (o *origin) mayTakeOver(now clock.Now) bool {
+	switch relay := o.getRelay(); {
+	case !relay.IsCell():
+		return true
+	case o.node.host.IsLost(relay) && o.node.host.IsLost(o.link.Peer().ID):
+		return now.Mono+fieldTakeoverTime < o.pacer.commitAt
+	default:
+		return o.link.GetUnansweredTime(now.Mono) > fieldTakeoverTime
 	}
 }
 

@@ -60,7 +60,7 @@ func (m *Member) probeRelays(now clock.Now) {
 	w.orphanedAt = min(w.orphanedAt, now.Mono)
 	helpers, attempt := n.host.ListHelpers(m.spec), int((now.Mono-w.orphanedAt)/m.pacer.getAttemptTimeout())
 	for _, helper := range helpers[:min(attempt+1, len(helpers))] {
-		if n.AllowAlternatePeer(now) {
+		if n.AllowAlternatePeer(now) && n.AllowHandshake(now, n.transport.EnsureLink(helper)) {
 			n.transport.EnsureLink(helper).Probe(now)
 		}
 	}

@@ -1,12 +1,13 @@
 package network
 
 import (
+	"slices"
+
 	"github.com/pelham-grid/gonogo/internal/base/clock"
 	"github.com/pelham-grid/gonogo/internal/domain/fleet"
 	"github.com/pelham-grid/gonogo/internal/link/scheduler"
 	"github.com/pelham-grid/gonogo/internal/link/transport"
 	"github.com/pelham-grid/gonogo/internal/link/wire"
-	"github.com/pelham-grid/gonogo/internal/planning/placement"
 )
 
 // Control messages travel through the two stations' relays. They then share frames with the levels,
@@ -18,10 +19,10 @@ func (n *Network) listHops(source, destination *fleet.Station) []*fleet.Station 
 	self := n.config.Self
 	hops := make([]*fleet.Station, 0, 3)
 	if n.home != nil && source.ID == self.ID && n.cell == nil {
-		hops = appendRelays(hops, n.home)
+		hops = n.appendRelays(hops, self)
 	}
-	if cell := n.placement.FindAreaCell(destination.ID); cell != nil && cell.Relay.ID != self.ID && (cell != n.home || !cell.IsWired()) {
-		hops = appendRelays(hops, cell)
+	if cell := n.placement.FindAreaCell(destination.ID); cell != nil && cell.Relay.ID != self.ID && (cell != n.home || !self.RelayOnly) {
+		hops = n.appendRelays(hops, destination)
 	}
 	if source.ID == self.ID && (source.IsCentre || destination.IsCentre) {
 		station := source
@@ -31,9 +32,6 @@ func (n *Network) listHops(source, destination *fleet.Station) []*fleet.Station 
 		if n.placement.FindServedCell(station.ID) != nil {
 			// A relay has no relay of its own, so the nearest one forwards for it.
 			hops = n.placement.ListNearestRelays(station, 1)
-		} else if cell := n.placement.FindFieldCell(station.ID); source.IsCentre && cell != n.placement.FindAreaCell(station.ID) && cell != nil && cell.Relay != station {
-			// A centre gets no adverts, which would tell it that the wired relays are lost.
-			hops = append(hops, cell.Relay)
 		}
 		// A centre's link is fast, and each station keeps its path to it open.
 		return append([]*fleet.Station{destination}, hops...)
@@ -41,12 +39,19 @@ func (n *Network) listHops(source, destination *fleet.Station) []*fleet.Station 
 	return append(hops, destination)
 }
 
-// appendRelays adds the relay of cell, and a wired secondary relay, which has a session with each member too.
-func appendRelays(hops []*fleet.Station, cell *placement.Cell) []*fleet.Station {
-	if cell.IsWired() && cell.SecondaryRelay != nil {
-		return append(hops, cell.Relay, cell.SecondaryRelay)
+// appendRelays adds the relay of a node's cell and, for a wired cell, those that would replace it.
+func (n *Network) appendRelays(hops []*fleet.Station, node *fleet.Station) []*fleet.Station {
+	cell := n.placement.FindAreaCell(node.ID)
+	if hops = append(hops, cell.Relay); !cell.IsWired() {
+		return hops
 	}
-	return append(hops, cell.Relay)
+	if cell.SecondaryRelay != nil {
+		hops = append(hops, cell.SecondaryRelay)
+	}
+	if field := n.placement.FindFieldCell(node.ID); field != nil {
+		hops = append(hops, field.Relay)
+	}
+	return slices.DeleteFunc(hops, func(hop *fleet.Station) bool { return hop.ID == n.config.Self.ID })
 }
 
 func (n *Network) routeEnvelope(now clock.Now, envelope *wire.Envelope) {
@@ -74,7 +79,7 @@ func (n *Network) sendEnvelope(now clock.Now, envelope *wire.Envelope, hops []*f
 			if index == 0 && envelope.Class == wire.ClassNormal && !n.node.AllowAlternatePeer(now) {
 				return
 			}
-		case l.GetQueuedBytes() > maxControlBacklog:
+		case index > 0 && !n.node.AllowHandshake(now, l), l.GetQueuedBytes() > maxControlBacklog:
 			return
 		case hop.ID == envelope.Destination && repeatsEndToEnd:
 			l.SendDatagram(now, envelope.Encode(n.config.Self.ID, hop.ID), demand, now.Mono+controlLifetime)
@@ -99,7 +104,7 @@ func (n *Network) receiveEnvelope(now clock.Now, l *transport.Link, message []by
 	case envelope.Destination == n.config.Self.ID:
 		n.recordControlArrival(now, envelope.Source, sender)
 		return n.rpc.Receive(now, envelope.Source, envelope.Body) == nil
-	case n.cell == nil && !n.config.Self.ID.IsCell():
+	case !n.placement.CanRelay(n.config.Self.ID):
 	case n.allowForwarding(now, &envelope, len(message)):
 		// A relay passes a message on only toward its own cell or from it, so none can circle.
 		if destination := n.placement.FindAreaCell(envelope.Destination); envelope.Source == sender || destination != nil && destination == n.home {

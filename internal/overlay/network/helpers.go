@@ -20,6 +20,12 @@ func (h *host) FindSecondaryRelay(relay fleet.StationID) fleet.StationID {
 	return 0
 }
 
+func (h *host) HasWiredTower() bool {
+	return !h.config.Self.RelayOnly && len(h.placement.ListWiredCells(h.config.Self.ID)) > 0
+}
+
+func (h *host) IsLost(relay fleet.StationID) bool { return h.placement.IsLost(relay) }
+
 // ListHelpers derives the route from the fleet file, since an invitation does not carry it. It returns the two relays
 // whose IDs follow that of the station's own, or else the standby, and then the initiator's relay and the initiator.
 func (h *host) ListHelpers(spec *decision.Spec) (helpers []fleet.StationID) {

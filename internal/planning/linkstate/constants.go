@@ -48,6 +48,8 @@ const (
 	witnessCount         = 2
 	// A wired relay counts as returned only if it was heard within returnSilence.
 	returnSilence = time.Second
+	// A busy relay has ownLossSamples well within inheritedLossLifetime, and an idle one then has enough to replace a guess.
+	inheritedLossLifetime = 20 * time.Second
 	// darkMemberCount members that are lost together show a dark tower.
 	darkMemberCount = 3
 	// minFirstSamples round trips end the first measurement on slow links.

@@ -62,6 +62,8 @@ type Monitor struct {
 	startedAt, updatedAt time.Duration
 	// queueFreeAt is when the last round trip to a member that met no queue began.
 	queueFreeAt time.Duration
+	// Until inheritsLossUntil, a relay that has replaced another keeps that one's loss for want of samples.
+	inheritsLossUntil time.Duration
 	// probeUntil is until when a relay probes its members at its fastest.
 	probeUntil time.Duration
 	timer      clock.Timer
@@ -193,6 +195,9 @@ func (s *Monitor) updateRelay(now clock.Now) {
 	own := wire.Advert{Sync: s.sync.mean, Loss: loss.Probability, Fade: loss.Fade, Classes: s.measureClasses(), Slowdown: s.slowdown.getRatio(now.Mono)}
 	if s.self.RelayOnly {
 		own.Loss = loss.Probability * (2 - loss.Probability) // A frame to a member crosses only one of two lossy links.
+	}
+	if now.Mono < s.inheritsLossUntil && loss.SampleCount < ownLossSamples {
+		own.Loss, own.Fade = s.conditions.Loss, s.conditions.Fade
 	}
 	own.LostRelays = s.conditions.Placement.ListLostRelays()
 	own.IsMeasured = s.conditions.IsMeasured || s.hasMeasured(now.Mono, own.Classes)

@@ -90,6 +90,9 @@ func (s *Monitor) SetFleet(now clock.Now, self *fleet.Station, p *placement.Plac
 		// The peers learn that the node has stopped serving, and a later start is announced again.
 		s.forMembers, s.forPeers = publication{version: s.forMembers.version}, publication{version: max(s.forMembers.version, s.forPeers.version) + 1}
 	}
+	if !wasRelay && s.cell != nil && s.conditions.IsMeasured {
+		s.inheritsLossUntil = now.Mono + inheritedLossLifetime
+	}
 	s.takeover = nil
 	if s.findSecondaryRelayCell(self.ID) == nil {
 		s.secondaryRelayReport = nil
