@@ -40,24 +40,32 @@ type Capacity struct {
 	// TowerShare is the usable bytes per second of the tower that a relay and its members have, and
 	// TowerRate those of the whole tower. Both are zero for other stations.
 	TowerShare, TowerRate float64
+	// IsWired means that the relay is behind the tower. A frame to or from a member then crosses it once, and one of another relay never.
+	IsWired bool
 }
 
 // GetCellRate returns the bytes per second that can pass between a relay and its members.
 func (c Capacity) GetCellRate() float64 {
-	if c.TowerShare > 0 {
+	switch {
+	case c.TowerShare == 0:
+		return GetUsableRate(c.Link)
+	case c.IsWired:
+		return min(GetUsableRate(c.Link), c.TowerShare)
+	default:
 		return min(GetUsableRate(c.Link), c.TowerShare/2)
 	}
-	return GetUsableRate(c.Link)
 }
 
 // Flow is one link's position in the schedule.
 type Flow struct {
 	// Send is called at the link's transmit opportunity.
-	Send    func(now clock.Now)
-	timer   clock.Timer
-	dueAt   time.Duration
-	spacing time.Duration
-	isReady bool
+	Send func(now clock.Now)
+	// IsUnpaced means that the link crosses no tower, so it waits for no budget.
+	IsUnpaced bool
+	timer     clock.Timer
+	dueAt     time.Duration
+	spacing   time.Duration
+	isReady   bool
 }
 
 // traffic counts the bytes of one control period.
@@ -112,6 +120,9 @@ func (s *Scheduler) SetCapacity(capacity Capacity) {
 // SetLoss takes in the loss between two stations, half of which comes after the bottleneck.
 func (s *Scheduler) SetLoss(probability float64) {
 	s.deliveryShare = math.Sqrt(1 - min(probability, 0.5))
+	if s.capacity.IsWired {
+		probability = 1 - math.Sqrt(1-probability) // The relay's own link loses nothing.
+	}
 	s.estimator.usualArrivalRatio = 1 - probability
 	s.copyCount = max(TypicalAssurance/-math.Log(min(probability, 0.5)), 1)
 }
@@ -139,7 +150,14 @@ func (s *Scheduler) GetUtilization() float64 { return s.utilization }
 // budget, the one with the earliest dueAt+spacing goes first.
 func (s *Scheduler) Schedule(flow *Flow, dueAt, spacing time.Duration) {
 	if flow.timer.Fire == nil {
-		flow.timer.Fire = func(clock.Now) { flow.isReady, s.ready = true, append(s.ready, flow) }
+		flow.timer.Fire = func(now clock.Now) {
+			if flow.IsUnpaced {
+				flow.dueAt = clock.Never
+				flow.Send(now)
+			} else {
+				flow.isReady, s.ready = true, append(s.ready, flow)
+			}
+		}
 	}
 	flow.dueAt, flow.spacing = dueAt, spacing
 	if !flow.isReady {
@@ -173,6 +191,9 @@ func (s *Scheduler) Run(now clock.Now) (wakeAt time.Duration) {
 	for s.timers.FireDue(now); len(s.ready) > 0; s.timers.FireDue(now) {
 		if s.getBudgetAt() > now.Mono {
 			// Waking halfway through the burst lets one wakeup send several frames.
+			if s.capacity.IsWired {
+				return min(s.getBudgetAt()+linkBurst/2, s.timers.GetNext())
+			}
 			return s.getBudgetAt() + linkBurst/2
 		}
 		first := 0
@@ -203,10 +224,23 @@ func (s *Scheduler) RecordSent(now time.Duration, wireBytes int, isInCell bool) 
 	s.linkBusyUntil = max(s.linkBusyUntil, now) + getSendTime(bytes, s.capacity.Link.BytesPerSecond()*maxPacingShare*share)
 	if isInCell {
 		s.traffic.cellSent += bytes
-		bytes += FrameBytes // The member's answer.
 	}
 	if s.capacity.TowerShare > 0 {
-		s.towerBusyUntil = max(s.towerBusyUntil, now) + getSendTime(bytes*s.deliveryShare, s.capacity.TowerShare*share)
+		s.towerBusyUntil = max(s.towerBusyUntil, now) + getSendTime(s.getTowerBytes(bytes, isInCell), s.capacity.TowerShare*share)
+	}
+}
+
+// getTowerBytes returns what a datagram of the relay causes in the fuller direction of the tower.
+func (s *Scheduler) getTowerBytes(bytes float64, isInCell bool) float64 {
+	switch {
+	case s.capacity.IsWired && isInCell:
+		return bytes
+	case s.capacity.IsWired:
+		return 0
+	case isInCell:
+		return (bytes + FrameBytes) * s.deliveryShare // With the member's answer.
+	default:
+		return bytes * s.deliveryShare
 	}
 }
 
@@ -244,10 +278,17 @@ func (s *Scheduler) control(now time.Duration) {
 	t, periodCount := s.traffic, float64(elapsed)/float64(s.period)
 	s.traffic, s.periodStart = traffic{}, now
 	seconds := elapsed.Seconds()
-	s.messageShare += (t.message/(s.linkRate*seconds) - s.messageShare) * min(seconds/meanWindow.Seconds(), 1)
+	messageRate := s.linkRate
+	if s.capacity.IsWired {
+		messageRate, t.sent, t.received = s.capacity.GetCellRate(), t.cellSent, t.cellReceived
+	}
+	s.messageShare += (t.message/(messageRate*seconds) - s.messageShare) * min(seconds/meanWindow.Seconds(), 1)
 	utilization := max(t.sent/GetPacedRate(s.capacity.Link), t.received/s.deliveryShare/s.linkRate) / (s.estimator.share * seconds)
 	if s.capacity.TowerShare > 0 {
 		up, down := t.sent*s.deliveryShare+t.cellReceived/s.deliveryShare, t.received/s.deliveryShare+t.cellSent*s.deliveryShare
+		if s.capacity.IsWired {
+			up, down = t.received, t.sent
+		}
 		utilization = max(utilization, max(up, down)/(s.capacity.TowerShare*s.estimator.share*seconds))
 	}
 	s.utilization += (utilization - s.utilization) * min(periodCount/2, 1)

@@ -53,7 +53,7 @@ func (l *Link) addItem(now time.Duration, it *item) {
 
 // expedite makes the link due for the first copy of a value.
 func (l *Link) expedite(now time.Duration, demand *scheduler.Demand) {
-	spacing := l.getRedundancy().GetSpacing(demand, 0, l.getIntervalScale(now))
+	spacing := l.getRedundancy().GetSpacing(demand, 0, l.limitIntervalScale(l.getIntervalScale(now), demand))
 	l.wakeBy(max(now, demand.DueAt, l.getSlot(spacing+demand.Linger)), spacing)
 }
 
@@ -87,9 +87,10 @@ func (l *Link) sweepItems(now time.Duration) (dueAt, spacing time.Duration) {
 			}
 			it.copyCount, l.isAckOverdue = 0, true
 		}
-		itemSpacing := redundancy.GetSpacing(&it.demand, it.copyCount, intervalScale)
+		itemScale := l.limitIntervalScale(intervalScale, &it.demand)
+		itemSpacing := redundancy.GetSpacing(&it.demand, it.copyCount, itemScale)
 		if now >= l.overdueAt {
-			itemSpacing = redundancy.GetOverdueSpacing(&it.demand, it.copyCount, intervalScale)
+			itemSpacing = redundancy.GetOverdueSpacing(&it.demand, it.copyCount, itemScale)
 		}
 		dueAt, spacing = min(dueAt, max(it.demand.DueAt, l.getSlot(itemSpacing+it.demand.Linger))), min(spacing, itemSpacing)
 	}

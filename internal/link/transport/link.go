@@ -118,6 +118,7 @@ func newLink(t *Transport, peer *fleet.Station) *Link {
 
 func (l *Link) setPeer(peer *fleet.Station) {
 	l.peer, l.usableRate = peer, scheduler.GetPacedRate(peer.Link.Rate)
+	l.flow.IsUnpaced = l.isWired()
 }
 
 func (l *Link) startExchange() {

@@ -150,7 +150,7 @@ func (l *Link) cutFragment(m *message, maxBytes int) *item {
 	}
 	it := &item{fragment: fragment, isListed: true}
 	it.restart(m.demand)
-	if !l.transport.scheduler.RecordMessage(len(fragment.Body)) {
+	if !l.flow.IsUnpaced && !l.transport.scheduler.RecordMessage(len(fragment.Body)) {
 		it.demand.Assurance = 0
 	}
 	l.items = append(l.items, it)

@@ -60,7 +60,7 @@ func (l *Link) updateSendAt(now time.Duration, isEstablished bool) (sendAt, spac
 		sendAt = min(sendAt, l.getSlot(2*l.minGap))
 	}
 	if m := l.chooseMessage(now); m != nil && l.isWindowOpen() {
-		messageSpacing := l.getRedundancy().GetSpacing(&m.demand, 0, l.getIntervalScale(now))
+		messageSpacing := l.getRedundancy().GetSpacing(&m.demand, 0, l.limitIntervalScale(l.getIntervalScale(now), &m.demand))
 		slot := l.getSlot(messageSpacing)
 		if l.isLeftOver(m) {
 			// The last frame had no room for the message. Admission has paced it by its DueAt.
@@ -106,7 +106,7 @@ func (l *Link) chooseAddress() netip.AddrPort {
 // sendDatagram sends what has just been appended to the arena.
 func (l *Link) sendDatagram(now time.Duration, arena []byte) (wireBytes int) {
 	datagram := Datagram{Peer: l.peer.ID, Address: l.chooseAddress(), Source: l.source.current, IsPeerSilent: (l.isSuspected || !l.HasSession()) && l.GetSilence(now) > probeLifetime}
-	wireBytes = l.transport.queueDatagram(now, datagram, arena, l.role.IsInCell)
+	wireBytes = l.transport.queueDatagram(now, datagram, arena, l.isInCell())
 	l.minGap = max(l.minGap, time.Duration(float64(wireBytes)/l.usableRate*float64(time.Second)))
 	return wireBytes
 }

@@ -224,12 +224,12 @@ func (t *Transport) Accept(now clock.Now, delivery *mux.Delivery) {
 		return
 	}
 	l, wireBytes := t.EnsureLink(received.Peer), delivery.Bytes+HeaderBytes
-	t.scheduler.RecordReceived(wireBytes, l.role.IsInCell)
+	t.scheduler.RecordReceived(wireBytes, l.isInCell())
 	switch received.Kind {
 	case session.KindReply:
 		// Replies skip the schedule, so drop them when a flood of initiations fills the link.
 		if len(received.Reply) > 0 && t.scheduler.GetBacklog(now.Mono) < time.Second {
-			t.queueDatagram(now.Mono, Datagram{Peer: received.Peer, Address: from, Source: l.getSource()}, append(t.arena, received.Reply...), l.role.IsInCell)
+			t.queueDatagram(now.Mono, Datagram{Peer: received.Peer, Address: from, Source: l.getSource()}, append(t.arena, received.Reply...), l.isInCell())
 		}
 	case session.KindResponse:
 		l.recordSourceResponse()

@@ -17,6 +17,8 @@ import (
 // Bytes is an amount in each direction of a link, as the relay sees it.
 type Bytes struct{ Sent, Received float64 }
 
+func (b Bytes) add(other Bytes) Bytes { return Bytes{b.Sent + other.Sent, b.Received + other.Received} }
+
 // LinkCost is what one decision needs on one link of a relay, in each direction.
 type LinkCost struct {
 	Peer *fleet.Station
@@ -67,11 +69,12 @@ type Capacity struct {
 	link, uplink float64
 	// tower is zero if there is no tower.
 	tower, cell float64
+	isWired     bool
 }
 
 // NewCapacity returns the capacity of relay.
 func NewCapacity(relay fleet.StationID, capacity scheduler.Capacity) Capacity {
-	return Capacity{relay: relay, link: scheduler.GetUsableRate(capacity.Link), uplink: scheduler.GetPacedRate(capacity.Link), tower: capacity.TowerShare, cell: capacity.GetCellRate()}
+	return Capacity{relay: relay, link: scheduler.GetUsableRate(capacity.Link), uplink: scheduler.GetPacedRate(capacity.Link), tower: capacity.TowerShare, cell: capacity.GetCellRate(), isWired: capacity.IsWired}
 }
 
 // getPeerRate returns the bytes per second that the other end of link can take.
@@ -81,6 +84,19 @@ func (c Capacity) getPeerRate(link *LinkCost) float64 {
 	}
 	// The other relay's own ledger has the last word, but learns of an offer only once it has arrived.
 	return scheduler.GetUsableRate(link.Peer.Link.Rate)
+}
+
+// getTowerBytes returns what bytes on link take of each direction of the tower.
+func (c Capacity) getTowerBytes(link *LinkCost, bytes Bytes) Bytes {
+	switch {
+	case c.isWired && !link.IsMember:
+		return Bytes{}
+	case link.IsMember && !c.isWired:
+		// The relay's frames and the member's both cross the tower, up and down.
+		return Bytes{bytes.Sent + bytes.Received, bytes.Sent + bytes.Received}
+	default:
+		return bytes
+	}
 }
 
 // getGrowthRate returns the bytes per second that streamCount decisions add to the frames of link.
@@ -103,11 +119,8 @@ func (c Capacity) getFrameShares(link *LinkCost, streamCount int) (s Shares) {
 	if link.Peer.Link.Rate > 0 {
 		s.Member = byteRate / c.getPeerRate(link)
 	}
-	if link.IsMember {
-		byteRate *= 2 // The relay's frames and the member's both cross the tower, up and down.
-	}
 	if c.tower > 0 {
-		s.Tower = byteRate / c.tower
+		s.Tower = c.getTowerBytes(link, Bytes{byteRate, byteRate}).Sent / c.tower
 	}
 	return s
 }
@@ -143,9 +156,7 @@ func AddExtraFrames(links []LinkCost, getStreamCount func(index int) int) {
 }
 
 // GetTotal returns all the bytes of the link's messages.
-func (l *LinkCost) GetTotal() Bytes {
-	return Bytes{l.Offer.Sent + l.Deferred.Sent, l.Offer.Received + l.Deferred.Received}
-}
+func (l *LinkCost) GetTotal() Bytes { return l.Offer.add(l.Deferred) }
 
 // GetOfferTimes returns the seconds for which the offers on links would fill each bottleneck.
 func (c Capacity) GetOfferTimes(links []LinkCost) Shares {
@@ -159,23 +170,20 @@ func (c Capacity) GetMessageTimes(links []LinkCost) Shares {
 
 // getTimes returns the seconds of the fuller direction of each bottleneck.
 func (c Capacity) getTimes(links []LinkCost, getBytes func(*LinkCost) Bytes) (times Shares) {
-	var all, inCell Bytes
+	var all, tower Bytes
 	for index := range links {
 		link := &links[index]
 		if link.Peer.ID == c.relay {
 			continue
 		}
 		bytes := getBytes(link)
-		all.Sent, all.Received = all.Sent+bytes.Sent, all.Received+bytes.Received
-		if link.IsMember {
-			inCell.Sent, inCell.Received = inCell.Sent+bytes.Sent, inCell.Received+bytes.Received
-		}
+		all, tower = all.add(bytes), tower.add(c.getTowerBytes(link, bytes))
 		larger := max(bytes.Sent, bytes.Received)
 		times.Member = max(times.Member, larger/c.getPeerRate(link), larger*link.RoundTrip/bytesPerRoundTrip)
 	}
 	times.Link = max(all.Sent/c.uplink, all.Received/c.link)
 	if c.tower > 0 {
-		times.Tower = max(all.Sent+inCell.Received, all.Received+inCell.Sent) / c.tower
+		times.Tower = max(tower.Sent, tower.Received) / c.tower
 	}
 	return times
 }

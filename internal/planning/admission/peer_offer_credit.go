@@ -13,13 +13,13 @@ import (
 
 // AllowPeers reports whether the initiator's relay has room for offer in its offer credit at each other relay of the route.
 // getUnackedBytes returns the message bytes that a relay has yet to acknowledge. A lossy plan needs no offer credit, since
-// loss would fill it.
+// loss would fill it. Nor does one between wired relays, which crosses no tower.
 func (g *Gate) AllowPeers(now time.Duration, offer *wire.Offer, relayIndex int, getUnackedBytes func(fleet.StationID) int) bool {
 	if offer.Pace.IsLossy || offer.FindRelayIndex(offer.Spec.ID.Initiator()) != relayIndex {
 		return true
 	}
 	for index, assignment := range offer.Route {
-		if index == relayIndex || assignment.Members == 0 {
+		if index == relayIndex || assignment.Members == 0 || g.self.RelayOnly && assignment.Relay.IsCell() {
 			continue
 		}
 		if offerCredit := g.ensurePeerOfferCredit(offer, assignment.Relay); offerCredit != nil {

@@ -54,7 +54,7 @@ func (l *layout) addWiredSite(s *site, cellCount int, wiredRelays ...*fleet.Stat
 		}
 		node := l.fleet.FindByID(fleet.NewCellID(process.ID, s.anchor.ID))
 		towerRate := s.fieldCells[0].Capacity.TowerRate
-		cell := &Cell{Relay: node, Members: s.members, Capacity: scheduler.Capacity{Link: link.Rate, TowerShare: towerRate, TowerRate: towerRate}}
+		cell := &Cell{Relay: node, Members: s.members, Capacity: scheduler.Capacity{Link: link.Rate, TowerShare: towerRate, TowerRate: towerRate, IsWired: true}}
 		cell.SlowestRate = slices.MinFunc(s.members, func(a, b *fleet.Station) int { return cmp.Compare(a.Link.Rate, b.Link.Rate) }).Link.Rate
 		s.wiredCells, l.cellRelays[process.ID], l.positions[node.ID] = append(s.wiredCells, cell), append(l.cellRelays[process.ID], node), position{s, cell}
 	}

@@ -17,8 +17,11 @@ type candidate struct {
 	*group
 	// relays is the route without its standby.
 	relays wire.Route
-	// edgeCount is the number of directed links that a level crosses.
-	edgeCount float64
+	// edgeCount is the number of directed links of field stations that a level crosses. lossyEdgeCount counts those with a
+	// wired relay half, since they have half the loss.
+	edgeCount, lossyEdgeCount float64
+	// isWired means that the route has no field relay.
+	isWired bool
 
 	// roundTrip and hop bound the slowest member's and the slowest relay's. burst is what a level may wait on a full link.
 	roundTrip, hop, burst float64
@@ -29,6 +32,8 @@ type candidate struct {
 	relayFactor float64
 	// minInterval is the shortest interval that this decision may reserve.
 	minInterval float64
+	// spacingFloor is scheduler.GetSpacingFloor of the slowest member of a wired relay.
+	spacingFloor float64
 	// cells models each area relay with all its links as demanding as this decision.
 	cells []cellModel
 
@@ -53,7 +58,7 @@ func (c *candidate) getSharedInterval(share float64) (interval float64) {
 // getReferenceRoundTrip returns the round trip of the slowest link in the cells of route.
 func (g *group) getReferenceRoundTrip(route wire.Route) (roundTrip float64) {
 	for _, assignment := range route {
-		cell := g.planner.placement.FindAreaCell(assignment.Relay)
+		cell := g.placement.FindAreaCell(assignment.Relay)
 		slowest := g.conditions.GetUsualCrossing(slices.MaxFunc(cell.Members, func(a, b *fleet.Station) int { return cmp.Compare(a.Link.Delay, b.Link.Delay) }))
 		slowest.Sync = 0
 		roundTrip = max(roundTrip, g.tail.BoundRoundTrip(g.conditions.GetUsualCrossing(cell.Relay), slowest))
@@ -70,21 +75,24 @@ func (g *group) newCandidate() *candidate {
 	c.relays = slices.DeleteFunc(slices.Clone(g.route), func(a wire.Assignment) bool { return a.Members == 0 })
 	c.roundTrip, c.hop = g.boundPaths(c.relays)
 	c.roundTrip = max(c.roundTrip, g.getReferenceRoundTrip(c.relays))
-	relayCount, ownCell := len(c.relays), p.placement.FindAreaCell(p.self.ID)
-	c.edgeCount = float64(2*len(g.memberIDs) + relayCount*(relayCount-1))
-	peerCount := min(max(g.conditions.PeerCount, relayCount+relayCount/2, minPeerCount), p.placement.CountAreaRelays()-1)
+	relayCount, ownCell := len(c.relays), g.placement.FindAreaCell(p.self.ID)
+	c.countEdges()
+	peerCount := min(max(g.conditions.PeerCount, relayCount+relayCount/2, minPeerCount), g.placement.CountAreaRelays()-1)
 	// Each kind of link gets frames in proportion to the root of what they gain over what they cost.
 	// The factor is the same for neighbouring groups, since a link costs the highest rate of any.
 	c.relayFactor = min(max(math.Sqrt(memberWaitRatio*float64(peerCount)/float64(len(ownCell.Members))), 1), maxRelayFactor)
 	c.minInterval = max(c.roundTrip, 2*c.hop) / framesPerRoundTrip
 	members := make([]*fleet.Station, 0, len(g.memberIDs))
 	for _, assignment := range c.relays {
-		relay, cell := p.fleet.FindByID(assignment.Relay), p.placement.FindAreaCell(assignment.Relay)
+		relay, cell := p.fleet.FindByID(assignment.Relay), g.placement.FindAreaCell(assignment.Relay)
 		members = members[:0]
 		for index := range assignment.Members.Indexes() {
 			members = append(members, g.request.Members[index])
 			if member := g.request.Members[index]; member != relay {
 				c.lastHop = max(c.lastHop, relay.Link.GetHopTime(member.Link, scheduler.FrameBytes).Seconds())
+			}
+			if member := g.request.Members[index]; relay.RelayOnly {
+				c.spacingFloor = max(c.spacingFloor, scheduler.GetSpacingFloor(2*relay.Link.GetHopTime(member.Link, scheduler.FrameBytes), min(relay.Link.Rate, member.Link.Rate)).Seconds())
 			}
 			// A level may find a frame on the member's link, and invitations for as much of the time as the relay can send them.
 			link := g.request.Members[index].Link
@@ -95,4 +103,19 @@ func (g *group) newCandidate() *candidate {
 		c.cells, c.minInterval = append(c.cells, c.newCellModel(relay, cell.Members, peerCount)), max(c.minInterval, own.getInterval(ownFrameShare))
 	}
 	return c
+}
+
+func (c *candidate) countEdges() {
+	var wiredCount, fieldCount float64
+	for _, assignment := range c.relays {
+		memberCount := float64(assignment.Members.Count())
+		if assignment.Relay.IsCell() {
+			wiredCount, c.lossyEdgeCount = wiredCount+1, c.lossyEdgeCount+memberCount
+		} else {
+			fieldCount, c.lossyEdgeCount = fieldCount+1, c.lossyEdgeCount+2*memberCount
+		}
+	}
+	c.isWired = fieldCount == 0
+	c.edgeCount = float64(2*len(c.memberIDs)) + fieldCount*(fieldCount-1+2*wiredCount)
+	c.lossyEdgeCount += fieldCount * (fieldCount - 1 + wiredCount)
 }

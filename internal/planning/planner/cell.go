@@ -22,7 +22,7 @@ type cellModel struct {
 }
 
 func (c *candidate) newCellModel(relay *fleet.Station, members []*fleet.Station, peerCount int) cellModel {
-	capacity := admission.NewCapacity(relay.ID, c.planner.placement.GetCapacity(relay))
+	capacity := admission.NewCapacity(relay.ID, c.placement.GetCapacity(relay))
 	model := cellModel{peers: capacity.GetFrameShares([]admission.LinkCost{{Peer: &fleet.Station{}, FrameRate: float64(peerCount) / c.relayFactor}})}
 	for _, member := range members {
 		if member.ID == relay.ID {

@@ -15,6 +15,7 @@ type group struct {
 	planner    *Planner
 	request    Request
 	conditions *prediction.Conditions
+	placement  *placement.Placement
 	initiator  fleet.StationID
 	memberIDs  []fleet.StationID
 	route      wire.Route
@@ -30,7 +31,7 @@ type group struct {
 
 func (p *Planner) newGroup(request Request, conditions *prediction.Conditions) *group {
 	g := &group{
-		planner: p, request: request, conditions: conditions, initiator: p.self.ID, capacityShare: 1, memberIDs: make([]fleet.StationID, len(request.Members)),
+		planner: p, request: request, conditions: conditions, placement: conditions.Placement, initiator: p.self.ID, capacityShare: 1, memberIDs: make([]fleet.StationID, len(request.Members)),
 	}
 	g.applyCellLosses(conditions)
 	g.isLossMeasurable = g.meanLoss >= minCertainLoss || request.Rounds > 0 && request.Deadline > 0
@@ -39,7 +40,7 @@ func (p *Planner) newGroup(request Request, conditions *prediction.Conditions) *
 	for index, member := range request.Members {
 		g.memberIDs[index] = member.ID
 		g.capacityShare = max(min(g.capacityShare, 1-conditions.GetAnomaly(member.ID).LostCapacity), 1e-3)
-		g.isLossMeasurable = g.isLossMeasurable && p.placement.FindAreaCell(member.ID).Capacity.GetCellRate() >= minLossyRate
+		g.isLossMeasurable = g.isLossMeasurable && g.placement.FindAreaCell(member.ID).Capacity.GetCellRate() >= minLossyRate
 		crossing := conditions.GetCrossing(member)
 		g.slowestSync, g.singleSync = max(g.slowestSync, g.tail.BoundSync(crossing)), max(g.singleSync, singleTail.BoundSync(crossing))
 	}
@@ -83,11 +84,14 @@ func (g *group) buildRoute() (route wire.Route) {
 	return route
 }
 
-// findStandby returns the station that takes over from a route's only relay: the nearest other relay,
-// or else the member with the best link.
+// findStandby returns the station that takes over from a route's only relay: the nearest other relay, or else the
+// member with the best link. It is nil for a wired relay with a secondary relay, which the route need not name.
 func (g *group) findStandby() *fleet.Station {
-	p := g.planner
-	if nearest := p.placement.ListNearestRelays(p.placement.FindAreaCell(g.route[0].Relay).Relay, 1); len(nearest) > 0 {
+	cell := g.placement.FindAreaCell(g.route[0].Relay)
+	if cell.IsWired() && cell.SecondaryRelay != nil {
+		return nil
+	}
+	if nearest := g.placement.ListNearestRelays(cell.Relay, 1); len(nearest) > 0 && nearest[0].ID.GetProcess() != cell.Relay.ID.GetProcess() {
 		return nearest[0]
 	}
 	return g.chooseMemberStandby()
@@ -96,7 +100,7 @@ func (g *group) findStandby() *fleet.Station {
 // chooseMemberStandby returns the member with the best link that is not an area relay, or nil.
 func (g *group) chooseMemberStandby() *fleet.Station {
 	candidates := slices.DeleteFunc(slices.Clone(g.request.Members), func(member *fleet.Station) bool {
-		return g.planner.placement.FindServedCell(member.ID) != nil || g.route.FindRelay(member.ID) == 0 || g.conditions.GetAnomaly(member.ID).IsUnreachable
+		return g.placement.FindServedCell(member.ID) != nil || g.route.FindRelay(member.ID) == 0 || g.conditions.GetAnomaly(member.ID).IsUnreachable
 	})
 	if len(candidates) == 0 {
 		return nil

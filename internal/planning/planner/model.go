@@ -46,6 +46,9 @@ func (c *candidate) buildModel(getCrossing func(*fleet.Station) prediction.Cross
 	for relayIndex, assignment := range c.relays {
 		relay, interval := c.planner.fleet.FindByID(assignment.Relay), getInterval(relayIndex)
 		model.Relays[relayIndex] = prediction.Relay{Crossing: getCrossing(relay), Interval: interval, PeerInterval: interval * c.relayFactor, PathDelay: c.getRelayPathDelay(relay, c.relays)}
+		if relay.RelayOnly {
+			model.Relays[relayIndex].Process = relay.ID.GetProcess()
+		}
 		for index := range assignment.Members.Indexes() {
 			station := c.request.Members[index]
 			model.Members[index] = prediction.Member{Crossing: getCrossing(station), Relay: relayIndex, IsRelay: station.ID == relay.ID}
@@ -59,7 +62,7 @@ func (c *candidate) buildModel(getCrossing func(*fleet.Station) prediction.Cross
 func (c *candidate) sampleExpected() {
 	c.expectedInterval = 0
 	c.expected = c.buildModel(c.conditions.GetCrossing, func(relayIndex int) float64 {
-		interval := c.getAvailableInterval(relayIndex)
+		interval := max(c.getAvailableInterval(relayIndex), min(c.spacingFloor, c.getFastInterval()))
 		c.expectedInterval = max(c.expectedInterval, interval)
 		return interval
 	}).Sample(c.conditions.GetLoss())
@@ -97,7 +100,7 @@ func (c *candidate) getLossFree(interval float64) prediction.LevelTime {
 
 // getGivenInterval returns the interval that the schedulers now give a decision that reserves interval.
 func (c *candidate) getGivenInterval(interval float64) float64 {
-	return min(max(c.expectedInterval, scheduler.MinIntervalScale*interval), interval/c.capacityShare/c.capacityShare)
+	return min(max(c.expectedInterval, scheduler.MinIntervalScale*interval, min(c.spacingFloor, interval)), interval/c.capacityShare/c.capacityShare)
 }
 
 // getExpected returns the level time of a decision that reserves interval, and gets its part of the spare capacity.
@@ -116,13 +119,13 @@ func (c *candidate) getReserved(interval float64) prediction.LevelTime {
 // PredictLevelTime returns the level time that the model gives a live decision, without
 // the correction of conditions.Slowdown. It returns zero if the offer is of another fleet file.
 func (p *Planner) PredictLevelTime(offer *wire.Offer, conditions *prediction.Conditions) prediction.LevelTime {
-	if p.placement.FindAreaCell(p.self.ID) == nil {
+	if conditions.Placement.FindAreaCell(p.self.ID) == nil {
 		return prediction.LevelTime{}
 	}
 	request := Request{Rounds: offer.Spec.Rounds, IsUrgent: offer.Pace.IsUrgent, Members: make([]*fleet.Station, len(offer.Spec.Members))}
 	for index, id := range offer.Spec.Members {
 		request.Members[index] = p.fleet.FindByID(id)
-		if p.placement.FindAreaCell(id) == nil || p.placement.FindAreaCell(offer.Route[offer.Route.FindAssignment(index)].Relay) == nil {
+		if conditions.Placement.FindAreaCell(id) == nil || conditions.Placement.FindAreaCell(offer.Route[offer.Route.FindAssignment(index)].Relay) == nil {
 			return prediction.LevelTime{}
 		}
 	}

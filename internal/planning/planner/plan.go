@@ -33,14 +33,17 @@ func (s *schedule) visitCosts(offer *wire.Offer, visit func(capacity scheduler.C
 	p := s.planner
 	for index, assignment := range s.relays {
 		relay := p.fleet.FindByID(assignment.Relay)
-		visit(p.placement.GetCapacity(relay), relay, admission.ListLinkCosts(offer, index, admission.Terms{
+		visit(s.placement.GetCapacity(relay), relay, admission.ListLinkCosts(offer, index, admission.Terms{
 			Fleet: p.fleet, Initiator: p.self.ID, Loss: s.conditions.GetLoss(), GetSlack: func(member *fleet.Station) float64 { return s.getSlack(relay, member) },
 		}))
 	}
 }
 
 func (s *schedule) buildPlan() Plan {
-	plan := Plan{Offer: s.buildOffer()}
+	plan := Plan{Offer: s.buildOffer(), Topology: "area"}
+	if s.isWired {
+		plan.Topology = "wired"
+	}
 	spec, settleAt, rounds := &plan.Spec, s.getSettleAt(), float64(s.rounds)
 	spec.Deadline, spec.CloseAt, spec.SettleAt = toDuration(s.deadline), toDuration(s.getCloseAt()), toDuration(settleAt)
 	spec.CommitAt = s.getMinCommitAt()

@@ -11,7 +11,6 @@ import (
 	"github.com/pelham-grid/gonogo/internal/domain/fleet"
 	"github.com/pelham-grid/gonogo/internal/domain/protocol"
 	"github.com/pelham-grid/gonogo/internal/link/wire"
-	"github.com/pelham-grid/gonogo/internal/planning/placement"
 	"github.com/pelham-grid/gonogo/internal/planning/prediction"
 )
 
@@ -23,6 +22,8 @@ type Request struct {
 	Rounds, MinRounds               int
 	Deadline, RideThrough, VoteTime time.Duration
 	Action                          string
+	// MaxSkew is how long before the others a member may execute.
+	MaxSkew time.Duration
 	// CancelTime is the least time before the levels start.
 	CancelTime time.Duration
 	// MinGo is the predicted GO probability below which the request is refused.
@@ -42,6 +43,7 @@ type Plan struct {
 	ExpectedBytes                  int
 	ExpectedWait, ExpectedExposure time.Duration
 	Unreachable                    protocol.MemberSet
+	Topology                       string
 }
 
 // Summarize returns what a caller sees of the plan.
@@ -49,7 +51,7 @@ func (p *Plan) Summarize() decision.Plan {
 	spec := &p.Spec
 	return decision.Plan{
 		Rounds: spec.Rounds, Deadline: spec.Deadline, VoteBy: spec.VoteBy, CommitAt: spec.CommitAt,
-		PredictedGo: spec.PredictedGo, ExpectedBytes: p.ExpectedBytes, Topology: "area",
+		PredictedGo: spec.PredictedGo, ExpectedBytes: p.ExpectedBytes, Topology: p.Topology,
 		ExpectedWait: p.ExpectedWait, ExpectedExposure: p.ExpectedExposure, Unreachable: spec.ListMembers(p.Unreachable),
 	}
 }
@@ -58,7 +60,6 @@ func (p *Plan) Summarize() decision.Plan {
 type Planner struct {
 	self          *fleet.Station
 	fleet         *fleet.Fleet
-	placement     *placement.Placement
 	maxClockError time.Duration
 }
 
@@ -71,7 +72,7 @@ func New(self *fleet.Station, f *fleet.Fleet, maxClockError time.Duration) *Plan
 
 // SetFleet replaces the fleet.
 func (p *Planner) SetFleet(self *fleet.Station, f *fleet.Fleet) {
-	p.self, p.fleet, p.placement = self, f, placement.Get(f)
+	p.self, p.fleet = self, f
 }
 
 // Plan returns the best plan for request under conditions.

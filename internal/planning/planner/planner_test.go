@@ -17,6 +17,7 @@ import (
 	"github.com/pelham-grid/gonogo/internal/link/scheduler"
 	"github.com/pelham-grid/gonogo/internal/link/wire"
 	"github.com/pelham-grid/gonogo/internal/planning/admission"
+	"github.com/pelham-grid/gonogo/internal/planning/placement"
 	"github.com/pelham-grid/gonogo/internal/planning/prediction"
 )
 
@@ -60,7 +61,7 @@ func makeRequest(p *Planner, size, rounds int, deadline time.Duration) Request {
 
 func makeConditions(p *Planner, loss float64, fade time.Duration) *prediction.Conditions {
 	class := wire.ClassDelay{Mean: 5 * time.Millisecond, Deviation: 3 * time.Millisecond, Sync: 4 * time.Millisecond, SampleCount: 100}
-	return &prediction.Conditions{Placement: p.placement, Advert: wire.Advert{IsMeasured: true, Loss: loss, Fade: fade, Classes: []wire.ClassDelay{class, class, class}}}
+	return &prediction.Conditions{Placement: placement.Get(p.fleet), Advert: wire.Advert{IsMeasured: true, Loss: loss, Fade: fade, Classes: []wire.ClassDelay{class, class, class}}}
 }
 
 func requirePlan(t *testing.T, p *Planner, request Request, conditions *prediction.Conditions) Plan {
@@ -261,7 +262,7 @@ func TestSlowMemberIsBusyOnlyIfAQueueMayExplainIt(t *testing.T) {
 		_, err = p.Plan(request, conditions)
 		_ = requireRefusal(t, err, decision.CodeBusy)
 		conditions.IsQueueing = false
-		conditions.Anomalies = append(conditions.Anomalies, wire.Anomaly{Station: p.placement.FindAreaCell(member).Relay.ID, IsCellWide: true, LostCapacity: 0.5})
+		conditions.Anomalies = append(conditions.Anomalies, wire.Anomaly{Station: placement.Get(p.fleet).FindAreaCell(member).Relay.ID, IsCellWide: true, LostCapacity: 0.5})
 		_, err = p.Plan(request, conditions)
 		_ = requireRefusal(t, err, decision.CodeBusy)
 	}
@@ -272,7 +273,7 @@ func TestBusyHostLengthensPlansAndThenRefusesAsBusy(t *testing.T) {
 	request := makeRequest(p, 5, 100, 0)
 	idleDeadline := requirePlan(t, p, request, makeConditions(p, 0, 0)).Spec.Deadline
 	conditions := makeConditions(p, 0, 0)
-	conditions.Anomalies = []wire.Anomaly{{Station: p.placement.FindAreaCell(p.self.ID).Relay.ID, IsCellWide: true, Sync: 50 * time.Millisecond}}
+	conditions.Anomalies = []wire.Anomaly{{Station: placement.Get(p.fleet).FindAreaCell(p.self.ID).Relay.ID, IsCellWide: true, Sync: 50 * time.Millisecond}}
 	conditions.Classes[0].Sync += 30 * time.Millisecond
 	require.Greater(t, requirePlan(t, p, request, conditions).Spec.Deadline, idleDeadline+100*80*time.Millisecond, "the free deadline")
 	request.Deadline = findShortestDeadline(p, request, makeConditions(p, 0, 0))

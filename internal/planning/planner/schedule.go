@@ -88,7 +88,7 @@ func (s *schedule) measureOffers() {
 		s.offerSendTime = max(s.offerSendTime, relayCapacity.GetOfferTimes(links).GetMax())
 		admission.AddExtraFrames(links, func(int) int { return 0 })
 		s.leastOfferTime = max(s.leastOfferTime, idleMargin*relayCapacity.GetMessageTimes(links).GetMax()/admission.GetMessageShare(0))
-		memberCount := len(s.planner.placement.FindAreaCell(relay.ID).Members)
+		memberCount := len(s.placement.FindAreaCell(relay.ID).Members)
 		s.backlogTime = max(s.backlogTime, offerCreditRepeats*relayCapacity.GetMaxOfferWait())
 		s.offerCreditTime = max(s.offerCreditTime, offerCreditRepeats*relayCapacity.GetOfferCreditTime(memberCount, offerBytes))
 	})

@@ -140,7 +140,7 @@ func (s *schedule) getBoundSpareTime() float64 {
 
 // isLossCertain reports whether the measured loss is all but sure to hit a frame of a decision that runs all its rounds.
 func (c *candidate) isLossCertain() bool {
-	return c.meanLoss*c.edgeCount*cmp.Or(float64(c.request.Rounds), c.request.Deadline.Seconds()/(2*c.lossFree.Mean)) > certainLossCount && c.isLossMeasurable
+	return c.meanLoss*c.lossyEdgeCount*cmp.Or(float64(c.request.Rounds), c.request.Deadline.Seconds()/(2*c.lossFree.Mean)) > certainLossCount && c.isLossMeasurable
 }
 
 // getPromised returns the level time on which promise 2 rests. If loss is certain, that promise applies only

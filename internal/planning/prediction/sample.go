@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 
 	"github.com/pelham-grid/gonogo/internal/base/clock"
+	"github.com/pelham-grid/gonogo/internal/domain/fleet"
 	"github.com/pelham-grid/gonogo/internal/link/scheduler"
 )
 
@@ -27,6 +28,8 @@ const (
 	MeanBoundWait = (minBoundWait + 1) / 2
 	// measurementErrorGain is the error of a level time over that of the mean of one crossing.
 	measurementErrorGain = 3
+	// wiredFrameSpacing is the time between two frames of a link between wired relays, at any load.
+	wiredFrameSpacing = 0.002
 	// maxSampleCopies ends a hop under total loss.
 	maxSampleCopies = 32
 )
@@ -38,6 +41,8 @@ type Relay struct {
 	Interval, PeerInterval float64
 	// PathDelay is added to a hop to another relay, unless the PathDelay of that relay is higher.
 	PathDelay float64
+	// Process is the wired relay that runs it, or zero for a field relay.
+	Process fleet.StationID
 }
 
 // Member is one member of a Group.
@@ -192,6 +197,13 @@ func (s *sampler) drawHop(ready instant, from, to *sampledLink, interval, slack 
 
 // drawReport returns when a report that is ready at the relay sender reaches the relay receiver.
 func (g *Group) drawReport(s *sampler, links []sampledLink, ready instant, sender, receiver int) instant {
+	if from, to := g.Relays[sender].Process, g.Relays[receiver].Process; from != 0 && to != 0 {
+		ready.at += s.drawUniform() * wiredFrameSpacing
+		if from != to {
+			ready.at += s.drawDelay(&links[sender]) + s.drawDelay(&links[receiver]) + max(g.Relays[sender].PathDelay, g.Relays[receiver].PathDelay)
+		}
+		return ready
+	}
 	ready.at += max(g.Relays[sender].PathDelay, g.Relays[receiver].PathDelay)
 	return s.drawHop(ready, &links[sender], &links[receiver], max(g.Relays[sender].PeerInterval, g.Relays[receiver].PeerInterval), 0, hopToPeer)
 }

@@ -101,7 +101,7 @@ func (t *planParameters) buildPlanRequest(request *decision.Request) planner.Req
 		Members: t.Members, Rounds: t.Rounds, MinRounds: t.MinRounds,
 		Deadline: t.Deadline, RideThrough: t.RideThrough, VoteTime: t.VoteTime, Action: request.Action,
 		CancelTime: t.getCancelTime(request), IsEarliest: request.Timing == decision.TimingEarliest, IsUrgent: request.Priority == decision.PriorityUrgent,
-		MinGo: *cmp.Or(request.MinGo, new(decision.DefaultMinGo)),
+		MaxSkew: request.MaxSkew, MinGo: *cmp.Or(request.MinGo, new(decision.DefaultMinGo)),
 	}
 }
 
