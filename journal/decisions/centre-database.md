@@ -65,3 +65,45 @@ the hour's 38 MB on disk cannot fill the block cache of 128 MiB.
 A second run therefore put the same load on a centre with 10 million decisions, and exported 73 days of single stations in 7.5 minutes.
 It used the static build, as released. There the cache is on the Go heap, so the garbage collector's headroom doubles it. From the third
 minute on, the heap after a collection was 237 to 268 MiB and RSS 528 to 589 MiB, with a peak of 609 MiB.
+
+## Filtered lists
+
+A list with `outcome`, `group`, `execution` or `confirmation` read every summary: 52 s for 4 million decisions and no match, on 4e98aa9. 90 days would take about 23 minutes.
+
+| Option | Result |
+|---|---|
+| Pebble's block property filters | Not built. A skipped block can expose an older version of a rewritten summary |
+| One marker for each state and minute | Not built. A minute of a storm has 18,000 decisions, so 100 rare matches would still read 2 million |
+| One index for each field | Not built. It takes four entries for each decision, and intersections for two filters |
+| **One entry for each decision: day, the four fields, ID** | Built. A day has few distinct states, so a cursor enumerates them and merges those that match. It replaces the index of pending decisions |
+
+The clock moves a view from `pending` over `recovering` to `unknown` with no write. The entry therefore holds the view from before any of the decision's times, and a filter also
+reads the earlier states. `pending` and `scheduled` read only the last hour, the longest deadline. With a member, the two indexes skip each other forward by creation time.
+After an upgrade, summaries that are not yet indexed all count as candidates, so a list is slow but whole.
+
+`BenchmarkFilteredList`, 4 million generated decisions with 2% NO-GO, cold cache, the first 256 results, worst of 3, on a machine with a load near 30:
+
+| Filter | Time |
+|---|---|
+| `split`, no match | 0.004 s |
+| `split` and a member, no match | 0.015 s |
+| `no_go` | 0.022 s |
+| `go` and a member | 0.042 s |
+| `no_go` and a member | 0.125 s |
+
+A filter with no match costs a few seeks for each day and state, so 90 days should take about 0.1 s. That size was not generated.
+
+## Group commit of opening calls
+
+An opening call binds its key, stores the member's reply and binds the key to the decision. Each binding syncs pebble's log and the operation log, and all five syncs held the write lock,
+so the disk's sync rate divided by five was the limit. Calls now add their changes to one transaction while the previous one syncs. No sync was removed from a single call:
+the first binding must precede the request to the member, and the second the answer.
+
+Real processes, 80 stations and a centre on one ext4 disk, 3,000 calls at 300 a second for groups of 5, old and new alternately, with a load of 28 to 50 from other work. Every call succeeded.
+
+| | Median | 99th percentile |
+|---|---|---|
+| 742104a | 3.26, 4.22, 5.58 s | 5.26, 6.49, 7.94 s |
+| Group commit | 0.45, 0.51, 0.46 s | 0.50, 0.81, 0.69 s |
+
+A transaction can now hold several operations, so the restore after a damaged log writes those of one sequence number in one batch. One at a time, a crash between two would have lost the second.
