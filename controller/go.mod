@@ -5,6 +5,7 @@ go 1.26.8
 require (
 	github.com/gofrs/flock v0.13.2
 	github.com/grid-x/modbus v1.5.1
+	github.com/otfabric/go-iec104 v0.3.0
 	github.com/pelham-grid/gonogo/client v0.0.0
 	github.com/stretchr/testify v1.12.1
 	go.yaml.in/yaml/v3 v3.0.6

@@ -10,6 +10,6 @@
 
 **Alternative.** Timing each call of the driver from outside would need no cooperation. But a call includes its wait in the queue, and a check of several requests has no single time, so the driver reports each request.
 
-The request queue stays in the Modbus package. A protocol that pushes its values has no reads to order, and returns a `Check` with none. The queue can move when a second driver needs it.
+The request queue first stayed in the Modbus package, on the guess that a protocol which pushes its values has no reads to order. The [IEC 104 driver](iec104-driver.md) polls too, so the queue and the dialer are now in `equipment`.
 
 The two histories of busy refusals became one. The keys in `state.json` are unchanged.

@@ -1,4 +1,4 @@
-// Command gonogo-controller connects a gonogo station to simulated or Modbus TCP equipment. See docs/integrating/controller.md.
+// Command gonogo-controller connects a gonogo station to Modbus TCP, IEC 60870-5-104 or simulated equipment. See docs/integrating/controller.md.
 package main
 
 import (

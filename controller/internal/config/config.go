@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"os"
 	"path/filepath"
 	"strings"
@@ -49,6 +50,8 @@ type Action struct {
 	// Set and Require map names of equipment to positions.
 	Set     map[string]string `yaml:"set" json:"set,omitempty"`
 	Require map[string]string `yaml:"require" json:"require,omitempty"`
+	// RequireBefore has positions that the action itself may end, such as a dead line. Load adds them to Require.
+	RequireBefore map[string]string `yaml:"require_before" json:"require_before,omitempty"`
 }
 
 // CheckTerms returns an error unless the action may run with the group and the max_skew of decision.
@@ -59,11 +62,12 @@ func (a Action) CheckTerms(decision client.Decision) error {
 	return a.Members.CheckGroup(decision.Members)
 }
 
-// Equipment is one switching device. Exactly one of Simulated and Modbus is set.
+// Equipment is one switching device. Exactly one of Simulated, Modbus and IEC104 is set.
 type Equipment struct {
 	OperateTimeout time.Duration `yaml:"operate_timeout"`
 	Simulated      *Simulated    `yaml:"simulated"`
 	Modbus         *Modbus       `yaml:"modbus"`
+	IEC104         *IEC104       `yaml:"iec104"`
 }
 
 // Simulated is a device that exists only as files. It starts in the first of Positions.
@@ -86,10 +90,12 @@ type Position struct {
 	Status  []Condition `yaml:"status"`
 }
 
-// Condition holds if the bits of Mask at the point equal its Value.
+// Condition holds if the bits of Mask at the point equal its Value or, if that is nil, if the register is in Range.
 type Condition struct {
-	Point `yaml:",inline"`
-	Mask  *Number `yaml:"mask"`
+	Point    `yaml:",inline"`
+	Mask     *Number `yaml:"mask"`
+	Range    `yaml:",inline"`
+	IsSigned bool `yaml:"signed"`
 }
 
 // Command writes Value to the point and, if Pulse is positive, 0 after that time.
@@ -167,6 +173,11 @@ func parse(content []byte) (*Config, error) {
 	}
 	actions := make(map[string]Action, len(c.Actions))
 	for text, action := range c.Actions {
+		if len(action.RequireBefore) > 0 {
+			required := maps.Clone(action.RequireBefore)
+			maps.Copy(required, action.Require)
+			action.Require = required
+		}
 		actions[NormalizeAction(text)] = action
 	}
 	c.Actions = actions
@@ -207,6 +218,9 @@ func (c *Config) applyDefaults() {
 			if len(namesByAddress[modbus.Address]) == 1 {
 				modbus.Unit = cmp.Or(modbus.Unit, new(Number(defaultUnit)))
 			}
+		}
+		if device := equipment.IEC104; device != nil {
+			device.RequestTimeout = cmp.Or(device.RequestTimeout, defaultRequestTimeout)
 		}
 		c.Equipment[name] = equipment
 	}

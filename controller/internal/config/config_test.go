@@ -76,7 +76,7 @@ func TestErrorsNameTheCause(t *testing.T) {
 		{"set: {Q1: open}", "set: {Q2: open}", `no equipment is named "Q2"`},
 		{"require: {Q8: open}", "require: {Q8: }", `Q8 has the positions ["closed" "open"], and not ""`},
 		{"command: {coil: 0, value: 1, pulse: 200ms}", "", `position "open" of Q1 has no command`},
-		{"operate_timeout: 8s", "simulated: {}", "equipment.Q8: needs either simulated or modbus"},
+		{"operate_timeout: 8s", "simulated: {}", "equipment.Q8: needs exactly one of modbus, iec104 and simulated"},
 		{"8s", "-8s", "operate_timeout: -8s is outside"},
 		{"8s", "8", "cannot unmarshal !!int `8` into time.Duration"},
 		{":5020", "", "address: expected host:port"},

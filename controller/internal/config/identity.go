@@ -1,9 +1,11 @@
 package config
 
 import (
+	"cmp"
 	"context"
 	"net"
 	"net/netip"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -44,8 +46,20 @@ func listEndpoints(ctx context.Context, address string) []string {
 
 // validateAddressSpellings refuses two spellings of one server, since every other rule compares addresses as text.
 func (c *Config) validateAddressSpellings(problems *problemList) {
-	namesByAddress := c.groupDevicesByAddress()
-	addresses := listKeys(namesByAddress)
+	keyByAddress := map[string]string{}
+	for _, name := range listKeys(c.Equipment) {
+		if entry := c.Equipment[name]; entry.Modbus != nil {
+			keyByAddress[entry.Modbus.Address] = cmp.Or(keyByAddress[entry.Modbus.Address], "equipment."+name+".modbus.address")
+		}
+	}
+	modbusAddresses := listKeys(keyByAddress)
+	for _, name := range listKeys(c.Equipment) {
+		if device, key := c.Equipment[name].IEC104, "equipment."+name+".iec104.address"; device != nil {
+			problems.require(!slices.Contains(modbusAddresses, device.Address), key, "%s is a Modbus server too", device.Address)
+			keyByAddress[device.Address] = cmp.Or(keyByAddress[device.Address], key)
+		}
+	}
+	addresses := listKeys(keyByAddress)
 	if len(addresses) < 2 {
 		return
 	}
@@ -61,7 +75,7 @@ func (c *Config) validateAddressSpellings(problems *problemList) {
 	for index, address := range addresses {
 		for _, endpoint := range endpoints[index] {
 			other, isFound := addressByEndpoint[endpoint]
-			if !problems.require(!isFound || other == address, "equipment."+namesByAddress[address][0]+".modbus.address",
+			if !problems.require(!isFound || other == address, keyByAddress[address],
 				"%q and %q are one server; use one spelling for all of its devices", address, other) {
 				break
 			}
@@ -103,12 +117,24 @@ func (m *Modbus) findPositionBits() map[Location]Number {
 	ones, zeros := map[Location]Number{}, map[Location]Number{}
 	for _, position := range m.Positions {
 		for _, condition := range position.Status {
+			if condition.Value == nil {
+				continue
+			}
 			ones[condition.GetLocation()] |= *condition.Value
 			zeros[condition.GetLocation()] |= condition.getMask() &^ *condition.Value
 		}
 	}
 	for location := range ones {
 		ones[location] &= zeros[location]
+	}
+	for _, position := range m.Positions {
+		for _, other := range m.Positions {
+			for _, condition := range listExcluding(position.Status, other.Status, Condition.excludes) {
+				if condition.Value == nil {
+					ones[condition.GetLocation()] = AllOnes
+				}
+			}
+		}
 	}
 	return ones
 }

@@ -22,6 +22,8 @@ const (
 	MaxRequestTimeout = 2 * time.Second
 )
 
+const statusOverlapFormat = "the status of %q and %q can hold together; give one point a different value in each"
+
 // problemList collects the defects of a file, each with the path of its key.
 type problemList []error
 
@@ -47,6 +49,7 @@ func (c *Config) validate() error {
 		c.validateAddressSpellings(&problems)
 		c.validateDistinctDevices(&problems)
 		c.validateOutputs(&problems)
+		c.validateDistinctObjects(&problems)
 	}
 	spellings := map[string]string{}
 	for _, text := range listKeys(c.Actions) {
@@ -84,18 +87,29 @@ func (c *Config) validateAction(problems *problemList, key string, action Action
 	for _, name := range listKeys(action.Require) {
 		requirePosition(key+".require", name, action.Require[name])
 	}
+	for _, name := range listKeys(action.RequireBefore) {
+		requirePosition(key+".require_before", name, action.RequireBefore[name])
+		problems.require(action.Require[name] == "", key+".require_before", "%s is in require too", name)
+		// A member that only reads would race with the commands of the others.
+		problems.require(len(action.Set) > 0, key+".require_before", "applies to this station's commands, and the action has no set")
+	}
 	for _, name := range listKeys(action.Set) {
-		position, modbus := action.Set[name], c.Equipment[name].Modbus
-		if requirePosition(key+".set", name, position) && modbus != nil {
-			problems.require(modbus.Positions[position].Command != nil, key+".set", "position %q of %s has no command", position, name)
+		if position := action.Set[name]; requirePosition(key+".set", name, position) {
+			problems.require(c.Equipment[name].hasCommand(position), key+".set", "position %q of %s has no command", position, name)
 		}
 	}
+}
+
+func (e Equipment) hasCommand(position string) bool {
+	return e.Simulated != nil || e.Modbus != nil && e.Modbus.Positions[position].Command != nil || e.IEC104 != nil && e.IEC104.Positions[position].Command != nil
 }
 
 func (e Equipment) listPositions() []string {
 	switch {
 	case e.Modbus != nil:
 		return listKeys(e.Modbus.Positions)
+	case e.IEC104 != nil:
+		return listKeys(e.IEC104.Positions)
 	case e.Simulated != nil:
 		return e.Simulated.Positions
 	default:
@@ -106,7 +120,8 @@ func (e Equipment) listPositions() []string {
 func (e Equipment) validate(problems *problemList, name string) {
 	key := "equipment." + name
 	problems.require(e.OperateTimeout > 0 && e.OperateTimeout <= maxOperateTimeout, key+".operate_timeout", "%v is outside 0s to %v", e.OperateTimeout, maxOperateTimeout)
-	if !problems.require((e.Simulated == nil) != (e.Modbus == nil), key, "needs either simulated or modbus") {
+	drivers := slices.DeleteFunc([]bool{e.Simulated != nil, e.Modbus != nil, e.IEC104 != nil}, func(isSet bool) bool { return !isSet })
+	if !problems.require(len(drivers) == 1, key, "needs exactly one of modbus, iec104 and simulated") {
 		return
 	}
 	problems.require(len(e.listPositions()) >= 2, key, "needs at least two positions")
@@ -115,21 +130,27 @@ func (e Equipment) validate(problems *problemList, name string) {
 	}
 	if e.Modbus != nil {
 		e.Modbus.validate(problems, key+".modbus", e.OperateTimeout)
+	} else if e.IEC104 != nil {
+		e.IEC104.validate(problems, key+".iec104")
 	} else {
 		problems.require(!strings.Contains(name, "/"), key, `the name of simulated equipment is a file name, and cannot contain "/"`)
 	}
 }
 
-func (m *Modbus) validate(problems *problemList, key string, operateTimeout time.Duration) {
-	problemCount := len(*problems)
-	host, portText, _ := net.SplitHostPort(m.Address)
+func validateServer(problems *problemList, key, address string, usualPort int, requestTimeout time.Duration) {
+	host, portText, _ := net.SplitHostPort(address)
 	port, err := strconv.ParseUint(portText, 10, 16)
 	// 0.0.0.0 is a server's listen address. A connection to it reaches this machine, under a spelling that no other rule equates.
-	problems.require(host != "" && !net.ParseIP(host).IsUnspecified() && err == nil && port != 0, key+".address", "expected host:port, usually with port 502, got %q", m.Address)
+	problems.require(host != "" && !net.ParseIP(host).IsUnspecified() && err == nil && port != 0, key+".address", "expected host:port, usually with port %d, got %q", usualPort, address)
+	problems.require(requestTimeout > 0 && requestTimeout <= MaxRequestTimeout, key+".request_timeout", "%v is outside 0s to %v", requestTimeout, MaxRequestTimeout)
+}
+
+func (m *Modbus) validate(problems *problemList, key string, operateTimeout time.Duration) {
+	problemCount := len(*problems)
+	validateServer(problems, key, m.Address, 502, m.RequestTimeout)
 	if problems.require(m.Unit != nil, key+".unit", "is required, since several devices have the address %s", m.Address) {
 		problems.require(*m.Unit <= math.MaxUint8, key+".unit", "%d is above %d", *m.Unit, math.MaxUint8)
 	}
-	problems.require(m.RequestTimeout > 0 && m.RequestTimeout <= MaxRequestTimeout, key+".request_timeout", "%v is outside 0s to %v", m.RequestTimeout, MaxRequestTimeout)
 	validateConditions(problems, key+".ready", m.Ready)
 	names := listKeys(m.Positions)
 	for _, name := range names {
@@ -148,8 +169,7 @@ func (m *Modbus) validate(problems *problemList, key string, operateTimeout time
 			"a dead device whose points read 0 would match it; add a point that is not 0, such as a second contact or a health bit, here or to ready")
 		for _, other := range names[:index] {
 			a, b := m.Positions[other], m.Positions[name]
-			isDistinct := slices.ContainsFunc(a.Status, func(c Condition) bool { return slices.ContainsFunc(b.Status, c.excludes) })
-			problems.require(isDistinct, key+".positions", "the status of %q and %q can hold together; give one point a different value in each", other, name)
+			problems.require(len(listExcluding(a.Status, b.Status, Condition.excludes)) > 0, key+".positions", statusOverlapFormat, other, name)
 			// A device that is in position gets its command too, which would toggle it.
 			isToggle := a.Command != nil && b.Command != nil && a.Command.GetLocation() == b.Command.GetLocation() && *a.Command.Value == *b.Command.Value
 			problems.require(!isToggle, key+".positions", "%q and %q have the same command", other, name)
@@ -159,11 +179,26 @@ func (m *Modbus) validate(problems *problemList, key string, operateTimeout time
 
 func validateConditions(problems *problemList, key string, conditions []Condition) {
 	for _, c := range conditions {
-		if c.validate(problems, key) {
+		if c.hasBound() {
+			c.validateRange(problems, key)
+		} else if c.Point.validate(problems, key) {
+			problems.require(!c.IsSigned, key, "signed applies only to min and max")
 			problems.require(c.getMask() != 0 && *c.Value&^c.getMask() == 0, key, "mask %#x is zero or lacks bits of value %#x", c.getMask(), *c.Value)
 			problems.require(c.Mask == nil || !c.GetLocation().Table.IsBit(), key, "mask applies only to registers")
 		}
 	}
+}
+
+func (c Condition) validateRange(problems *problemList, key string) {
+	if !c.validateLocation(problems, key) {
+		return
+	}
+	problems.require(!c.GetLocation().Table.IsBit() && c.Value == nil && c.Mask == nil, key, "min and max apply to a register with no value and no mask")
+	values := interval{0, AllOnes - 1}
+	if c.IsSigned {
+		values = interval{math.MinInt16, math.MaxInt16}
+	}
+	c.Range.validate(problems, key, values)
 }
 
 func (c *Command) validate(problems *problemList, key string, operateTimeout time.Duration) {
@@ -174,8 +209,12 @@ func (c *Command) validate(problems *problemList, key string, operateTimeout tim
 	}
 }
 
+func (p Point) validateLocation(problems *problemList, key string) bool {
+	return problems.require(len(p.listLocations()) == 1, key, "needs exactly one of coil, discrete_input, holding_register and input_register")
+}
+
 func (p Point) validate(problems *problemList, key string) bool {
-	return problems.require(len(p.listLocations()) == 1, key, "needs exactly one of coil, discrete_input, holding_register and input_register") &&
+	return p.validateLocation(problems, key) &&
 		problems.require(p.Value != nil, key, "%v needs a value", p.GetLocation()) &&
 		problems.require(*p.Value <= 1 || !p.GetLocation().Table.IsBit(), key, "%v is 0 or 1, and not %d", p.GetLocation(), *p.Value)
 }

@@ -82,6 +82,10 @@ func (s *switchgear) sumDeviceLoads(action config.Action, estimateLoad func(equi
 	var checkTime, requiredTime time.Duration
 	for index, name := range names {
 		device := estimateLoad(s.devices[name], action.Set[name])
+		// Shared checks take at most two requests, and the plan counts the first as the one in progress at its start.
+		if device.SharedRead != nil && slices.ContainsFunc(devices, func(other timing.Load) bool { return other.SharedRead == device.SharedRead }) {
+			device.ReadTime = 0
+		}
 		devices[index] = device
 		readTimes[device.Address] += device.ReadTime
 		writeTimes[device.Address] += device.WriteTime

@@ -87,7 +87,9 @@ func (c *controller) operateEquipment(ctx context.Context, pending operation, ex
 	var commands, timelyEnds, pulses sync.WaitGroup
 	for _, name := range listEquipment(action) {
 		target, isSet := action.Set[name]
-		if !isSet {
+		if !isSet && action.RequireBefore[name] != "" {
+			continue
+		} else if !isSet {
 			target = action.Require[name]
 		}
 		device := &deviceOperation{Device: c.switchgear.devices[name], name: name, target: target, backlogEntry: entries[name], logger: logger.With("equipment", name, "position", target)}

@@ -153,7 +153,7 @@ func TestLateCommandIsNotReportedUntilAnOperatorHasChecked(t *testing.T) {
 func TestInterruptedOperationKeepsItsTargetsAcrossAnEdit(t *testing.T) {
 	s := startSubstation(t, "50ms")
 	s.server.updateState(func(state *serverState) {
-		state.units[1] = serverUnit{position: addressClosed, coils: [2]bool{addressClosed: true}, commandCount: 1}
+		state.units[1] = serverUnit{position: addressClosed, coils: [2]bool{addressClosed: !usesIEC104(t)}, commandCount: 1}
 	})
 	interrupted := operation{DecisionID: "renamed", Action: "renamed", Targets: config.Action{Set: map[string]string{"Q1": "closed"}}}
 	s.file.updateOperation("renamed", func(o *operation) { *o = interrupted })

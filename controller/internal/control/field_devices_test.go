@@ -92,7 +92,7 @@ func TestFailedCommandGetsNoFurtherYes(t *testing.T) {
 		expectsReverseRefused bool
 	}{
 		"illegal function": {modbus.ExceptionCodeIllegalFunction, 1, true},
-		"illegal address":  {modbus.ExceptionCodeIllegalDataAddress, 1, false},
+		"illegal address":  {modbus.ExceptionCodeIllegalDataAddress, 1, usesIEC104(t)}, // A double command has one address.
 		"device failure":   {modbus.ExceptionCodeServerDeviceFailure, 1, false},
 		"no effect":        {0, 2, false},
 	} {

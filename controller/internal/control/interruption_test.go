@@ -42,7 +42,7 @@ func (s *substation) delayCommand(delay time.Duration) {
 		}
 		time.AfterFunc(delay, func() {
 			s.server.updateState(func(state *serverState) {
-				state.units[1] = serverUnit{position: addressClosed, coils: [2]bool{addressClosed: true}, commandCount: 1}
+				state.units[1] = serverUnit{position: addressClosed, coils: [2]bool{addressClosed: !usesIEC104(s.t)}, commandCount: 1}
 			})
 		})
 		return modbus.ExceptionCodeGatewayTargetDeviceFailedToRespond

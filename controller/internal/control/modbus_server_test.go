@@ -52,6 +52,10 @@ type serverState struct {
 	// minGap is the time after a response in which the server ignores requests.
 	minGap      time.Duration
 	respondedAt time.Time
+	// lastConnection is the newest connection of an IEC 104 outstation.
+	lastConnection *net.TCPConn
+	// editMessages, if set, returns the ASDUs that an IEC 104 outstation sends in place of responses.
+	editMessages func(request rawASDU, responses []rawASDU) []rawASDU
 }
 
 // modbusServer serves one request at a time, as a serial gateway does.
@@ -68,7 +72,11 @@ func startModbusServer(t *testing.T) *modbusServer {
 	server := &modbusServer{address: listener.Addr().String()}
 	go func() {
 		for connection, err := listener.Accept(); err == nil; connection, err = listener.Accept() {
-			go server.serveConnection(connection)
+			if usesIEC104(t) {
+				go server.serveIEC104(t, connection)
+			} else {
+				go server.serveConnection(connection)
+			}
 		}
 	}()
 	return server

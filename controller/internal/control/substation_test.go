@@ -53,6 +53,10 @@ type substation struct {
 func writeSubstationConfig(t *testing.T, directory, address, pulse string) *config.Config {
 	text := "token_file: token\ndirectory: .\nequipment:\n"
 	for unit := 1; unit <= unitCount; unit++ {
+		if usesIEC104(t) {
+			text += fmt.Sprintf(iec104DeviceFormat, unit, address)
+			continue
+		}
 		text += fmt.Sprintf(`  Q%[1]d: {operate_timeout: 300ms, modbus: {address: %[2]q, unit: %[1]d, request_timeout: 2s, positions: {
       open: {command: {coil: 0, value: 1, pulse: %[3]s}, status: [{discrete_input: 0, value: 1}, {discrete_input: 1, value: 0}]},
       closed: {command: {coil: 1, value: 1, pulse: %[3]s}, status: [{discrete_input: 0, value: 0}, {discrete_input: 1, value: 1}]}}}}

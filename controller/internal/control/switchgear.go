@@ -15,6 +15,7 @@ import (
 	"github.com/pelham-grid/gonogo/client"
 	"github.com/pelham-grid/gonogo/controller/internal/config"
 	"github.com/pelham-grid/gonogo/controller/internal/equipment"
+	"github.com/pelham-grid/gonogo/controller/internal/equipment/iec104"
 	"github.com/pelham-grid/gonogo/controller/internal/equipment/modbus"
 )
 
@@ -39,7 +40,9 @@ type switchgear struct {
 func newSwitchgear(c *config.Config) *switchgear {
 	s := &switchgear{devices: map[string]equipment.Device{}, actions: c.Actions, lockoutPath: filepath.Join(c.Directory, "lockout")}
 	s.failures.byScope = map[string]commandFailure{}
-	modbus.AddDevices(s.devices, new(equipment.Builder), c)
+	var builder equipment.Builder
+	modbus.AddDevices(s.devices, &builder, c)
+	iec104.AddDevices(s.devices, &builder, c)
 	for name, entry := range c.Equipment {
 		if entry.Simulated != nil {
 			s.devices[name] = equipment.NewSimulated(c.Directory, name, entry.Simulated.Positions[0], entry.OperateTimeout)

@@ -23,18 +23,10 @@ import (
 const (
 	// idleTimeout closes a connection before a firewall or a restarted server can silently forget it.
 	idleTimeout = 5 * time.Second
-	// A unit counts as silent once a response takes twice its longest recent time plus silenceMargin.
-	silenceMargin = 50 * time.Millisecond
-	// stallMargin is the further time after which a request counts as stalled, which jitter should not cause.
-	stallMargin = 200 * time.Millisecond
-	// preemptionPollInterval is how long an urgent request may wait for a request to a silent unit.
-	preemptionPollInterval = 5 * time.Millisecond
 	// repeatInterval follows a repeatable request that the server has refused as busy.
 	repeatInterval = 20 * time.Millisecond
 	// slowSetupTime is the set-up time above which a new connection for each command may exceed the plan.
 	slowSetupTime = 20 * time.Millisecond
-	// lookupTimeout leaves most of the default request_timeout for a connection to the last IP address.
-	lookupTimeout = 100 * time.Millisecond
 	// maxConnectionErrors is how many connections one repeatable request may find closed.
 	maxConnectionErrors = 3
 )
@@ -47,10 +39,8 @@ var (
 
 // unitState is what a connection has observed of one unit.
 type unitState struct {
+	equipment.UnitStatus
 	responseTimes latency.Window
-	isSilent      atomic.Bool
-	// wasBehindHeldBus means that its last request may have got no response only because a gateway was busy with an abandoned one.
-	wasBehindHeldBus atomic.Bool
 	// configuredReads has the reads of all of the unit's devices, and is constant after AddDevices.
 	configuredReads []message
 	// isSpareBarrierTested means that the unit has answered the read of findSpareBarrier, or has ignored it while it answered others.
@@ -96,19 +86,17 @@ type successor struct {
 // connection sends one request at a time to one server, and connects on demand.
 type connection struct {
 	times *timing.Connection
-	queue requestQueue
+	queue equipment.RequestQueue
 	units [math.MaxUint8 + 1]unitState
 	// setupTimes has the estimateSetupTime of the last connections.
 	setupTimes latency.Window
 	// requestLimit is that of closings, for readers that do not hold the queue.
 	requestLimit atomic.Int64
-	dial         func(ctx context.Context, network, address string) (net.Conn, error)
 
 	// The active request of queue owns the remaining fields.
+	dialer         *equipment.Dialer
 	transaction    uint16
 	lastResponseAt time.Time
-	// resolvedAddress is the server's IP address and port at the last connection.
-	resolvedAddress string
 	// busHeldUntil is how long a gateway may still be busy with a request that was preempted, or with the set-up of a connection. Any response clears it.
 	busHeldUntil time.Time
 	// abandonedUntil is the timeout of the last request that got no response. A gateway may go on serving it, also after a preempted check.
@@ -132,33 +120,14 @@ type connection struct {
 }
 
 func newConnection(address string) *connection {
-	return &connection{times: &timing.Connection{Address: address}, dial: new(net.Dialer).DialContext, wasReusable: true, resolvedAddress: address}
+	return &connection{times: &timing.Connection{Address: address}, dialer: equipment.NewDialer(address), wasReusable: true}
 }
 
-// canResolveName reports whether a name server answers for the server's name within lookupTimeout.
-func (c *connection) canResolveName(ctx context.Context) bool {
-	ctx, cancel := context.WithTimeout(ctx, lookupTimeout)
-	defer cancel()
-	host, _, _ := net.SplitHostPort(c.times.Address)
-	_, err := net.DefaultResolver.LookupHost(ctx, host)
-	return err == nil
-}
-
-// openSocket uses the last IP address inside a window, and after commit_at if the name does not resolve, so that no operation depends
-// on a name server. A YES never rests on that address, which may belong to another server by now.
-func (c *connection) openSocket(ctx context.Context, priority equipment.Priority) error {
-	address := c.resolvedAddress
-	if priority.Urgency == equipment.UrgencyBackground && (!priority.IsAfterCommit || c.canResolveName(ctx)) {
-		address = c.times.Address
+func (c *connection) openSocket(ctx context.Context, priority equipment.Priority) (err error) {
+	if c.socket, err = c.dialer.OpenSocket(ctx, priority); err == nil {
+		c.closings.answerCount = 0
 	}
-	opened, err := c.dial(ctx, "tcp", address)
-	if err != nil {
-		return err
-	}
-	c.socket, c.closings.answerCount, c.resolvedAddress = opened.(*net.TCPConn), 0, opened.RemoteAddr().String()
-	// Close must discard unsent data. Otherwise the kernel would go on retransmitting a command that has timed out,
-	// and switch the device whenever the network returns.
-	return c.socket.SetLinger(0)
+	return err
 }
 
 func isClosedByServer(err error) bool {
@@ -200,11 +169,12 @@ func (c *connection) sendRepeatable(ctx context.Context, request request) (frame
 
 // sendRequest ends by the deadline of ctx. Nothing is sent after it has returned.
 func (c *connection) sendRequest(ctx context.Context, request request) (frame, error) {
-	queued := &queuedRequest{Priority: request.priority, unit: &c.units[request.unit]}
-	if err := c.queue.acquireTurn(ctx, queued); err != nil {
+	unit := &c.units[request.unit]
+	queued := &equipment.QueuedRequest{Priority: request.priority, Unit: &unit.UnitStatus}
+	if err := c.queue.AcquireTurn(ctx, queued); err != nil {
 		return frame{}, err
 	}
-	defer c.queue.releaseTurn(queued)
+	defer c.queue.ReleaseTurn(queued)
 	if shouldDefer := request.priority.ShouldDefer; shouldDefer != nil && shouldDefer(c.times.Address, request.timeout) {
 		return frame{}, errDeferred
 	}
@@ -216,7 +186,7 @@ func (c *connection) sendRequest(ctx context.Context, request request) (frame, e
 	if c.idleTimer != nil && !c.idleTimer.Stop() {
 		c.closeSocket()
 	}
-	if barrier, isFound := queued.unit.openRequests.findBarrier(request.message); isFound {
+	if barrier, isFound := unit.openRequests.findBarrier(request.message); isFound {
 		request.message, request.isBarrier, request.recordTime = barrier, true, func(time.Duration) {}
 	}
 	response, err := c.sendInTurn(ctx, request, queued)
@@ -234,8 +204,8 @@ func (c *connection) sendRequest(ctx context.Context, request request) (frame, e
 }
 
 // sendInTurn requires that queued is active. It chooses the socket, and records what the exchange shows of the server and the unit.
-func (c *connection) sendInTurn(ctx context.Context, request request, queued *queuedRequest) (frame, error) {
-	unit, isCommand := queued.unit, request.checkPermitted != nil
+func (c *connection) sendInTurn(ctx context.Context, request request, queued *equipment.QueuedRequest) (frame, error) {
+	unit, isCommand := &c.units[request.unit], request.checkPermitted != nil
 	time.Sleep(time.Until(c.lastResponseAt.Add(request.gap)))
 	if err := ctx.Err(); err != nil {
 		return frame{}, err
@@ -245,8 +215,8 @@ func (c *connection) sendInTurn(ctx context.Context, request request, queued *qu
 	}
 	startedAt, silenceTime := time.Now(), c.getSilenceTime(unit, request)
 	c.startedAt = startedAt
-	c.times.Stalls.StartRequest(silenceTime + stallMargin)
-	defer func() { c.times.Stalls.EndRequest(queued.isUnanswered) }()
+	c.times.Stalls.StartRequest(silenceTime + equipment.StallMargin)
+	defer func() { c.times.Stalls.EndRequest(queued.IsUnanswered) }()
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	timeout := time.AfterFunc(request.timeout, func() { cancel(context.DeadlineExceeded) })
@@ -273,8 +243,8 @@ func (c *connection) sendInTurn(ctx context.Context, request request, queued *qu
 	}
 	if socket := c.socket; !isCommand && isReused {
 		// A firewall may have lost the connection, and a new one would then work at once.
-		defer time.AfterFunc(silenceTime+stallMargin, func() {
-			if hasUnacknowledgedData(socket) {
+		defer time.AfterFunc(silenceTime+equipment.StallMargin, func() {
+			if equipment.HasUnacknowledgedData(socket) {
 				cancel(errUnacknowledged)
 			}
 		}).Stop()
@@ -285,7 +255,7 @@ func (c *connection) sendInTurn(ctx context.Context, request request, queued *qu
 	responseTime := response.receivedAt.Sub(startedAt)
 	if err == nil || errors.Is(err, errAmbiguousResponse) {
 		unit.responseTimes.AddSample(responseTime)
-		unit.isSilent.Store(false)
+		unit.IsSilent.Store(false)
 	}
 	if err == nil {
 		if request.recordTime(responseTime); !isReused && !c.mayHaveWaitedForBus() {
@@ -306,15 +276,15 @@ func (c *connection) sendInTurn(ctx context.Context, request request, queued *qu
 	}
 	c.requestLimit.Store(int64(c.closings.requestLimit))
 	if getException(err) == exceptionTargetSilent || !isAnswered && time.Since(startedAt) >= request.timeout {
-		unit.isSilent.Store(true)
-		queued.isUnanswered = true
+		unit.IsSilent.Store(true)
+		queued.IsUnanswered = true
 		request.onTimeout()
 	}
-	unit.wasBehindHeldBus.Store(!isAnswered && c.mayHaveWaitedForBus())
+	unit.WasBehindHeldBus.Store(!isAnswered && c.mayHaveWaitedForBus())
 	// A check is exempt, or several dead units in one window would each get their whole timeout. But if the first silence is on a new
 	// connection, the set-up may have become slow, and would be so for every unit in turn.
 	mayBeSlowSetup := !isReused && !c.followsSilentUnit
-	c.followsSilentUnit = unit.isSilent.Load()
+	c.followsSilentUnit = unit.IsSilent.Load()
 	if isAnswered {
 		c.busHeldUntil, c.abandonedUntil, c.lastResponseAt = time.Time{}, time.Time{}, response.receivedAt
 		return response, err
@@ -371,7 +341,7 @@ func (c *connection) exchangeMessages(ctx context.Context, request request, wait
 func (c *connection) getSilenceTime(unit *unitState, request request) time.Duration {
 	_, longestResponse := unit.responseTimes.GetStatistics()
 	_, longestOfKind := request.times.GetStatistics()
-	return 2*max(cmp.Or(max(longestResponse, longestOfKind), request.assumedTime), c.times.GetReadTime()) + silenceMargin
+	return 2*max(cmp.Or(max(longestResponse, longestOfKind), request.assumedTime), c.times.GetReadTime()) + equipment.SilenceMargin
 }
 
 // mayHaveWaitedForBus reports whether the time of the active request may include the rest of an abandoned one.
@@ -386,18 +356,18 @@ func (c *connection) estimateSetupTime() time.Duration {
 }
 
 // allowPreemption returns a timer that calls cancel, which ends ctx, once the request's unit is silent and a more urgent request waits.
-func (c *connection) allowPreemption(ctx context.Context, cancel context.CancelCauseFunc, request *queuedRequest, silenceTime time.Duration, isReused bool) *time.Timer {
+func (c *connection) allowPreemption(ctx context.Context, cancel context.CancelCauseFunc, request *equipment.QueuedRequest, silenceTime time.Duration, isReused bool) *time.Timer {
 	if !isReused {
 		silenceTime += 2 * c.estimateSetupTime()
 	}
 	// Behind a held bus every unit seems silent, and each preempted request would stay in the gateway's queue.
-	if request.getUrgency() > equipment.UrgencySilentUnit {
+	if request.GetUrgency() > equipment.UrgencySilentUnit {
 		silenceTime += max(time.Until(c.busHeldUntil), 0)
 	}
 	return time.AfterFunc(silenceTime, func() {
-		request.unit.isSilent.Store(true)
-		for ctx.Err() == nil && !c.queue.hasMoreUrgentRequest(request) {
-			time.Sleep(preemptionPollInterval)
+		request.Unit.IsSilent.Store(true)
+		for ctx.Err() == nil && !c.queue.HasMoreUrgentRequest(request) {
+			time.Sleep(equipment.PreemptionPollInterval)
 		}
 		cancel(errPreempted)
 	})
@@ -419,14 +389,6 @@ func (c *connection) isSocketIdle() (isIdle bool) {
 			c.closings.recordClosing()
 		}
 	}) == nil && isIdle
-}
-
-func hasUnacknowledgedData(socket *net.TCPConn) (hasData bool) {
-	raw, err := socket.SyscallConn()
-	return err == nil && raw.Control(func(descriptor uintptr) {
-		byteCount, err := unix.IoctlGetUint32(int(descriptor), unix.SIOCOUTQ)
-		hasData = err == nil && byteCount > 0
-	}) == nil && hasData
 }
 
 func (c *connection) closeSocket() {

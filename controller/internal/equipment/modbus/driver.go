@@ -117,7 +117,7 @@ func (d *driver) listConditions(includesReady bool) (conditions []config.Conditi
 }
 
 func (d *driver) DescribeCheck(includesReady bool) timing.Check {
-	check := timing.Check{RequestTimeout: d.settings.RequestTimeout, IsSilent: d.unit.isSilent.Load()}
+	check := timing.Check{RequestTimeout: d.settings.RequestTimeout, IsSilent: d.unit.IsSilent.Load()}
 	check.SetupTime, check.SetupShare = d.connection.estimateReconnectionTimes()
 	for _, span := range d.listRanges(d.listConditions(includesReady)) {
 		check.Reads = append(check.Reads, span)
@@ -147,12 +147,13 @@ func (d *driver) ReadState(ctx context.Context, priority equipment.Priority, inc
 
 // checkAlive refuses a status that holds only by the values that a gateway substitutes for the points of a dead device.
 func (d *driver) checkAlive(status []config.Condition, values readings) error {
-	const allOnes = 0xFFFF
 	if !slices.ContainsFunc(config.ListNonzeroConditions(slices.Concat(status, d.settings.Ready)), values.meetsCondition) {
 		return errors.New("its status is all zeros and no ready point is set, as if it were dead")
 	}
-	if !slices.ContainsFunc(status, func(c config.Condition) bool { return values[c.GetLocation()] != allOnes || *c.Value == allOnes }) {
-		return fmt.Errorf("its status is %#x, as if it were dead", allOnes)
+	if !slices.ContainsFunc(status, func(c config.Condition) bool {
+		return values[c.GetLocation()] != config.AllOnes || c.Value != nil && *c.Value == config.AllOnes
+	}) {
+		return fmt.Errorf("its status is %#x, as if it were dead", config.AllOnes)
 	}
 	return nil
 }

@@ -85,7 +85,7 @@ func TestLoadIncludesTheTimeToConnect(t *testing.T) {
 	const connectTime = 100 * time.Millisecond
 	device, listener := startListener(t)
 	go serveOneReadPerConnection(listener)
-	device.Driver.(*driver).connection.dial = func(ctx context.Context, network, address string) (net.Conn, error) {
+	device.Driver.(*driver).connection.dialer.Dial = func(ctx context.Context, network, address string) (net.Conn, error) {
 		time.Sleep(connectTime)
 		return new(net.Dialer).DialContext(ctx, network, address)
 	}
@@ -104,7 +104,7 @@ func TestOnlyRequestsAfterCommitAtOutlastTheServersName(t *testing.T) {
 		_, err := device.ReadState(t.Context(), priority, false)
 		require.NoError(t, err)
 		// The resolver refuses this name with no query.
-		device.Driver.(*driver).connection.times.Address = "no such name:502"
+		device.Driver.(*driver).connection.dialer.Address = "no such name:502"
 	}
 	_, err := device.ReadState(t.Context(), equipment.Priority{}, false)
 	require.ErrorContains(t, err, "no such name")

@@ -109,7 +109,7 @@ func (d *driver) measureGap(ctx context.Context, priority equipment.Priority, pa
 	for _, gap := range testedGaps {
 		for attempt := 1; attempt <= maxGapAttempts; attempt++ {
 			first, second := d.newProbe(priority, pair[0]), d.newProbe(priority, pair[1])
-			if first.gap = max(first.gap, gap); d.unit.isSilent.Load() {
+			if first.gap = max(first.gap, gap); d.unit.IsSilent.Load() {
 				first.gap = maxTestedGap
 			}
 			second.gap, second.hasLostConnection = gap, isClosedByServer(secondErr)

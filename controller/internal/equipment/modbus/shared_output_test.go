@@ -49,20 +49,17 @@ func TestCommandDoesNotOverwriteThatOfAnotherDevice(t *testing.T) {
 
 func TestQueuedPulseEndDoesNotTruncateTheCommandOfAnotherDevice(t *testing.T) {
 	devices := startSharedOutput(t)
-	queue, blocker := &devices["Q1"].Driver.(*driver).connection.queue, &queuedRequest{unit: new(unitState)}
+	queue, blocker := &devices["Q1"].Driver.(*driver).connection.queue, &equipment.QueuedRequest{Unit: new(equipment.UnitStatus)}
 	waitForQueueLength := func(expected int) {
-		require.Eventually(t, func() (isMet bool) {
-			queue.updateQueue(func() { isMet = len(queue.waiting) == expected })
-			return isMet
-		}, time.Minute, time.Millisecond)
+		require.Eventually(t, func() bool { return queue.CountWaiting() == expected }, time.Minute, time.Millisecond)
 	}
-	require.NoError(t, queue.acquireTurn(t.Context(), blocker))
+	require.NoError(t, queue.AcquireTurn(t.Context(), blocker))
 	endErrors, commandErrors := make(chan error, 1), make(chan error, 1)
 	go func() { endErrors <- devices["Q1"].EndCommand(t.Context(), equipment.Priority{}, "closed", "") }()
 	waitForQueueLength(1)
 	go func() { commandErrors <- devices["Q2"].SendCommand(t.Context(), "closed", permitCommand) }()
 	waitForQueueLength(2)
-	queue.releaseTurn(blocker)
+	queue.ReleaseTurn(blocker)
 	require.NoError(t, <-commandErrors)
 	require.ErrorIs(t, <-endErrors, equipment.ErrNotExecuted)
 	require.NoError(t, devices["Q2"].CheckOutput("closed"))

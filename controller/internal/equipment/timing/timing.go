@@ -51,6 +51,10 @@ func (d *Device) SetRequestGap(gap time.Duration) { d.requestGap.Store(int64(gap
 type Check struct {
 	// Reads has a comparable key for each request.
 	Reads []any
+	// SharedRead is that of Load.
+	SharedRead any
+	// HasSelect means that a command takes two requests.
+	HasSelect bool
 	// RequestTimeout and IsSilent are those of Load.
 	RequestTimeout time.Duration
 	IsSilent       bool
@@ -77,6 +81,8 @@ type Load struct {
 	SetupTime time.Duration
 	// ReadTime is that of the check, and WriteTime that of the command and the end of its pulse.
 	ReadTime, WriteTime time.Duration
+	// SharedRead, unless nil, is a comparable key of the devices whose checks are one request if they coincide.
+	SharedRead any
 	// CommandTime is the command's part of WriteTime.
 	CommandTime time.Duration
 	// SharedOutput, unless empty, identifies an output that no other device can use for HoldTime.
@@ -118,7 +124,7 @@ func (d *Device) calculateLoad(operation Operation, estimateReadTime func(*laten
 	}
 	load := Load{
 		Address: d.connection.Address, RequestTimeout: operation.RequestTimeout, IsSilent: operation.IsSilent,
-		SetupTime: operation.SetupTime, StallTime: d.connection.Stalls.getTotal(),
+		SharedRead: operation.SharedRead, SetupTime: operation.SetupTime, StallTime: d.connection.Stalls.getTotal(),
 	}
 	for _, read := range operation.Reads {
 		readTime := cmp.Or(estimateReadTime(d.GetReadTimes(read)), d.GetAssumedReadTime())

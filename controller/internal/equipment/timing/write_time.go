@@ -54,7 +54,11 @@ func (d *Device) RecordEnd(check Check, sample time.Duration) {
 // estimateWriteExcess returns the medians of the device's samples or, where it has none, of its connection's.
 func (d *Device) estimateWriteExcess(check Check) (commandExcess, endExcess time.Duration) {
 	own, shared := &d.writeExcess, &d.connection.writeExcess
-	return cmp.Or(own.commands.GetMedian(), shared.commands.GetMedian(), max(minUnmeasuredCommandTime-d.getResponseTime(check), 0)),
+	unmeasuredExcess := max(minUnmeasuredCommandTime-d.getResponseTime(check), 0)
+	if check.HasSelect {
+		unmeasuredExcess += max(minUnmeasuredCommandTime, d.GetReadTime())
+	}
+	return cmp.Or(own.commands.GetMedian(), shared.commands.GetMedian(), unmeasuredExcess),
 		cmp.Or(own.ends.GetMedian(), shared.ends.GetMedian())
 }
 

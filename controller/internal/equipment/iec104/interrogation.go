@@ -1,0 +1,236 @@
+package iec104
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/otfabric/go-iec104/asdu"
+
+	"github.com/pelham-grid/gonogo/controller/internal/config"
+	"github.com/pelham-grid/gonogo/controller/internal/equipment"
+	"github.com/pelham-grid/gonogo/controller/internal/latency"
+)
+
+// repeatInterval follows an interrogation that was deferred, or refused while the outstation serves another master's.
+const repeatInterval = 20 * time.Millisecond
+
+var (
+	errPreempted = errors.New("a more urgent request needed the connection")
+	errDeferred  = errors.New("the request was deferred")
+	errBusy      = errors.New("the outstation refused it")
+)
+
+// interrogation reads one group, or all points, of one common address. Readers that wait together share one request.
+// No value is kept between requests, so none can be stale, or come from an event that the outstation had buffered.
+type interrogation struct {
+	connection    *connection
+	unit          *equipment.UnitStatus
+	commonAddress asdu.CommonAddr
+	qualifier     asdu.QOI
+	// devices and addresses are those that it serves, and are constant after AddDevices.
+	devices   []*driver
+	addresses map[config.ObjectAddress]bool
+	times     latency.Window
+
+	mutex   sync.Mutex
+	readers []*reader
+}
+
+// reader is one caller that waits for an interrogation which has yet to be sent.
+type reader struct {
+	onSend func()
+	// leaveQueue ends its wait for the connection.
+	leaveQueue func()
+	results    chan interrogationResult
+}
+
+type interrogationResult struct {
+	values readings
+	err    error
+}
+
+// readValues returns the response to an interrogation that was sent after the call.
+func (i *interrogation) readValues(ctx context.Context, priority equipment.Priority) (readings, error) {
+	var busyTime time.Duration
+	for hasLostConnection := false; ; {
+		values, err := i.joinRequest(ctx, priority)
+		switch {
+		case err == nil || ctx.Err() != nil:
+			return values, err
+		case errors.Is(err, errDeferred):
+			time.Sleep(repeatInterval)
+		case errors.Is(err, errBusy) && busyTime < i.getTimeout():
+			busyTime += repeatInterval
+			time.Sleep(repeatInterval)
+		case errors.Is(err, errPreempted) && !priority.FailsIfPreempted:
+		case errors.Is(err, errConnectionLost) && !hasLostConnection:
+			hasLostConnection = true
+		default:
+			return nil, fmt.Errorf("interrogation of common address %d: %w", i.commonAddress, err)
+		}
+	}
+}
+
+// getTimeout returns the longest request_timeout of the devices.
+func (i *interrogation) getTimeout() (timeout time.Duration) {
+	for _, device := range i.devices {
+		timeout = max(timeout, device.settings.RequestTimeout)
+	}
+	return timeout
+}
+
+// joinRequest waits for the next request, and sends it if no other reader gets the connection first.
+func (i *interrogation) joinRequest(ctx context.Context, priority equipment.Priority) (readings, error) {
+	queueCtx, leaveQueue := context.WithCancel(ctx)
+	defer leaveQueue()
+	own := &reader{priority.OnSend, leaveQueue, make(chan interrogationResult, 1)}
+	i.updateReaders(func() { i.readers = append(i.readers, own) })
+	defer i.updateReaders(func() { i.readers = slices.DeleteFunc(i.readers, func(other *reader) bool { return other == own }) })
+	queue, queued := &i.connection.queue, &equipment.QueuedRequest{Priority: priority, Unit: i.unit}
+	if queue.AcquireTurn(queueCtx, queued) == nil {
+		if queueCtx.Err() != nil {
+			queue.ReleaseTurn(queued)
+		} else if priority.ShouldDefer != nil && priority.ShouldDefer(i.connection.times.Address, i.getTimeout()) {
+			queue.ReleaseTurn(queued)
+			return nil, errDeferred
+		} else {
+			// The request outlasts ctx, since other readers may share it and an abandoned one would cost the connection.
+			go i.serveReaders(queued)
+		}
+	}
+	select {
+	case result := <-own.results:
+		return result.values, result.err
+	case <-ctx.Done():
+		return nil, context.Cause(ctx)
+	}
+}
+
+func (i *interrogation) updateReaders(edit func()) {
+	i.mutex.Lock()
+	defer i.mutex.Unlock()
+	edit()
+}
+
+// serveReaders requires that queued is active, and releases it.
+func (i *interrogation) serveReaders(queued *equipment.QueuedRequest) {
+	var readers []*reader
+	// With the mutex, so that onSend cannot follow the return of its reader.
+	i.updateReaders(func() {
+		readers, i.readers = i.readers, nil
+		for _, waiting := range readers {
+			if waiting.leaveQueue(); waiting.onSend != nil {
+				waiting.onSend()
+			}
+		}
+	})
+	values, err := i.sendRequest(queued)
+	i.connection.queue.ReleaseTurn(queued)
+	for _, waiting := range readers {
+		waiting.results <- interrogationResult{values, err}
+	}
+}
+
+// sendRequest requires that queued is active. It records what the exchange shows of the outstation.
+func (i *interrogation) sendRequest(queued *equipment.QueuedRequest) (readings, error) {
+	times := i.connection.times
+	_, longestTime := i.times.GetStatistics()
+	for _, device := range i.devices {
+		longestTime = cmp.Or(longestTime, device.times.GetAssumedReadTime())
+	}
+	silenceTime := 2*max(longestTime, times.GetReadTime()) + equipment.SilenceMargin
+	times.Stalls.StartRequest(silenceTime + equipment.StallMargin)
+	defer func() { times.Stalls.EndRequest(queued.IsUnanswered) }()
+	ctx, cancel := context.WithCancelCause(context.Background())
+	defer cancel(nil)
+	ctx, stopTimeout := context.WithTimeout(ctx, i.getTimeout())
+	defer stopTimeout()
+	wasConnected := i.connection.getLink() != nil
+	if err := i.connection.connect(ctx, queued.Priority); err != nil {
+		queued.IsUnanswered = ctx.Err() != nil
+		i.unit.IsSilent.Store(queued.IsUnanswered)
+		return nil, err
+	}
+	link := i.connection.link
+	stopWatching := i.watchForSilence(ctx, cancel, queued, silenceTime)
+	if wasConnected {
+		// A firewall may have lost the connection, and a new one would then work at once.
+		defer time.AfterFunc(silenceTime+equipment.StallMargin, func() {
+			if equipment.HasUnacknowledgedData(link.socket.TCPConn) {
+				cancel(errConnectionLost)
+			}
+		}).Stop()
+	}
+	startedAt := time.Now()
+	values, response, err := i.collectValues(ctx, link)
+	stopWatching()
+	if err != nil {
+		if queued.IsUnanswered = errors.Is(err, context.DeadlineExceeded); queued.IsUnanswered {
+			i.unit.IsSilent.Store(true)
+		}
+		return nil, err
+	}
+	i.unit.IsSilent.Store(false)
+	if response.Cause.IsUnknown() {
+		return nil, fmt.Errorf("the outstation answered %v", response.Cause)
+	}
+	if times.Busy.RecordResponse(response.Negative); response.Negative {
+		return nil, errBusy
+	}
+	responseTime := time.Since(startedAt)
+	i.times.AddSample(responseTime)
+	for _, device := range i.devices {
+		device.times.RecordRead(i, responseTime)
+	}
+	return values, nil
+}
+
+// watchForSilence marks the unit as silent after silenceTime, and then calls cancel once a more urgent request waits.
+// A check keeps its turn unless the unit was silent before: an outstation that is only late would otherwise lose every check in turn.
+func (i *interrogation) watchForSilence(ctx context.Context, cancel context.CancelCauseFunc, queued *equipment.QueuedRequest, silenceTime time.Duration) (stop func()) {
+	ctx, stopWatching := context.WithCancel(ctx)
+	mayYield := queued.GetUrgency() <= equipment.UrgencySilentUnit
+	var watcher sync.WaitGroup
+	watcher.Go(func() {
+		for delay := silenceTime; ; delay = equipment.PreemptionPollInterval {
+			select {
+			case <-ctx.Done():
+				return
+			case <-time.After(delay):
+			}
+			if i.unit.IsSilent.Store(true); mayYield && i.connection.queue.HasMoreUrgentRequest(queued) {
+				cancel(errPreempted)
+			}
+		}
+	})
+	return func() {
+		stopWatching()
+		watcher.Wait()
+	}
+}
+
+// collectValues returns the values between the request's confirmation and its termination, and that termination or a refusal.
+func (i *interrogation) collectValues(ctx context.Context, link *link) (readings, *asdu.ASDU, error) {
+	values, isConfirmed := readings{}, false
+	request := asdu.New(asdu.CauseActivation, i.commonAddress, asdu.Interrogation{Qualifier: i.qualifier})
+	response, err := link.exchangeMessages(ctx, request, func(message *asdu.ASDU) bool {
+		if message.First() == request.First() {
+			isConfirmed = isConfirmed || message.Cause == asdu.CauseActivationCon
+			return isRefusal(message) || isConfirmed && message.Cause == asdu.CauseActivationTerm
+		}
+		if isConfirmed && message.Cause == i.qualifier.Cause() && !message.Negative {
+			for _, object := range message.Objects {
+				if address := config.ObjectAddress(object.Address()); i.addresses[address] {
+					values[address] = convertObject(object)
+				}
+			}
+		}
+		return false
+	})
+	return values, response, err
+}
