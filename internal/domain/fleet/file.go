@@ -12,7 +12,8 @@ import (
 	"github.com/pelham-grid/gonogo/internal/base/durable"
 )
 
-const maxFileBytes = 64 << 20
+// MaxFileBytes limits a fleet file and a station list.
+const MaxFileBytes = 64 << 20
 
 // Load reads the fleet file at path.
 func Load(path string) (*Fleet, error) {
@@ -29,8 +30,20 @@ func Load(path string) (*Fleet, error) {
 }
 
 // Parse reads a fleet file. Its errors name the line and the cause.
+// It does not verify a signature.
 func Parse(input io.Reader) (*Fleet, error) {
-	reader := csv.NewReader(&sizeLimitedReader{input: input})
+	content, err := io.ReadAll(&sizeLimitedReader{input: input})
+	if err != nil {
+		return nil, err
+	}
+	if signed := SplitSignature(content); signed != nil {
+		return signed.Parse()
+	}
+	return parseBody(content)
+}
+
+func parseBody(body []byte) (*Fleet, error) {
+	reader := csv.NewReader(bytes.NewReader(body))
 	reader.ReuseRecord, reader.FieldsPerRecord = true, -1
 	declared, err := readPreamble(reader)
 	if err != nil {
@@ -70,8 +83,12 @@ func Parse(input io.Reader) (*Fleet, error) {
 	return f, nil
 }
 
-// Write writes f in the format that Parse reads.
+// Write writes f in the format that Parse reads. A signed fleet keeps its text, with the columns and attributes that Parse has skipped.
 func Write(output io.Writer, f *Fleet) error {
+	if f.signed != nil {
+		_, err := output.Write(f.signed.Encode())
+		return err
+	}
 	if err := writeAttributes(output, f); err != nil {
 		return err
 	}
@@ -119,7 +136,7 @@ func Save(path string, f *Fleet) error {
 	return nil
 }
 
-// sizeLimitedReader fails after maxFileBytes, where io.LimitReader would truncate silently.
+// sizeLimitedReader fails after MaxFileBytes, where io.LimitReader would truncate silently.
 type sizeLimitedReader struct {
 	input     io.Reader
 	byteCount int
@@ -127,8 +144,8 @@ type sizeLimitedReader struct {
 
 func (r *sizeLimitedReader) Read(buffer []byte) (int, error) {
 	length, err := r.input.Read(buffer)
-	if r.byteCount += length; r.byteCount > maxFileBytes {
-		return 0, fmt.Errorf("the file is larger than the limit of %d MiB", maxFileBytes>>20)
+	if r.byteCount += length; r.byteCount > MaxFileBytes {
+		return 0, fmt.Errorf("the file is larger than the limit of %d MiB", MaxFileBytes>>20)
 	}
 	return length, err
 }

@@ -77,35 +77,48 @@ func ParsePublicKey(text string) (PublicKey, error) {
 
 // LoadPrivateKey reads a PKCS #8 PEM file. It refuses a file that group or others can access.
 func LoadPrivateKey(path string) (PrivateKey, error) {
-	file, err := os.Open(path)
+	parsed, err := readKeyFile(path)
 	if err != nil {
-		return PrivateKey{}, fmt.Errorf("private key: %w", err)
+		return PrivateKey{}, err
 	}
-	defer file.Close()
-	info, err := file.Stat()
-	if err != nil {
-		return PrivateKey{}, fmt.Errorf("private key: %w", err)
-	}
-	if mode := info.Mode(); !mode.IsDir() && mode.Perm()&0o077 != 0 {
-		return PrivateKey{}, fmt.Errorf("private key %s has mode %04o, which gives group or others access; run chmod 600 on it", path, mode.Perm())
-	}
-	content, err := io.ReadAll(io.LimitReader(file, maxKeyFileBytes))
-	if err != nil {
-		return PrivateKey{}, fmt.Errorf("private key: %w", err)
-	}
-	if block, _ := pem.Decode(bytes.TrimSpace(content)); block != nil && block.Type == privateKeyBlockType {
-		parsed, err := x509.ParsePKCS8PrivateKey(block.Bytes)
-		if key, ok := parsed.(*ecdh.PrivateKey); err == nil && ok && key.Curve() == ecdh.X25519() {
-			return PrivateKey(key.Bytes()), nil
-		}
+	if key, ok := parsed.(*ecdh.PrivateKey); ok && key.Curve() == ecdh.X25519() {
+		return PrivateKey(key.Bytes()), nil
 	}
 	return PrivateKey{}, fmt.Errorf("private key %s is not an X25519 key in PKCS #8 PEM format; create one with gonogo keygen", path)
 }
 
+// readKeyFile returns the result of x509.ParsePKCS8PrivateKey, or nil with no error if the file has another format.
+func readKeyFile(path string) (key any, err error) {
+	file, err := os.Open(path)
+	if err != nil {
+		return nil, fmt.Errorf("private key: %w", err)
+	}
+	defer file.Close()
+	info, err := file.Stat()
+	if err != nil {
+		return nil, fmt.Errorf("private key: %w", err)
+	}
+	if mode := info.Mode(); !mode.IsDir() && mode.Perm()&0o077 != 0 {
+		return nil, fmt.Errorf("private key %s has mode %04o, which gives group or others access; run chmod 600 on it", path, mode.Perm())
+	}
+	content, err := io.ReadAll(io.LimitReader(file, maxKeyFileBytes))
+	if err != nil {
+		return nil, fmt.Errorf("private key: %w", err)
+	}
+	if block, _ := pem.Decode(bytes.TrimSpace(content)); block != nil && block.Type == privateKeyBlockType {
+		if parsed, err := x509.ParsePKCS8PrivateKey(block.Bytes); err == nil {
+			return parsed, nil
+		}
+	}
+	return nil, nil
+}
+
 // WritePrivateKey creates path with mode 0600 and syncs it. If path exists, the error matches
 // fs.ErrExist and the file is unchanged.
-func WritePrivateKey(path string, key PrivateKey) error {
-	encoded, err := x509.MarshalPKCS8PrivateKey(key.ToECDH())
+func WritePrivateKey(path string, key PrivateKey) error { return createKeyFile(path, key.ToECDH()) }
+
+func createKeyFile(path string, key any) error {
+	encoded, err := x509.MarshalPKCS8PrivateKey(key)
 	if err != nil {
 		return err
 	}

@@ -34,6 +34,10 @@ type lineage struct {
 	nextID StationID
 	// removed is in order of removal.
 	removed []removedStation
+	// signerLists has the value of each signers attribute, oldest first.
+	signerLists []string
+	// signed is nil unless the fleet's file has a signature.
+	signed *SignedFile
 }
 
 // GetSerial returns the serial number of the fleet's file.
@@ -47,7 +51,8 @@ func (f *Fleet) HasSameStations(other *Fleet) bool { return slices.Equal(f.stati
 
 // Equal reports whether both fleets give the same file.
 func (f *Fleet) Equal(other *Fleet) bool {
-	return f.serial == other.serial && f.nextID == other.nextID && slices.Equal(f.removed, other.removed) && f.HasSameStations(other)
+	return f.serial == other.serial && f.nextID == other.nextID && slices.Equal(f.removed, other.removed) && f.HasSameStations(other) &&
+		slices.Equal(f.signerLists, other.signerLists) && (f.signed == nil) == (other.signed == nil) && (f.signed == nil || f.signed.Signature == other.signed.Signature)
 }
 
 // ListAbsentFrom returns the stations of f whose IDs other lacks.
@@ -111,7 +116,10 @@ func (f *Fleet) deriveLineage(previous *Fleet) lineage {
 	for _, station := range previous.ListAbsentFrom(f) {
 		removed = append(removed, removedStation{station.ID, station.PublicKey.computeFingerprint()})
 	}
-	return lineage{serial: previous.serial + 1, nextID: max(f.nextID, previous.nextID), removed: removed[max(0, len(removed)-maxRemovedStations):]}
+	return lineage{
+		serial: previous.serial + 1, nextID: max(f.nextID, previous.nextID),
+		removed: removed[max(0, len(removed)-maxRemovedStations):], signerLists: previous.signerLists,
+	}
 }
 
 // CheckSuccessor returns an error if next is older than f, or was not built over f or over a successor of f.

@@ -56,6 +56,9 @@ func writeAttributes(output io.Writer, f *Fleet) error {
 	for _, removed := range f.removed {
 		line = fmt.Appendf(line, ",removed=%d:%016x", removed.id, removed.keyFingerprint)
 	}
+	for _, list := range f.signerLists {
+		line = append(line, signersAttribute+list...)
+	}
 	_, err := output.Write(append(line, '\n'))
 	return err
 }
@@ -110,7 +113,9 @@ func (p *preamble) parseAttributes(cells []string) (err error) {
 	nextID, idErr := values.parseNumber("next_id", 1, uint64(MaxStationID)+1)
 	serial, serialErr := values.parseNumber("serial", 0, math.MaxInt64)
 	p.stationCount, p.nextID, p.serial = int(stationCount), StationID(nextID), Serial(serial)
-	return cmp.Or(countErr, idErr, serialErr, p.parseRemovedStations(values["removed"]))
+	p.signerLists = values["signers"]
+	_, signersErr := parseSignerLists(p.signerLists)
+	return cmp.Or(countErr, idErr, serialErr, signersErr, p.parseRemovedStations(values["removed"]))
 }
 
 func (p *preamble) parseRemovedStations(values []string) error {

@@ -6,7 +6,7 @@ import (
 	"fmt"
 )
 
-// Revision is a short digest of a fleet's stations, which shows whether two nodes have loaded
+// Revision is a short digest of a fleet's stations and signers, which shows whether two nodes have loaded
 // equivalent fleet files. Row order, file version and the spelling of values do not affect it.
 // It is too short to authenticate a file.
 type Revision uint32
@@ -21,6 +21,9 @@ func (f *Fleet) GetRevision() Revision {
 	return f.Memoize(revisionKey{}, func() any {
 		digest := sha256.New()
 		_ = writeStations(digest, f) // A hash.Hash never returns an error.
+		for _, list := range f.signerLists {
+			digest.Write([]byte(list))
+		}
 		return Revision(binary.BigEndian.Uint32(digest.Sum(nil)))
 	}).(Revision)
 }
