@@ -6,6 +6,7 @@ import (
 	"github.com/pelham-grid/gonogo/internal/link/scheduler"
 	"github.com/pelham-grid/gonogo/internal/link/transport"
 	"github.com/pelham-grid/gonogo/internal/link/wire"
+	"github.com/pelham-grid/gonogo/internal/overlay/rpc"
 )
 
 // Control messages travel through the two stations' relays. They then share frames with the levels,
@@ -78,7 +79,7 @@ func (n *Network) receiveEnvelope(now clock.Now, l *transport.Link, message []by
 	sender := l.Peer().ID
 	envelope, err := wire.DecodeEnvelope(message, sender, n.config.Self.ID)
 	switch {
-	case err != nil || len(envelope.Body) == 0:
+	case err != nil || len(envelope.Body) == 0 || envelope.Source != sender && rpc.IsDirectPacket(envelope.Body):
 		return false
 	case envelope.Source != sender && n.placement.FindServedCell(sender) == nil:
 		// Only a relay may speak for another station.

@@ -162,9 +162,10 @@ func (e *Endpoint) recordTransmission(now clock.Now, x *exchange, id requestID) 
 	e.timers.Set(&x.timer, now.Mono+delay+time.Duration(max(len(x.call.Body)-batchBytes, 0))*retryDelayPerByte)
 }
 
-func (e *Endpoint) receiveReply(now clock.Now, peer fleet.StationID, m *message) {
+func (e *Endpoint) receiveReply(now clock.Now, packet *Packet, m *message) {
+	peer := packet.Peer
 	sent, found := e.transmissions[m.id]
-	if !found || sent.exchange.peer != peer {
+	if !found || sent.exchange.peer != peer || sent.exchange.call.IsDirect && !packet.IsDirect {
 		return
 	}
 	c := sent.exchange.call

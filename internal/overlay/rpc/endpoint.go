@@ -76,7 +76,7 @@ func (e *Endpoint) receiveMessage(now clock.Now, packet *Packet, m *message) {
 	case m.messageType.isReply():
 		// The reply to a cancelled request also shows that the peer answers.
 		e.openWindow(now, laneKey{peer: packet.Peer, priority: packet.Priority, isDirect: packet.IsDirect, hasRequests: true})
-		e.receiveReply(now, packet.Peer, m)
+		e.receiveReply(now, packet, m)
 	default:
 		e.receiveRequest(now, packet, m)
 	}

@@ -25,4 +25,6 @@ const (
 	KindCentreStart Kind = 9
 	// KindSpec asks for the spec of a decision.
 	KindSpec Kind = 16
+	// KindFleet compares the serial numbers of two fleet files, and fetches the newer one.
+	KindFleet Kind = 20
 )

@@ -204,12 +204,13 @@ func (e *Endpoint) IsResponsive(peer fleet.StationID) bool {
 
 // ResetBackoff takes any sign that peer is reachable, and repeats a bulk request soon if it was silent.
 func (e *Endpoint) ResetBackoff(now clock.Now, peer fleet.StationID) {
-	if e.IsResponsive(peer) {
-		return
-	}
-	// The next packet is still a probe, because the path may work in one direction only.
-	l := e.lanes[getBulkLaneKey(peer)]
-	if l.unansweredCount, l.silentSince = probeAfterCount, now.Mono; l.turn == nil {
-		e.timers.Expedite(&l.windowTimer, now.Mono+retryInterval/2+e.drawJitter(retryInterval))
+	key := getBulkLaneKey(peer)
+	for _, key.isDirect = range [...]bool{false, true} {
+		if l := e.lanes[key]; l != nil && l.unansweredCount > probeAfterCount {
+			// The next packet is still a probe, because the path may work in one direction only.
+			if l.unansweredCount, l.silentSince = probeAfterCount, now.Mono; l.turn == nil {
+				e.timers.Expedite(&l.windowTimer, now.Mono+retryInterval/2+e.drawJitter(retryInterval))
+			}
+		}
 	}
 }

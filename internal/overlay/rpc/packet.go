@@ -131,6 +131,9 @@ func (w *packetWriter) finishPacket(packet *Packet) {
 	packet.Payload, packet.ReplyBytes = append(append(w.output, byte(w.lastType)), w.last...), w.replyBytes
 }
 
+// IsDirectPacket reports whether payload claims to have bypassed the relays. The network must drop it if it has not.
+func IsDirectPacket(payload []byte) bool { return len(payload) > 0 && payload[0]&flagDirect != 0 }
+
 // decodePacket returns the flags and the messages of known types. Their bodies alias payload.
 func decodePacket(payload []byte) (packet Packet, messages []message, err error) {
 	reader := codec.NewReader(payload)

@@ -51,12 +51,12 @@ func (e *Endpoint) sendReply(now clock.Now, request Request, replyType messageTy
 }
 
 func (r Request) getLaneKey() laneKey {
-	return laneKey{peer: r.Peer, priority: r.Priority, isDirect: r.isDirect}
+	return laneKey{peer: r.Peer, priority: r.Priority, isDirect: r.IsDirect}
 }
 
 func (e *Endpoint) receiveRequest(now clock.Now, packet *Packet, m *message) {
 	request := Request{
-		Peer: packet.Peer, Kind: m.kind, Priority: packet.Priority, IsAtMostOnce: m.messageType == typeRequestOnce, isDirect: packet.IsDirect, id: m.id,
+		Peer: packet.Peer, Kind: m.kind, Priority: packet.Priority, IsAtMostOnce: m.messageType == typeRequestOnce, IsDirect: packet.IsDirect, id: m.id,
 	}
 	if packet.NeedsProbe {
 		e.probeUntil[packet.Peer] = now.Mono + urgentRetryInterval

@@ -56,7 +56,7 @@ type Call struct {
 	IsAtMostOnce bool
 	// IsTimed gives each transmission its own request ID, which makes Event.SentAt exact. IsAtMostOnce overrides it.
 	IsTimed bool
-	// IsDirect makes the request and its reply bypass the relays.
+	// IsDirect makes the request and its reply bypass the relays. A reply that has passed one is ignored.
 	IsDirect bool
 	// NeedsProbe sets Packet.NeedsProbe from the first transmission on.
 	NeedsProbe bool
@@ -85,7 +85,7 @@ type Request struct {
 	Kind         Kind
 	Priority     Priority
 	IsAtMostOnce bool
-	isDirect     bool
+	IsDirect     bool
 	id           requestID
 }
 
