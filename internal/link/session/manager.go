@@ -160,6 +160,8 @@ func (m *Manager) Decrypt(now time.Duration, from netip.AddrPort, datagram []byt
 		return m.receiveChallenge(datagram)
 	case first >= typeProbe && first <= typeCloneNotice && length == probeBytes:
 		return m.receiveProbe(now, from, datagram)
+	case first == typeIdentityQuery && length == identityQueryBytes:
+		return m.answerIdentityQuery(now, datagram)
 	}
 	return Received{}, ErrMalformed
 }
