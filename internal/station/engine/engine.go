@@ -22,6 +22,7 @@ import (
 	"github.com/pelham-grid/gonogo/internal/domain/fleet"
 	"github.com/pelham-grid/gonogo/internal/link/clockoffset"
 	"github.com/pelham-grid/gonogo/internal/link/session"
+	"github.com/pelham-grid/gonogo/internal/overlay/fleetsync"
 	"github.com/pelham-grid/gonogo/internal/overlay/network"
 	"github.com/pelham-grid/gonogo/internal/overlay/rpc"
 	"github.com/pelham-grid/gonogo/internal/station/actionsync"
@@ -94,6 +95,8 @@ type Engine struct {
 	// awaited lists the decisions that owe a caller an Answer.
 	awaited []decision.ID
 	centre  centreState
+	// fleetSync is nil at a node that accepts no fleet from the network.
+	fleetSync *fleetsync.Node
 
 	// now is the time of the current call, for callbacks that have none.
 	now      clock.Now
@@ -146,6 +149,7 @@ func New(now clock.Now, config Config) (*Engine, error) {
 	e.timers.Set(&e.quorumTimer, e.joinAfterMono)
 	e.startCentreFeed(now, &config)
 	e.startSyncProbe(now)
+	e.startFleetSync(now, config.Snapshot)
 	return e, nil
 }
 
@@ -190,11 +194,12 @@ func (e *Engine) Advance(now clock.Now) Output {
 		e.resumeAfterRead(now)
 	}
 	e.advanceActions(now)
-	output := Output{Batch: e.takeBatch(now), RetryCalls: hasRead}
+	fleetOutput := e.advanceFleetSync(now)
+	output := Output{Batch: e.takeBatch(now), RetryCalls: hasRead, FleetUpdate: fleetOutput.Update}
 	e.observeRecords(now, output.Batch)
 	output.Datagrams, output.WakeAt = e.network.Transmit(now)
 	output.Read = e.reconciler.TakeRead(now)
-	output.WakeAt = min(output.WakeAt, e.reconciler.GetWakeTime(), e.timers.GetNext(), max(min(e.actions.GetWakeTime(), e.timing.GetWakeTime()), now.Mono))
+	output.WakeAt = min(output.WakeAt, fleetOutput.WakeAt, e.reconciler.GetWakeTime(), e.timers.GetNext(), max(min(e.actions.GetWakeTime(), e.timing.GetWakeTime()), now.Mono))
 	output.Calls, e.calls.done, e.calls.seenAnswerCount = e.calls.done, nil, 0
 	output.Events, e.events = e.events, e.events[:0]
 	output.Answers, e.answers = e.answers, e.answers[:0]

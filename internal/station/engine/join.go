@@ -65,7 +65,7 @@ func (e *Engine) canJoin(now clock.Now, spec *decision.Spec) bool {
 	switch {
 	case !isMember || len(e.live) >= maxLiveDecisions || createdAt+spec.CloseAt <= now.Mono || createdAt > now.Mono+maxCreationLead:
 		return false
-	case e.mayPredateStart(now, spec.ID) || e.reconciler.IsTracked(spec.ID):
+	case e.mayPredateStart(now, spec.ID) || e.reconciler.IsTracked(spec.ID) || e.mayHaveOldFleet():
 		return false
 	case now.Mono <= e.joinAfterMono || e.isStartProvisional && !e.reconciler.IsCaughtUp():
 		// A slow clock dates an old decision after the start. An offer that arrives this early is old by

@@ -17,6 +17,8 @@ func (e *Engine) pollRPC(now clock.Now) {
 			e.actions.HandleEvent(now, &event)
 		case event.Kind == rpc.KindSpec:
 			e.handleSpecEvent(now, event)
+		case event.Kind == rpc.KindFleet && e.fleetSync != nil:
+			e.fleetSync.HandleEvent(now, &event)
 		case event.Kind == rpc.KindVetoNotice:
 			e.handleVetoNotice(now, event)
 		case event.Kind == rpc.KindCentreCall && e.centre.station != nil:

@@ -26,6 +26,8 @@ func (e *Engine) findNotReadyReason(now clock.Now) string {
 		return "it is draining"
 	case now.Mono <= e.joinAfterMono+time.Millisecond:
 		return "it has just started"
+	case e.mayHaveOldFleet():
+		return "it is checking for a newer fleet file"
 	case !e.reconciler.HasRecentIDs():
 		return "it is reading its recent decisions from its disk"
 	case !e.network.IsMeasured(now.Mono):

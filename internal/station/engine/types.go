@@ -7,6 +7,7 @@ import (
 	"github.com/pelham-grid/gonogo/internal/domain/alarm"
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
 	"github.com/pelham-grid/gonogo/internal/domain/fleet"
+	"github.com/pelham-grid/gonogo/internal/overlay/fleetsync"
 	"github.com/pelham-grid/gonogo/internal/overlay/rpc"
 )
 
@@ -38,6 +39,8 @@ type Config struct {
 	Self  fleet.StationID
 	Key   fleet.PrivateKey
 	Fleet *fleet.Fleet
+	// Snapshot, unless nil, is that of Fleet, and makes the node spread and fetch signed revisions.
+	Snapshot *fleetsync.Snapshot
 	// Random supplies session keys, decision IDs and timer jitter.
 	Random io.Reader
 	// ThresholdRandom supplies thresholds only, so that two runs can differ in nothing else.
@@ -80,6 +83,8 @@ type Output struct {
 	// Read, if not nil, must be run on the archive, and CompleteRead called afterwards. Other calls may
 	// go on meanwhile. At most one Read is outstanding.
 	Read *Read
+	// FleetUpdate is fleetsync.Output.Update. The caller may keep it.
+	FleetUpdate *fleetsync.Update
 	// RetryCalls means that the calls which returned decision.ErrPending should be repeated.
 	RetryCalls bool
 	// WakeAt is the monotonic time by which Advance must be called again, or clock.Never.

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
+	"github.com/pelham-grid/gonogo/internal/overlay/fleetsync"
 	"github.com/pelham-grid/gonogo/internal/storage/store"
 )
 
@@ -26,6 +27,8 @@ type disk struct {
 	diskOrigin     decision.DiskOrigin
 	wasDrained     bool
 	crashFreeSince time.Time
+	// snapshot is the last published revision that the station has accepted, or nil.
+	snapshot *fleetsync.Snapshot
 }
 
 type storedRecord struct {
@@ -41,7 +44,7 @@ func newDisk() *disk {
 func (d *disk) makeCopy() *disk {
 	backup := newDisk()
 	backup.ids, backup.idByKey, backup.lostBefore = slices.Clone(d.ids), maps.Clone(d.idByKey), d.lostBefore
-	backup.tagged, backup.actions = maps.Clone(d.tagged), maps.Clone(d.actions)
+	backup.tagged, backup.actions, backup.snapshot = maps.Clone(d.tagged), maps.Clone(d.actions), d.snapshot
 	for id, record := range d.records {
 		backup.records[id] = storedRecord{slices.Clone(record.EncodedRecord), record.isFinished}
 	}

@@ -44,6 +44,7 @@ type Simulation struct {
 	isFinishing   bool
 	lastTrafficAt time.Duration
 	statistics    Statistics
+	publishing    publishing
 }
 
 // New prepares a run. The stations start at the first call of Start, RunUntil or Run.

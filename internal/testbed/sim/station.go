@@ -204,6 +204,7 @@ func (st *station) start() {
 		Settings: s.config.Settings, Self: declared.ID, Key: declared.Key, Fleet: s.fleet,
 		Random: st.engineRandom, ThresholdRandom: st.thresholdRandom, Recovered: recovered,
 	}
+	st.loadSnapshot(&config)
 	if s.config.NewThresholdRandom != nil {
 		config.ThresholdRandom = s.config.NewThresholdRandom(st.index)
 	}
@@ -277,6 +278,7 @@ func (st *station) advance() {
 		// The controller's calls invalidate output.
 		st.engineEvents = append(st.engineEvents[:0], output.Events...)
 		hasInput = st.serveRequests(output.CentreEvents)
+		hasInput = st.applyFleetUpdate(output.FleetUpdate) || hasInput
 		for index := range st.engineEvents {
 			if hook := st.sim.config.Hooks.OnEvent; hook != nil {
 				hook(st.now, st.index, &st.engineEvents[index])
@@ -301,7 +303,9 @@ func (st *station) applyOutput(output *engine.Output) error {
 	for index := range output.Datagrams {
 		datagram := &output.Datagrams[index]
 		to, found := findStation(datagram.Address, len(st.sim.stations))
-		if !found {
+		if !found && st.sim.publishing.initial != nil {
+			continue // A revision may hold a wrong address.
+		} else if !found {
 			return fmt.Errorf("engine sent a datagram to %v, which is no station's address", datagram.Address)
 		}
 		st.send(to, datagram.Payload)

@@ -1,0 +1,44 @@
+package fleetsync
+
+import "time"
+
+// Sizes.
+const (
+	// maxUpdateBytes is three times the compressed file of the largest fleet.
+	maxUpdateBytes = 16 << 20
+	// A snapshot keeps its last maxSteps steps, but no older one once they have maxHistoryBytes, which is about the
+	// complete update of 20,000 stations.
+	maxSteps        = 256
+	maxHistoryBytes = 1 << 20
+	// stationPageBytes take 40 ms of a 200 kbit/s link, and hold the addition of about ten stations.
+	stationPageBytes = 1024
+	// wiredPageBytes apply between two nodes with no tower.
+	wiredPageBytes = 15_000
+	// smallUpdateBytes is the expected length of a first page, which paces it: a signature and a few changed rows.
+	smallUpdateBytes = 200
+	// maxTransfers from nodes that are no source are enough to get past a faulty one. More would only repeat the first page.
+	maxTransfers = 3
+	// sourceCount nodes stand in for the sources of a node that has none by its role.
+	sourceCount = 2
+)
+
+// Times.
+const (
+	// pollInterval bounds the time for which a lost announcement delays a revision. The polls cost about 3 MB a month.
+	pollInterval = 10 * time.Minute
+	// pollTimeout allows a handshake and three transmissions.
+	pollTimeout = 5 * time.Second
+	// While no source answers, a poll follows the previous one after 1/backoffDivisor of that silence.
+	backoffDivisor = 8
+	// startTimeout is how long a node that has started waits for further sources, once one has answered.
+	startTimeout = 2 * time.Second
+	// retryInterval exceeds a round trip with a handshake, and pageRetryInterval the wait of a page for a field relay's budget.
+	retryInterval, pageRetryInterval = time.Second, 3 * time.Second
+	// A transfer ends after maxPageTimeouts in a row. Each lets another transfer go first.
+	pageTimeout     = 15 * time.Second
+	maxPageTimeouts = 4
+	// A relay repeats its announcement to a silent member for announcementTimeout, so that a dark one learns of it on its return.
+	announcementTimeout = 24 * time.Hour
+	// A secondary relay announces after secondaryDelay, when most members have the revision and fetch nothing twice.
+	secondaryDelay, secondaryTimeout = 20 * time.Second, time.Minute
+)
