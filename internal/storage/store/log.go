@@ -20,6 +20,8 @@ type segment struct {
 	sectorCodec
 	path string
 	file vfs.File
+	// isOnTmpfs permits the raw system calls of package rawio.
+	isOnTmpfs bool
 	// formattedBytes is the length of the prefix in which every sector is valid and synced.
 	formattedBytes int
 }
@@ -62,7 +64,7 @@ func openSegments(fs vfs.FS, directory string, names [2]string, salt uint32) (*w
 		if err != nil {
 			return nil, errors.Join(err, log.close())
 		}
-		log.segments[index] = segment{sectorCodec: newSectorCodec(salt, index), path: path, file: file}
+		log.segments[index] = segment{sectorCodec: newSectorCodec(salt, index), path: path, file: file, isOnTmpfs: isOnTmpfs(file)}
 	}
 	return log, nil
 }

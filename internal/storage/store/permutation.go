@@ -2,28 +2,39 @@ package store
 
 import "slices"
 
-// decodePermutation returns the permutation of 0 to size-1 that has index in the Steinhaus-Johnson-Trotter order.
+// permutation holds each of 0 to markerSlotCount-1 once.
+type permutation [markerSlotCount]uint8
+
+// decodePermutation returns the permutation that has index in the Steinhaus-Johnson-Trotter order.
 // Successive ones differ by one swap, and so do the last and the first.
-func decodePermutation(size int, index uint64) []int {
-	if size == 0 {
-		return nil
+func decodePermutation(index uint32) (result permutation) {
+	var positions [markerSlotCount]int
+	for size := markerSlotCount; size > 0; size-- {
+		quotient, remainder := index/uint32(size), int(index%uint32(size))
+		positions[size-1], index = mirrorIfEven(quotient, remainder, size), quotient
 	}
-	quotient, remainder := index/uint64(size), int(index%uint64(size))
-	return slices.Insert(decodePermutation(size-1, quotient), mirrorIfEven(quotient, remainder, size), size-1)
+	for value, position := range positions {
+		copy(result[position+1:], result[position:value])
+		result[position] = uint8(value)
+	}
+	return result
 }
 
 // encodePermutation is the inverse of decodePermutation.
-func encodePermutation(permutation []int) uint64 {
-	size := len(permutation)
-	if size == 0 {
-		return 0
+func encodePermutation(values permutation) (index uint32) {
+	for size := 1; size <= markerSlotCount; size++ {
+		var position int
+		for _, value := range values[:slices.Index(values[:], uint8(size-1))] {
+			if int(value) < size {
+				position++
+			}
+		}
+		index = index*uint32(size) + uint32(mirrorIfEven(index, position, size))
 	}
-	position := slices.Index(permutation, size-1)
-	quotient := encodePermutation(slices.Concat(permutation[:position], permutation[position+1:]))
-	return quotient*uint64(size) + uint64(mirrorIfEven(quotient, position, size))
+	return index
 }
 
-func mirrorIfEven(quotient uint64, position, size int) int {
+func mirrorIfEven(quotient uint32, position, size int) int {
 	if quotient%2 == 0 {
 		return size - 1 - position
 	}

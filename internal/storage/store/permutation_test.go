@@ -10,9 +10,9 @@ import (
 func TestSuccessivePermutationsDifferByOneSwap(t *testing.T) {
 	t.Parallel()
 	random := rand.New(rand.NewPCG(1, 1))
-	for count := range uint64(3000) {
-		for _, index := range []uint64{count, markerModulus - 1 - count, random.Uint64N(markerModulus)} {
-			current, next := decodePermutation(markerSlotCount, index), decodePermutation(markerSlotCount, (index+1)%markerModulus)
+	for count := range uint32(3000) {
+		for _, index := range []uint32{count, markerModulus - 1 - count, random.Uint32N(markerModulus)} {
+			current, next := decodePermutation(index), decodePermutation((index+1)%markerModulus)
 			require.Equal(t, index, encodePermutation(current), "encoded index")
 			var differenceCount int
 			for slot := range current {

@@ -16,6 +16,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/pelham-grid/gonogo/internal/base/durable"
+	"github.com/pelham-grid/gonogo/internal/base/rawio"
 )
 
 // A tool can put an earlier log over the existing files, and leave their inodes, times and canaries as a write would.
@@ -58,9 +59,12 @@ type writeMarker struct {
 	// inodeDigest covers the set of inodes, in any assignment. It offsets the counter, so a copy shows an arbitrary value.
 	inodeDigest uint64
 	// ranks has, for each slot, the rank of its inode by birth time.
-	ranks []int
+	ranks permutation
+	// index is encodePermutation of ranks.
+	index uint32
 	// hasEqualBirthTimes leaves ranks undefined. Only a copy has that.
 	hasEqualBirthTimes bool
+	isOnTmpfs          bool
 }
 
 func (m *writeMarker) getSlotPath(slot int) string { return m.path + "/" + strconv.Itoa(slot) }
@@ -103,7 +107,7 @@ func (m *writeMarker) createSlots(fs vfs.FS) error {
 }
 
 func loadMarker(path string) (marker *writeMarker, err error) {
-	marker = &writeMarker{path: path, ranks: make([]int, markerSlotCount)}
+	marker = &writeMarker{path: path}
 	slots, birthTimes := make([]int, markerSlotCount), make([]time.Time, markerSlotCount)
 	for slot := range slots {
 		if birthTimes[slot], err = readBirthTime(marker.getSlotPath(slot)); err != nil {
@@ -114,34 +118,44 @@ func loadMarker(path string) (marker *writeMarker, err error) {
 	slices.SortFunc(slots, func(a, b int) int { return birthTimes[a].Compare(birthTimes[b]) })
 	digest := sha256.New()
 	for rank, slot := range slots {
-		marker.ranks[slot] = rank
+		marker.ranks[slot] = uint8(rank)
 		marker.hasEqualBirthTimes = marker.hasEqualBirthTimes || rank > 0 && birthTimes[slot].Equal(birthTimes[slots[rank-1]])
 		fmt.Fprintln(digest, birthTimes[slot].UnixNano())
 	}
-	marker.inodeDigest = binary.LittleEndian.Uint64(digest.Sum(nil))
+	marker.inodeDigest, marker.index = binary.LittleEndian.Uint64(digest.Sum(nil)), encodePermutation(marker.ranks)
 	return marker, nil
 }
 
-func (m *writeMarker) getIndex(sequence uint64) uint64 {
-	return (m.inodeDigest%markerModulus + sequence) % markerModulus
+func (m *writeMarker) getIndex(sequence uint64) uint32 {
+	return uint32((m.inodeDigest%markerModulus + sequence) % markerModulus)
 }
 
 // getLag returns by how many frames the counter is behind sequence. It wraps around if the counter is ahead.
 func (m *writeMarker) getLag(sequence uint64) uint64 {
-	return (markerModulus + m.getIndex(sequence) - encodePermutation(m.ranks)) % markerModulus
+	return uint64((markerModulus + m.getIndex(sequence) - m.index) % markerModulus)
 }
 
 // setCounter takes one exchange if the counter is at sequence-1. Otherwise it passes through arbitrary values.
 func (m *writeMarker) setCounter(sequence uint64) error {
-	for slot, rank := range decodePermutation(markerSlotCount, m.getIndex(sequence)) {
-		if other := slices.Index(m.ranks, rank); other != slot {
-			if err := unix.Renameat2(unix.AT_FDCWD, m.getSlotPath(slot), unix.AT_FDCWD, m.getSlotPath(other), unix.RENAME_EXCHANGE); err != nil {
+	for slot, rank := range decodePermutation(m.getIndex(sequence)) {
+		if m.ranks[slot] != rank {
+			other := slices.Index(m.ranks[:], rank)
+			if err := m.exchangeSlots(slot, other); err != nil {
+				m.index = encodePermutation(m.ranks)
 				return err
 			}
 			m.ranks[slot], m.ranks[other] = rank, m.ranks[slot]
 		}
 	}
+	m.index = m.getIndex(sequence)
 	return nil
+}
+
+func (m *writeMarker) exchangeSlots(first, second int) error {
+	if m.isOnTmpfs {
+		return rawio.ExchangePaths(m.getSlotPath(first), m.getSlotPath(second))
+	}
+	return unix.Renameat2(unix.AT_FDCWD, m.getSlotPath(first), unix.AT_FDCWD, m.getSlotPath(second), unix.RENAME_EXCHANGE)
 }
 
 // advanceCounter reports whether the counter has reached sequence. A crash leaves it at an earlier frame.
@@ -193,7 +207,7 @@ func (s *Store) replaceMarker() error {
 		_ = fs.RemoveAll(draftPath) // The next attempt removes it too.
 		return err
 	}
-	marker.path, s.marker = path, marker
+	marker.path, marker.isOnTmpfs, s.marker = path, rawio.IsPathOnTmpfs(path), marker
 	for index := range s.log.segments {
 		s.log.segments[index].reserveCanary()
 	}

@@ -3,6 +3,7 @@ package store
 import (
 	"crypto/sha256"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"os"
 	"os/exec"
@@ -44,9 +45,11 @@ func newMarkerTest(t *testing.T, fs vfs.FS) *markerTest {
 		t.Skip("the temporary directory's file system has no birth times")
 	}
 	m.store, _ = openManualStore(t, m.options)
-	if _, err := findCanary(m.store.log.segments[0].file.Fd()); err != nil {
+	if _, err := findCanary(m.store.log.segments[0].file.Fd()); errors.Is(err, unix.EOPNOTSUPP) {
 		require.NoError(t, m.store.Close())
 		t.Skip("the temporary directory's file system lists no extents")
+	} else {
+		require.NoError(t, err, "FIEMAP")
 	}
 	require.NoError(t, m.store.Write(&decision.Batch{LostBefore: testEpoch}))
 	return m
