@@ -32,7 +32,8 @@ type Config struct {
 	Token   string
 	// TLS configures https addresses; nil means the system's roots. HTTPClient, if set, needs its own.
 	TLS *tls.Config
-	// HTTPClient replaces the default client. Its Timeout must be zero, or it ends event streams.
+	// HTTPClient replaces the default client. Its Timeout must be zero, or it ends event streams. With it, every call is an
+	// HTTP request. Otherwise votes, results and heartbeats use the connection of a controller's Stream, which costs less CPU time.
 	HTTPClient *http.Client
 }
 
@@ -45,6 +46,10 @@ type Client struct {
 	hasInterlocks atomic.Bool
 	// hasRechecks does so with recheckHeader.
 	hasRechecks atomic.Bool
+	// canUpgrade is false with Config.HTTPClient, whose transport may speak HTTP/2, or expect to see every call.
+	canUpgrade bool
+	// channel is the newest upgraded event connection, or nil.
+	channel atomic.Pointer[callChannel]
 }
 
 // New validates config. It does not connect.
@@ -78,7 +83,7 @@ func New(config Config) (*Client, error) {
 		copied := *httpClient
 		copied.CheckRedirect, httpClient = checkRedirect, &copied
 	}
-	return &Client{baseURL: strings.TrimRight(address, "/"), token: strings.TrimSpace(config.Token), httpClient: httpClient}, nil
+	return &Client{baseURL: strings.TrimRight(address, "/"), token: strings.TrimSpace(config.Token), httpClient: httpClient, canUpgrade: config.HTTPClient == nil}, nil
 }
 
 // Close closes idle connections.
@@ -122,7 +127,7 @@ func (c *Client) CastVote(ctx context.Context, id string, request VoteRequest) (
 	if err := checkUTF8("note", request.Note); err != nil {
 		return Decision{}, err
 	}
-	return c.updateDecision(ctx, id, "/vote", request)
+	return c.updateDecision(ctx, id, "vote", request)
 }
 
 // Cancel stops every attempt of the action of the decision id, also after this station's YES. Only a retry that names the
@@ -132,22 +137,48 @@ func (c *Client) Cancel(ctx context.Context, id, note string) (Decision, error) 
 	if err := checkUTF8("note", note); err != nil {
 		return Decision{}, err
 	}
-	return c.updateDecision(ctx, id, "/cancel", CancelRequest{Note: note})
+	return fetch[Decision](ctx, c, call{method: http.MethodPost, path: formatDecisionPath(id) + "/cancel", body: CancelRequest{Note: note}})
 }
 
 // ReportResult says what the equipment did after execute, and returns once that is on disk. The first
 // result is final, and repeating it is harmless.
 func (c *Client) ReportResult(ctx context.Context, id string, result Result) (Decision, error) {
-	return c.updateDecision(ctx, id, "/result", ResultRequest{Result: result})
+	return c.updateDecision(ctx, id, "result", ResultRequest{Result: result})
 }
 
-func (c *Client) updateDecision(ctx context.Context, id, operationPath string, body any) (Decision, error) {
-	return fetch[Decision](ctx, c, call{method: http.MethodPost, path: formatDecisionPath(id) + operationPath, body: body})
+// SubmitVote is CastVote that does not return the decision, and so costs less CPU time.
+func (c *Client) SubmitVote(ctx context.Context, id string, request VoteRequest) error {
+	if err := checkUTF8("note", request.Note); err != nil {
+		return err
+	}
+	_, err := c.doJSON(ctx, newUpdateCall(id, "vote", request), nil)
+	return err
+}
+
+// SubmitResult is ReportResult that does not return the decision, and so costs less CPU time.
+func (c *Client) SubmitResult(ctx context.Context, id string, result Result) error {
+	_, err := c.doJSON(ctx, newUpdateCall(id, "result", ResultRequest{Result: result}), nil)
+	return err
+}
+
+func (c *Client) updateDecision(ctx context.Context, id, operation string, body any) (Decision, error) {
+	return fetch[Decision](ctx, c, newUpdateCall(id, operation, body))
+}
+
+func newUpdateCall(id, operation string, body any) call {
+	return call{method: http.MethodPost, path: formatDecisionPath(id) + "/" + operation, body: body, operation: operation, decisionID: id}
+}
+
+func newGetCall(id string) call {
+	return call{method: http.MethodGet, path: formatDecisionPath(id), operation: "get", decisionID: id}
 }
 
 // Get returns a decision. A positive wait, at most MaxWait, delays the answer while the outcome is in
 // progress or the proposal has not arrived.
 func (c *Client) Get(ctx context.Context, id string, wait time.Duration) (Decision, error) {
+	if wait <= 0 {
+		return fetch[Decision](ctx, c, newGetCall(id))
+	}
 	return fetchUntilDone(ctx, c, formatDecisionPath(id), "", wait, func(d Decision) bool { return !d.Outcome.IsInProgress() })
 }
 

@@ -90,7 +90,7 @@ func (s *Stream) WatchExecute(decision Decision) {
 func (s *Stream) checkDelivery(decisionID string) (delay time.Duration, isOpen bool) {
 	ctx, cancel := context.WithTimeout(s.ctx, HeartbeatTimeout)
 	defer cancel()
-	decision, _, err := fetchHedged[Decision](ctx, s.client, formatDecisionPath(decisionID))
+	decision, _, err := fetchHedged[Decision](ctx, s.client, newGetCall(decisionID))
 	answeredAt := time.Now()
 	if err == nil && !decision.mayStillExecute() && decision.Execution != ExecutionExecuted {
 		return 0, false
@@ -116,12 +116,12 @@ func (s *Stream) checkDelivery(decisionID string) (delay time.Duration, isOpen b
 }
 
 func (c *Client) readClockHedged(ctx context.Context) (_ ClockReading, requestedAt time.Time, _ error) {
-	return fetchHedged[ClockReading](ctx, c, "/v1/clock")
+	return fetchHedged[ClockReading](ctx, c, clockCall)
 }
 
-// fetchHedged gets path, and does so again on a new connection if hedgeDelay brings no response. It returns the first success, and
+// fetchHedged makes request, and does so again on a new connection if hedgeDelay brings no response. It returns the first success, and
 // the start of its request. If that is the second one, the pooled connections are closed.
-func fetchHedged[T any](ctx context.Context, c *Client, path string) (_ T, requestedAt time.Time, _ error) {
+func fetchHedged[T any](ctx context.Context, c *Client, request call) (_ T, requestedAt time.Time, _ error) {
 	type result struct {
 		response    T
 		requestedAt time.Time
@@ -133,11 +133,13 @@ func fetchHedged[T any](ctx context.Context, c *Client, path string) (_ T, reque
 	results := make(chan result, 2)
 	sendRequest := func(sender *Client) {
 		requestedAt := time.Now()
-		response, err := fetch[T](ctx, sender, call{method: http.MethodGet, path: path})
-		results <- result{response, requestedAt, err, sender != c}
+		response, err := fetch[T](ctx, sender, request)
+		if results <- (result{response, requestedAt, err, sender != c}); err == nil {
+			cancel()
+		}
 	}
 	hedge := time.AfterFunc(hedgeDelay, func() { sendRequest(c.cloneWithoutPool()) })
-	go sendRequest(c)
+	sendRequest(c)
 	first := <-results
 	if hasHedged := !hedge.Stop(); hasHedged && first.err != nil {
 		first = <-results

@@ -77,8 +77,9 @@ func (l *Interlocks) Approve(ctx context.Context, id string, checkedAt ClockRead
 
 // ApproveWithSkew is Approve for equipment that allows a Decision.MaxSkew of up to maxSkew.
 func (l *Interlocks) ApproveWithSkew(ctx context.Context, id string, maxSkew time.Duration, checkedAt ClockReading) (Decision, error) {
-	header := http.Header{checkedAtHeader: {fmt.Sprintf("%s %dns", checkedAt.Process, int64(checkedAt.Uptime))}}
-	return fetch[Decision](ctx, l.client, call{method: http.MethodPost, path: formatDecisionPath(id) + "/vote", header: header, body: VoteRequest{Vote: VoteYes, MaxSkew: Duration(maxSkew)}})
+	request := newUpdateCall(id, "vote", VoteRequest{Vote: VoteYes, MaxSkew: Duration(maxSkew)})
+	request.header = http.Header{checkedAtHeader: {fmt.Sprintf("%s %dns", checkedAt.Process, int64(checkedAt.Uptime))}}
+	return fetch[Decision](ctx, l.client, request)
 }
 
 // Vote answers a proposal. It reserves equipment, calls check, and votes YES if both succeed. Otherwise it votes NO,

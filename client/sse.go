@@ -6,6 +6,8 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
+	"slices"
+	"strconv"
 	"time"
 )
 
@@ -18,13 +20,16 @@ type sseMessage struct {
 	elapsed time.Duration
 	// start is set in a stream's first message.
 	start *ClockReading
-	// data is valid until the next read.
-	data []byte
+	data  []byte
+	// isReply marks the answer to the call with callNumber, which has failed if refusal is set.
+	isReply    bool
+	callNumber uint64
+	refusal    *Error
+	receivedAt time.Time
 }
 
 type sseReader struct {
 	lines *bufio.Scanner
-	data  []byte
 }
 
 func newSSEReader(input io.Reader) *sseReader {
@@ -38,11 +43,10 @@ func newSSEReader(input io.Reader) *sseReader {
 // never yields a partial event or advances the cursor past one.
 func (r *sseReader) readMessage() (sseMessage, error) {
 	var message sseMessage
-	r.data = r.data[:0]
 	for r.lines.Scan() {
 		line := r.lines.Bytes()
 		if len(line) == 0 {
-			message.data = r.data
+			message.receivedAt = time.Now()
 			return message, nil
 		}
 		name, value, _ := bytes.Cut(line, []byte(":"))
@@ -61,11 +65,21 @@ func (r *sseReader) readMessage() (sseMessage, error) {
 			if err := json.Unmarshal(value, &message.start); err != nil {
 				return sseMessage{}, err
 			}
+		case "reply":
+			var err error
+			if message.callNumber, err = strconv.ParseUint(string(value), 10, 64); err != nil {
+				return sseMessage{}, err
+			}
+			message.isReply = true
+		case "error":
+			if err := json.Unmarshal(value, &message.refusal); err != nil {
+				return sseMessage{}, err
+			}
 		case "data":
-			if len(r.data)+len(value) >= maxMessageBytes {
+			if len(message.data)+len(value) >= maxMessageBytes {
 				return sseMessage{}, fmt.Errorf("event exceeds %d bytes", maxMessageBytes)
 			}
-			r.data = append(append(r.data, value...), '\n')
+			message.data = append(append(slices.Grow(message.data, len(value)+1), value...), '\n')
 		}
 	}
 	if err := r.lines.Err(); err != nil {

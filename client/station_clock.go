@@ -16,9 +16,11 @@ type ClockReading struct {
 	Time    time.Time `json:"time" doc:"The wall clock, to which the times of a decision refer."`
 }
 
+var clockCall = call{method: http.MethodGet, path: "/v1/clock", operation: "clock"}
+
 // ReadClock reads the station's clocks.
 func (c *Client) ReadClock(ctx context.Context) (ClockReading, error) {
-	return fetch[ClockReading](ctx, c, call{method: http.MethodGet, path: "/v1/clock"})
+	return fetch[ClockReading](ctx, c, clockCall)
 }
 
 // WasLate reports whether actedAt, a result of time.Now, was after the window of execute by the station's clock. Call it

@@ -69,13 +69,15 @@ type Stream struct {
 }
 
 type streamConnection struct {
-	body       io.Closer
-	reader     *sseReader
+	body   io.Closer
+	reader interface{ readMessage() (sseMessage, error) }
+	// channel is the reader if the connection is upgraded. Otherwise heartbeats is set.
+	channel    *callChannel
+	heartbeats heartbeatQueue
 	ctx        context.Context
 	cancel     context.CancelCauseFunc
 	idleTimer  *time.Timer
 	clock      streamClock
-	heartbeats heartbeatQueue
 }
 
 // NewStream returns a stream that lasts until ctx ends or Close is called. It connects on first use.
@@ -104,24 +106,43 @@ func (s *Stream) Connect() error {
 	if s.connection != nil {
 		return nil
 	}
-	query := url.Values{}
-	setUnlessEmpty(query, "role", string(s.options.Role))
-	setUnlessEmpty(query, "cursor", s.cursor)
 	ctx, cancel := context.WithCancelCause(s.ctx)
 	idleTimer := time.AfterFunc(s.getIdleTimeout(), func() { cancel(errIdle) })
 	requestedAt := time.Now()
-	//nolint:bodyclose // disconnect closes it.
-	response, err := s.client.send(ctx, call{method: http.MethodGet, path: "/v1/events", query: query, header: http.Header{heartbeatHeader: {"true"}}})
+	response, err := s.requestEvents(ctx) //nolint:bodyclose // disconnect closes it.
 	idleTimer.Stop()
 	if err != nil {
 		cancel(nil)
 		return err
 	}
-	s.connection = &streamConnection{
-		body: response.Body, reader: newSSEReader(response.Body), ctx: ctx, cancel: cancel, idleTimer: idleTimer, heartbeats: s.client.startHeartbeatSender(ctx),
-		clock: newStreamClock(requestedAt, time.Now()),
+	s.connection = &streamConnection{body: response.Body, ctx: ctx, cancel: cancel, idleTimer: idleTimer, clock: newStreamClock(requestedAt, time.Now())}
+	if upgraded, isWritable := response.Body.(io.ReadWriteCloser); isWritable && response.StatusCode == http.StatusSwitchingProtocols {
+		channel := startCallChannel(ctx, upgraded)
+		s.connection.reader, s.connection.channel = channel, channel
+		s.client.channel.Store(channel)
+		context.AfterFunc(ctx, func() {
+			s.client.channel.CompareAndSwap(channel, nil)
+			upgraded.Close()
+		})
+	} else {
+		s.connection.reader, s.connection.heartbeats = newSSEReader(response.Body), s.client.startHeartbeatSender(ctx)
 	}
 	return nil
+}
+
+// requestEvents offers a controller's station the upgrade to StreamProtocol. A proxy may drop that offer, or refuse the request.
+func (s *Stream) requestEvents(ctx context.Context) (*http.Response, error) {
+	request := call{method: http.MethodGet, path: "/v1/events", query: url.Values{}, header: http.Header{heartbeatHeader: {"true"}}}
+	setUnlessEmpty(request.query, "role", string(s.options.Role))
+	setUnlessEmpty(request.query, "cursor", s.cursor)
+	if s.client.canUpgrade && s.options.Role == RoleController {
+		offer := request
+		offer.header = http.Header{heartbeatHeader: {"true"}, "Connection": {"Upgrade"}, "Upgrade": {StreamProtocol}}
+		if response, err := s.client.send(ctx, offer); !errors.Is(err, errForeignResponse) {
+			return response, err
+		}
+	}
+	return s.client.send(ctx, request)
 }
 
 // Next blocks until the next event. It fails only if the stream's context ends or if reconnecting
@@ -196,7 +217,6 @@ func (s *Stream) readEvent() (Event, error) {
 			}
 			return Event{}, &TransportError{err}
 		}
-		receivedAt := time.Now()
 		if message.start != nil {
 			s.connection.clock.inheritSamples(s.previousClock, *message.start)
 		}
@@ -205,11 +225,11 @@ func (s *Stream) readEvent() (Event, error) {
 				return Event{}, fmt.Errorf("%w: %w", errLivenessCheck, err)
 			}
 		}
-		event, err := s.connection.decodeMessage(message)
+		event, err := s.connection.decodeMessage(message, s.client.hasInterlocks.Load())
 		if err != nil {
 			return Event{}, &TransportError{fmt.Errorf("decode event: %w", err)}
 		}
-		sentAt := s.connection.clock.recordMessage(message.elapsed, receivedAt, event.SentAt != nil)
+		sentAt := s.connection.clock.recordMessage(message.elapsed, message.receivedAt, event.SentAt != nil)
 		if event.ValidFor > 0 {
 			event.ExpiresAt = sentAt.Add(time.Duration(event.ValidFor))
 		}
@@ -223,9 +243,11 @@ func (s *Stream) readEvent() (Event, error) {
 	}
 }
 
-// decodeMessage returns the zero Event for a keepalive, and for a heartbeat, whose answer it queues.
-func (c *streamConnection) decodeMessage(message sseMessage) (event Event, err error) {
+// decodeMessage returns the zero Event for a keepalive, and for a heartbeat, which it answers.
+func (c *streamConnection) decodeMessage(message sseMessage, hasInterlock bool) (event Event, err error) {
 	switch {
+	case message.eventType == HeartbeatEvent && c.channel != nil:
+		c.channel.answerHeartbeat(message.data, hasInterlock)
 	case message.eventType == HeartbeatEvent:
 		var heartbeat Heartbeat
 		if err = json.Unmarshal(message.data, &heartbeat); err == nil {

@@ -25,6 +25,8 @@ const (
 	keyUseHeader     = "Gonogo-Key-Use"
 )
 
+var errForeignResponse = errors.New("without a gonogo error body")
+
 // call is one API request. Every operation is idempotent, so any call can be retried.
 type call struct {
 	method, path string
@@ -32,11 +34,21 @@ type call struct {
 	header       http.Header
 	body         any
 	wait         time.Duration
+	// operation, unless empty, lets the call use an upgraded event connection. decisionID is then the one in path.
+	operation, decisionID string
 }
 
-// doJSON performs request, retrying transport errors, and decodes the response. uncertain reports
+// doJSON performs request, retrying transport errors, and decodes the response unless that is nil. uncertain reports
 // whether a failed attempt may have taken effect.
 func (c *Client) doJSON(ctx context.Context, request call, response any) (uncertain bool, err error) {
+	if channel := c.channel.Load(); channel != nil && request.operation != "" {
+		if err := channel.makeCall(ctx, request, c.hasInterlocks.Load(), response); !errors.Is(err, errNoStreamReply) {
+			return err != nil && mayHaveTakenEffect(err), err
+		}
+	}
+	if response == nil {
+		response = &struct{}{}
+	}
 	delay, startedAt := firstRetryDelay, time.Now()
 	for attempt := 1; ; attempt++ {
 		if err = c.attemptJSON(ctx, request, response); err == nil {
@@ -104,7 +116,7 @@ func (c *Client) send(ctx context.Context, request call) (*http.Response, error)
 	if err != nil {
 		return nil, &TransportError{err}
 	}
-	if response.StatusCode/100 == 2 {
+	if response.StatusCode/100 == 2 || response.StatusCode == http.StatusSwitchingProtocols && request.header.Get("Upgrade") != "" {
 		return response, nil
 	}
 	defer response.Body.Close()
@@ -113,7 +125,7 @@ func (c *Client) send(ctx context.Context, request call) (*http.Response, error)
 	}
 	var apiError Error
 	if readJSON(response.Body, &apiError) != nil || apiError.Code == "" {
-		return nil, &TransportError{fmt.Errorf("%s answered %q without a gonogo error body", c.baseURL, response.Status)}
+		return nil, &TransportError{fmt.Errorf("%s answered %q %w", c.baseURL, response.Status, errForeignResponse)}
 	}
 	return nil, &apiError
 }

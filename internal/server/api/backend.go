@@ -2,7 +2,7 @@
 //
 // The daemon creates a Hub before it starts the engine, passes every engine.Output.Events to
 // Hub.Publish, and serves NewServer(Config{...}) on its listener. To stop, it calls Hub.Close, which
-// ends event streams and waits, and then http.Server.Shutdown.
+// ends event streams and waits, and then Server.Shutdown.
 package api
 
 import (

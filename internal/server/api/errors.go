@@ -70,6 +70,9 @@ func (e *errorResponse) write(writer http.ResponseWriter) {
 
 // describeError maps an error of a handler to its response.
 func (s *server) describeError(err error) *errorResponse {
+	if described, ok := errors.AsType[*errorResponse](err); ok {
+		return described
+	}
 	if refusal, ok := errors.AsType[*decision.Error](err); ok {
 		return (*errorResponse)(s.getCurrentNames().convertError(refusal))
 	}

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"bufio"
 	"bytes"
 	"cmp"
 	"context"
@@ -49,7 +50,9 @@ type eventsInput struct {
 type eventStream struct {
 	*server
 	subscription
-	writer http.ResponseWriter
+	output streamOutput
+	// calls is nil unless the connection is upgraded.
+	calls  *callReader
 	buffer bytes.Buffer
 	// catchUp, while its time is set, is sent in place of position: a listener that disconnects before
 	// the catch-up ends must repeat the rest of it.
@@ -97,15 +100,38 @@ func (s *server) streamEvents(ctx context.Context, input *eventsInput) (*huma.St
 				s.Logger.Warn("cannot set TCP_USER_TIMEOUT on an event stream", "error", err)
 			}
 		}
-		writer.Header().Set("Content-Type", "text/event-stream")
-		writer.Header().Set("Cache-Control", "no-store, no-transform")
-		writer.Header().Set("X-Accel-Buffering", "no") // By default nginx holds a response back until its buffer is full.
-		writer.Header().Set("Connection", "close")     // The socket option must not outlive the stream.
-		stream := &eventStream{server: s, subscription: subscribed, writer: writer, executor: executor}
-		if err := stream.run(ctx, from); err != nil && ctx.Err() == nil && !s.Hub.isClosed() {
+		stream := &eventStream{server: s, subscription: subscribed, executor: executor}
+		if input.Role == client.RoleController && isUpgradeRequested(request) {
+			err = stream.runUpgraded(ctx, writer, from)
+		} else {
+			stream.output = startResponseOutput(writer)
+			err = stream.run(ctx, from)
+		}
+		if err != nil && ctx.Err() == nil && !s.Hub.isClosed() {
 			s.Logger.Warn("event listener disconnected", "role", input.Role, "address", request.RemoteAddr, "error", err)
 		}
 	}), nil
+}
+
+// runUpgraded is run on a connection that also carries the controller's calls.
+func (e *eventStream) runUpgraded(ctx context.Context, writer http.ResponseWriter, from cursor) error {
+	// The HTTP server neither waits for this connection nor closes it.
+	e.upgradedStreams.Add(1)
+	defer e.upgradedStreams.Done()
+	defer context.AfterFunc(e.closed, e.disconnect)()
+	connection, err := upgradeConnection(ctx, writer)
+	if err != nil {
+		return err
+	}
+	defer getSocket(connection.Conn).Close()
+	e.output, e.calls = connection, e.newCallReader(connection.input)
+	go func() {
+		defer e.disconnect()
+		if err := e.calls.serveCalls(ctx); errors.Is(err, bufio.ErrTooLong) {
+			e.Logger.Warn("a controller is disconnected for a line above the limit", "limit_bytes", maxBodyBytes, "token", getCallerName(ctx))
+		}
+	}()
+	return e.run(ctx, from)
 }
 
 func (e *eventStream) run(ctx context.Context, from cursor) error {
@@ -127,7 +153,11 @@ func (e *eventStream) run(ctx context.Context, from cursor) error {
 	if e.role == client.RoleController {
 		heartbeats = time.Tick(client.HeartbeatInterval)
 	}
-	for checkpointDue, closed := true, false; ; {
+	var replies <-chan callReply
+	if e.calls != nil {
+		replies = e.calls.replies
+	}
+	for checkpointDue, hubClosed := true, e.Hub.closed; ; {
 		now := e.Hub.now()
 		if err := e.writePublished(ctx); err != nil {
 			return err
@@ -136,7 +166,7 @@ func (e *eventStream) run(ctx context.Context, from cursor) error {
 			e.position.time = now // An idle listener's cursor stays recent, which keeps a later replay short.
 			e.writeCheckpoint()
 		}
-		if err := e.flush(); err != nil || closed {
+		if err := e.flush(); err != nil || hubClosed == nil && (e.calls == nil || e.calls.pendingCount.Load() == 0) {
 			return err
 		}
 		checkpointDue = false
@@ -156,8 +186,12 @@ func (e *eventStream) run(ctx context.Context, from cursor) error {
 			if err := e.writeHeartbeat(ctx); err != nil {
 				return err
 			}
-		case <-e.Hub.closed:
-			closed = true
+		case reply := <-replies:
+			if err := e.calls.encodeReply(&e.buffer, reply); err != nil {
+				return err
+			}
+		case <-hubClosed:
+			hubClosed = nil
 		case <-ctx.Done():
 			return ctx.Err()
 		}
@@ -297,12 +331,6 @@ func (e *eventStream) flushBy(deadline time.Time) error {
 	if e.buffer.Len() == 0 {
 		return nil
 	}
-	controller := http.NewResponseController(e.writer)
-	if err := controller.SetWriteDeadline(deadline); err != nil {
-		return err
-	}
-	if _, err := e.buffer.WriteTo(e.writer); err != nil {
-		return err
-	}
-	return controller.Flush()
+	defer e.buffer.Reset()
+	return e.output.writeBy(deadline, e.buffer.Bytes())
 }

@@ -25,6 +25,7 @@ func (s *server) newRouter() http.Handler {
 	configureHuma()
 	mux := http.NewServeMux()
 	schemas := huma.NewMapRegistry("#/components/schemas/", huma.DefaultSchemaNamer)
+	s.schemas = schemas
 	schemas.RegisterTypeAlias(reflect.TypeFor[errorResponse](), reflect.TypeFor[client.Error]())
 	router := humago.New(mux, huma.Config{
 		OpenAPI: &huma.OpenAPI{
@@ -116,7 +117,8 @@ func (s *server) registerOperations(router huma.API) {
 		}}},
 	})
 	register(s, router, s.streamEvents, huma.Operation{
-		OperationID: "events", Method: http.MethodGet, Path: "/v1/events", Summary: "Stream events", Description: "The role controller needs the scope control.",
+		OperationID: "events", Method: http.MethodGet, Path: "/v1/events", Summary: "Stream events",
+		Description: "The role controller needs the scope control. With the header Upgrade: gonogo-events, its connection also carries its calls.",
 		Responses: map[string]*huma.Response{"200": {
 			Description: "Server-Sent Events. A data line holds one Event, and an id line holds the cursor.",
 			Content:     map[string]*huma.MediaType{"text/event-stream": {Schema: schemas.Schema(reflect.TypeFor[client.Event](), true, "")}},

@@ -6,8 +6,10 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"sync"
 	"time"
 
+	"github.com/danielgtaylor/huma/v2"
 	"golang.org/x/sync/semaphore"
 
 	"github.com/pelham-grid/gonogo/client"
@@ -58,11 +60,38 @@ type Config struct {
 type server struct {
 	Config
 	waiters, exports *semaphore.Weighted
+	schemas          huma.Registry
+	upgradedStreams  sync.WaitGroup
+	// closed ends with Server.Close.
+	closed context.Context
+}
+
+// Server is an http.Server whose Shutdown and Close also cover the event connections that have been upgraded.
+type Server struct {
+	*http.Server
+	upgradedStreams      *sync.WaitGroup
+	closeUpgradedStreams func()
+}
+
+// Shutdown waits for the requests in progress and for the event streams, which Hub.Close ends.
+func (s *Server) Shutdown(ctx context.Context) error {
+	if err := s.Server.Shutdown(ctx); err != nil {
+		return err
+	}
+	defer context.AfterFunc(ctx, s.closeUpgradedStreams)()
+	s.upgradedStreams.Wait()
+	return ctx.Err()
+}
+
+// Close closes every connection.
+func (s *Server) Close() error {
+	s.closeUpgradedStreams()
+	return s.Server.Close()
 }
 
 // NewServer returns a server with its handler, limits and timeouts set. The caller may set TLSConfig,
 // and calls Serve or ServeTLS.
-func NewServer(config Config) (*http.Server, error) {
+func NewServer(config Config) (*Server, error) {
 	if config.Guard == nil {
 		return nil, errors.New("the API has no Guard")
 	}
@@ -73,11 +102,13 @@ func NewServer(config Config) (*http.Server, error) {
 		config.GetStatus = config.Backend.GetStatus
 	}
 	s := &server{Config: config, waiters: semaphore.NewWeighted(maxWaiters), exports: semaphore.NewWeighted(maxExports)}
+	result := &Server{upgradedStreams: &s.upgradedStreams}
+	s.closed, result.closeUpgradedStreams = context.WithCancel(context.Background())
 	connections := &connectionTable{limit: getConnectionLimit(), byConnection: map[net.Conn]*trackedConnection{}}
 	// With HTTP/1 a stream is one TCP connection, so a stalled export cannot delay an execute.
 	var protocols http.Protocols
 	protocols.SetHTTP1(true)
-	return &http.Server{
+	result.Server = &http.Server{
 		Handler:        s.addPage(s.requireAuthorization(trackConnectionUse(s.newRouter()))),
 		Protocols:      &protocols,
 		MaxHeaderBytes: maxHeaderBytes,
@@ -87,5 +118,6 @@ func NewServer(config Config) (*http.Server, error) {
 		ErrorLog:       slog.NewLogLogger(config.Logger.Handler(), slog.LevelWarn),
 		ConnState:      connections.handleStateChange,
 		ConnContext:    connections.addConnection,
-	}, nil
+	}
+	return result, nil
 }

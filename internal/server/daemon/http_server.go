@@ -21,7 +21,7 @@ import (
 
 // httpServer is the API server with credentials that can be reloaded.
 type httpServer struct {
-	*http.Server
+	*api.Server
 	config   *Config
 	guard    *access.Guard
 	listener net.Listener

@@ -110,7 +110,7 @@ func (c *controller) listen(ctx context.Context) {
 	for c.outage.waitForEnd(ctx) {
 		streamCtx, disconnect := context.WithCancel(ctx)
 		c.outage.setDisconnect(disconnect)
-		stream := c.Client.NewStream(streamCtx, client.StreamOptions{Role: client.RoleController, State: state, Now: c.readClock})
+		stream := c.Client.NewStream(streamCtx, client.StreamOptions{Role: client.RoleController, State: state, Now: c.readClock, CheckLiveness: c.outage.checkLiveness})
 		if err := c.readStream(ctx, stream); streamCtx.Err() == nil {
 			c.run.fail(err)
 		}
@@ -167,12 +167,12 @@ func (c *controller) handleEvent(ctx context.Context, event *client.Event) {
 
 // makeCall waits for delay and for the end of any outage, and then records a call and its answer. It
 // returns the error code, which is empty on success and once ctx has ended.
-func (c *controller) makeCall(ctx context.Context, entry history.Entry, delay time.Duration, call func(id string) (client.Decision, error)) decision.ErrorCode {
+func (c *controller) makeCall(ctx context.Context, entry history.Entry, delay time.Duration, call func(id string) error) decision.ErrorCode {
 	if !sleepFor(ctx, delay) || !c.outage.waitForEnd(ctx) {
 		return ""
 	}
 	c.record(&entry)
-	_, err := call(entry.Decision.String())
+	err := call(entry.Decision.String())
 	entry.Kind, entry.Error = entry.Kind.GetAnswerKind(), toErrorCode(err)
 	c.record(&entry)
 	return entry.Error
@@ -180,7 +180,7 @@ func (c *controller) makeCall(ctx context.Context, entry history.Entry, delay ti
 
 func (c *controller) castVote(ctx context.Context, entry history.Entry, vote client.VoteRequest, delay time.Duration, executeAt time.Time) {
 	entry.Kind, entry.Vote = history.KindVote, protocol.Vote(vote.Vote)
-	call := func(id string) (client.Decision, error) { return c.Client.CastVote(ctx, id, vote) }
+	call := func(id string) error { return c.Client.SubmitVote(ctx, id, vote) }
 	for scenario.ShouldRetryVote(c.makeCall(ctx, entry, delay, call), c.readClock(), executeAt) {
 		delay = scenario.RetryInterval
 	}
@@ -188,14 +188,15 @@ func (c *controller) castVote(ctx context.Context, entry history.Entry, vote cli
 
 func (c *controller) cancelDecision(ctx context.Context, entry history.Entry, delay time.Duration) {
 	entry.Kind = history.KindCancel
-	c.makeCall(ctx, entry, delay, func(id string) (client.Decision, error) { return c.Client.Cancel(ctx, id, "") })
+	c.makeCall(ctx, entry, delay, func(id string) error {
+		_, err := c.Client.Cancel(ctx, id, "")
+		return err
+	})
 }
 
 func (c *controller) reportResult(ctx context.Context, entry history.Entry, executeAt time.Time) {
 	entry.Kind = history.KindReport
-	call := func(id string) (client.Decision, error) {
-		return c.Client.ReportResult(ctx, id, client.Result(entry.Result))
-	}
+	call := func(id string) error { return c.Client.SubmitResult(ctx, id, client.Result(entry.Result)) }
 	for delay := scenario.SwitchTime; scenario.ShouldRetryReport(c.makeCall(ctx, entry, delay, call), c.readClock(), executeAt); {
 		delay = scenario.RetryInterval
 	}

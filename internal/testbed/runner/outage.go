@@ -2,8 +2,6 @@ package runner
 
 import (
 	"context"
-	"errors"
-	"net/http"
 	"sync"
 
 	"github.com/pelham-grid/gonogo/internal/testbed/history"
@@ -62,15 +60,8 @@ func (o *outage) waitForEnd(ctx context.Context) bool {
 	return ctx.Err() == nil
 }
 
-// outageTransport answers no heartbeat during an outage. The client would, while it waits for the next event.
-type outageTransport struct {
-	*http.Transport
-	outage *outage
-}
-
-func (t outageTransport) RoundTrip(request *http.Request) (*http.Response, error) {
-	if request.URL.Path == "/v1/heartbeat" && t.outage.isActive() {
-		return nil, errors.Join(errors.New("the controller has an outage"), request.Body.Close())
-	}
-	return t.Transport.RoundTrip(request)
+// checkLiveness answers no heartbeat during an outage. The client would, while it waits for the next event.
+func (o *outage) checkLiveness(ctx context.Context) error {
+	o.waitForEnd(ctx)
+	return ctx.Err()
 }

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"net/http"
 	"net/netip"
 	"os"
 	"os/exec"
@@ -66,12 +65,10 @@ type Station struct {
 func newStation(t *Testbed, index int, apiAddress netip.AddrPort) (*Station, error) {
 	// The real disk stands for the default sync time.
 	t.faults.slots[index].addedSyncTime.Store(int64(t.config.World.Stations[index].Link.SyncTime - scenario.DefaultSyncTime))
-	// The default of 8 idle connections would exhaust file descriptors with 2,000 stations.
-	transport := outageTransport{&http.Transport{MaxIdleConnsPerHost: 3, DisableCompression: true}, new(outage)}
-	apiClient, err := client.New(client.Config{Address: apiAddress.String(), Token: t.token, HTTPClient: &http.Client{Transport: transport}})
+	apiClient, err := client.New(client.Config{Address: apiAddress.String(), Token: t.token})
 	return &Station{
 		Index: index, Name: t.config.World.Stations[index].Name, APIAddress: apiAddress, Client: apiClient,
-		testbed: t, outage: transport.outage, faults: &t.faults.slots[index],
+		testbed: t, outage: new(outage), faults: &t.faults.slots[index],
 	}, err
 }
 

@@ -8,7 +8,6 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
-	"net/http"
 	"net/netip"
 	"slices"
 	"sync"
@@ -55,6 +54,10 @@ type Script struct {
 	// Requests and Confirmed record the calls of Open and Plan, and the successful ones of DeliverExecute.
 	Requests  []decision.Request
 	Confirmed []decision.ID
+	// ApprovalCount counts the calls of ApproveVote.
+	ApprovalCount int
+	// BeforeUpdate, unless nil, runs at the start of each vote, result and cancellation.
+	BeforeUpdate func()
 	// CheckHistory and CheckHistoryGap, unless nil, give the results of those of api.Config.
 	CheckHistory, CheckHistoryGap func() error
 }
@@ -68,7 +71,7 @@ type Station struct {
 
 	t      testing.TB
 	fleet  *fleet.Fleet
-	server *http.Server
+	server *api.Server
 	mutex  sync.Mutex
 	script Script
 	views  []decision.View
@@ -141,6 +144,12 @@ func (s *Station) awaitServing() error {
 
 // Stop drops every connection, as a crash does.
 func (s *Station) Stop() { s.server.Close() }
+
+// Shutdown stops as a daemon does.
+func (s *Station) Shutdown(ctx context.Context) error {
+	s.Hub.Close()
+	return s.server.Shutdown(ctx)
+}
 
 // Update reads or changes the script.
 func (s *Station) Update(change func(*Script)) {
@@ -226,6 +235,10 @@ func (s *Station) ReportResult(ctx context.Context, id decision.ID, result decis
 }
 
 func (s *Station) updateView(ctx context.Context, id decision.ID, change func(*decision.View)) (decision.View, error) {
+	var beforeUpdate func()
+	if s.Update(func(script *Script) { beforeUpdate = script.BeforeUpdate }); beforeUpdate != nil {
+		beforeUpdate()
+	}
 	view, err := s.Get(ctx, id)
 	s.Update(func(script *Script) { err = cmp.Or(script.Err, err) })
 	if err == nil {
@@ -295,7 +308,10 @@ func (s *Station) Plan(_ context.Context, request decision.Request) (decision.Pl
 }
 
 // ApproveVote implements api.Executor. The scripted station runs no levels, so there is nothing to release.
-func (*Station) ApproveVote(context.Context, decision.ID, time.Duration) error { return nil }
+func (s *Station) ApproveVote(context.Context, decision.ID, time.Duration) error {
+	s.Update(func(script *Script) { script.ApprovalCount++ })
+	return nil
+}
 
 // DeliverExecute implements api.Executor. The window is open while the stored execution is due.
 func (s *Station) DeliverExecute(ctx context.Context, id decision.ID, write func(expiresAt time.Time) error) error {
