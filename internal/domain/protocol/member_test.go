@@ -24,6 +24,7 @@ func TestInvariantsRejectImpossibleStates(t *testing.T) {
 		"saved level not adopted": confirmOnNewMember(protocol.Durable{Vote: protocol.VoteYes, Level: 1}),
 		"saved outcome forgotten": confirmOnNewMember(protocol.Durable{Outcome: protocol.OutcomeNoGo}),
 		"level without a cutoff":  protocol.RestoreMember(threshold, protocol.Schedule{Span: 4, Last: 9, Rounds: 4}, protocol.Durable{Vote: protocol.VoteYes, Level: 1}),
+		"skew without level K+1":  protocol.RestoreMember(threshold, protocol.Schedule{Last: 9, Rounds: 4, MaxSkew: 2}, protocol.Durable{Vote: protocol.VoteYes, Level: threshold, Skew: 1}),
 		"claim without a YES":     lostYes,
 	} {
 		if member.CheckInvariants() == nil {

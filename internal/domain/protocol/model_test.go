@@ -1,6 +1,7 @@
 package protocol_test
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/pelham-grid/gonogo/internal/domain/protocol"
@@ -26,12 +27,17 @@ type modelSize struct {
 	relays int
 	// spacing is the number of ticks between cutoffs. Zero gives a fixed execution time.
 	spacing int
+	// skew is Schedule.MaxSkew in ticks. Only a size with one has a Margin, and models the executions.
+	skew int
 }
+
+func (size modelSize) getMarginTicks() int { return min(size.skew, 1) }
 
 // getSchedule returns the schedule without its first cutoff. Its last cutoff is later than any that applies.
 func (size modelSize) getSchedule(rules *variant) protocol.Schedule {
 	return protocol.Schedule{
 		Span: toDuration(size.spacing * size.rounds), Last: toDuration(size.getLastCutoffTick()), Rounds: size.rounds, Settle: toDuration(rules.settleTicks),
+		Margin: toDuration(size.getMarginTicks()), MaxSkew: toDuration(size.skew),
 	}
 }
 
@@ -59,6 +65,8 @@ type station struct {
 	// hasRefused means that the member took a delivered message for false.
 	hasRefused bool
 	restarted  bool
+	// executedWindow is the start of the window in which the member first executed, or zero. A restart keeps it.
+	executedWindow time.Duration
 }
 
 // operation is an input to one station. Values from opAdopt up deliver level (operation - opAdopt).
@@ -84,7 +92,7 @@ const (
 )
 
 func (op operation) readsClock() bool {
-	return op == opClaim || op == opBeginWrite || op == opClose || op == opLearnAllGo || op >= opLearnFirstCutoff
+	return op == opClaim || op == opBeginWrite || op == opConfirmSync || op == opClose || op == opLearnAllGo || op >= opLearnFirstCutoff
 }
 
 func (s station) applyOperation(op operation, now time.Duration, rules *variant) station {
@@ -107,12 +115,15 @@ func (s station) applyOperation(op operation, now time.Duration, rules *variant)
 			s.savedSchedule = s.member.GetSchedule()
 		}
 	case opConfirmSync:
-		rules.confirmSync(&s)
+		rules.confirmSync(&s, now)
 	case opRestart:
 		s.restarted, s.written = true, s.disk
 		rules.restore(&s)
 	case opClose:
 		s.member.CloseIfDue(now)
+		if outcome, _ := rules.getResult(&s); outcome == protocol.OutcomeGo && s.savedSchedule.MaxSkew > 0 && now >= rules.getWindowStart(&s) {
+			s.executedWindow = cmp.Or(s.executedWindow, rules.getWindowStart(&s))
+		}
 	case opLearnAllGo:
 		s.hasRefused = !s.member.LearnLevel(now, s.threshold+1) || s.hasRefused
 	case opLearnVeto:
@@ -145,14 +156,14 @@ func (s *station) getDiskOutcome() protocol.Outcome {
 // observation is what the adversary sees of a station: every output of Member, in plaintext. That
 // is more than a real network sees. Only the threshold itself is hidden.
 type observation struct {
-	latest, saved, written, disk protocol.Durable
-	claim                        protocol.Claim
-	claimedLevels, disclosed     protocol.Level
-	schedule                     protocol.Schedule
-	closeTime                    time.Duration
-	closed, canCancel            bool
-	outcome                      protocol.Outcome
-	group                        protocol.Group
+	latest, saved, written, disk           protocol.Durable
+	claim                                  protocol.Claim
+	claimedLevels, disclosed               protocol.Level
+	schedule                               protocol.Schedule
+	closeTime, windowStart, executedWindow time.Duration
+	closed, canCancel                      bool
+	outcome                                protocol.Outcome
+	group                                  protocol.Group
 }
 
 // internTable assigns consecutive indexes to distinct values.
@@ -236,6 +247,7 @@ func (m *model) internStation(s station) uint16 {
 			latest: s.member.GetLatest(), saved: s.member.GetSaved(), written: s.written, disk: s.disk,
 			claim: m.rules.advertise(&s), claimedLevels: s.claimedLevels, closed: s.member.IsClosed(), canCancel: s.member.CanCancel(),
 			schedule: s.member.GetSchedule(), closeTime: s.member.GetCloseTime(), disclosed: s.disclosed,
+			windowStart: m.rules.getWindowStart(&s), executedWindow: s.executedWindow,
 		}
 		seen.outcome, seen.group = m.rules.getResult(&s)
 		observationID, _ := m.observations.internValue(seen)
@@ -258,7 +270,7 @@ func (m *model) newWorld(draw protocol.Level) world {
 
 // getLastTick returns the time from which all later clock readings have the same effect.
 func (m *model) getLastTick() int {
-	return m.size.getLastCutoffTick() + m.rules.settleTicks
+	return m.size.getLastCutoffTick() + m.rules.settleTicks + m.size.getMarginTicks()
 }
 
 // listActions returns everything that can happen next. It reads only what the adversary observes.
@@ -373,6 +385,9 @@ const (
 	violationFalseAllGo    = "all_go is false"
 	violationFalseAllNoGo  = "all_no_go is false"
 	violationExecutionTime = "members with GO execute at different times"
+	violationWindowRange   = "a window opens after T(K), or over max_skew before it"
+	violationEarlyWindow   = "a window opens before T(K) although a member lacks GO"
+	violationLaterWindow   = "a member that has executed has a later window"
 )
 
 // checkWorld adds the broken invariants to violations. It reports whether the group would be split
@@ -384,7 +399,7 @@ func (m *model) checkWorld(w *world, violations map[string]bool) (isSplit bool) 
 		}
 	}
 	var goCount, yesCount int
-	var allGoReported bool
+	var allGoReported, hasEarlyWindow bool
 	var executionTime time.Duration
 	lowest, highest := protocol.Level(modelLevelCount), protocol.Level(0)
 	for _, index := range w.stations[:m.size.members] {
@@ -403,12 +418,17 @@ func (m *model) checkWorld(w *world, violations map[string]bool) (isSplit bool) 
 		require(node.claimedLevels >= protocol.Level(w.relayedLevel), violationUnclaimed)
 		require(!node.hasRefused, violationRefusal)
 		require(node.member.CheckInvariants() == nil, violationAssertion)
+		skew := node.member.GetLatestExecuteTime() - seen.windowStart
+		hasEarlyWindow = hasEarlyWindow || skew > 0
+		require(skew >= 0 && skew <= toDuration(m.size.skew), violationWindowRange)
+		require(node.executedWindow == 0 || seen.windowStart <= node.executedWindow, violationLaterWindow)
 		require(!node.flipped, violationFlip)
 		require(!seen.closed || seen.latest != seen.saved || seen.outcome != protocol.OutcomeNone, violationNoOutcome)
 	}
 	require(highest-lowest <= 1, violationLevelGap)
 	require(goCount == 0 || yesCount == m.size.members, violationGoWithoutYes)
 	require(!allGoReported && !w.allGoSent || goCount == m.size.members, violationFalseAllGo)
+	require(!hasEarlyWindow || goCount == m.size.members, violationEarlyWindow)
 	require(!w.allNoGoReported || goCount == 0, violationFalseAllNoGo)
 	return goCount > 0 && goCount < m.size.members
 }

@@ -149,13 +149,14 @@ func (s *search) removePart(rest *position) (part position) {
 }
 
 func (size modelSize) String() string {
-	return fmt.Sprintf("members=%d,rounds=%d,relays=%d,spacing=%d", size.members, size.rounds, size.relays, size.spacing)
+	return fmt.Sprintf("members=%d,rounds=%d,relays=%d,spacing=%d,skew=%d", size.members, size.rounds, size.relays, size.spacing, size.skew)
 }
 
 func TestAdaptiveAdversarySplitsExactlyOneThreshold(t *testing.T) {
-	sizes := []modelSize{{2, 4, 1, 0}, {2, 2, 2, 0}, {2, 4, 0, 0}, {2, 4, 0, 1}, {2, 3, 0, 2}}
+	sizes := []modelSize{{2, 4, 1, 0, 0}, {2, 2, 2, 0, 0}, {2, 4, 0, 0, 0}, {2, 4, 0, 1, 0}, {2, 3, 0, 2, 0}, {2, 2, 0, 1, 2}}
 	if *largeSearch {
-		sizes = append(sizes, modelSize{2, 8, 0, 1}, modelSize{2, 3, 1, 1}, modelSize{2, 2, 2, 1}, modelSize{3, 2, 0, 0}, modelSize{3, 3, 0, 1})
+		sizes = append(sizes, modelSize{2, 8, 0, 1, 0}, modelSize{2, 3, 1, 1, 0}, modelSize{2, 2, 2, 1, 0}, modelSize{3, 2, 0, 0, 0}, modelSize{3, 3, 0, 1, 0},
+			modelSize{2, 4, 0, 1, 3}, modelSize{2, 2, 1, 1, 2}, modelSize{3, 2, 0, 1, 1})
 	}
 	for _, size := range sizes {
 		t.Run(size.String(), func(t *testing.T) {
@@ -218,7 +219,7 @@ func countNonGoFinalStates(size modelSize, rules *variant) (nonGoCount, finalCou
 }
 
 func TestEveryFaultFreeOrderEndsInGo(t *testing.T) {
-	for _, size := range []modelSize{{2, 6, 2, 0}, {3, 3, 2, 0}, {4, 2, 1, 0}, {3, 3, 1, 1}} {
+	for _, size := range []modelSize{{2, 6, 2, 0, 0}, {3, 3, 2, 0, 0}, {4, 2, 1, 0, 0}, {3, 3, 1, 1, 0}, {2, 3, 1, 1, 2}} {
 		nonGoCount, finalCount := countNonGoFinalStates(size, newProductionRules())
 		if nonGoCount != 0 || finalCount < size.rounds {
 			t.Errorf("%v: %d of %d final states are not GO, expected 0 of at least %d", size, nonGoCount, finalCount, size.rounds)

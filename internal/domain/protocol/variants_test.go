@@ -9,12 +9,14 @@ import (
 
 // variant is how the model calls the production code. Tests replace one rule to break the protocol.
 type variant struct {
-	getThreshold                 func(draw protocol.Level) protocol.Level
-	advertise                    func(*station) protocol.Claim
-	getResult                    func(*station) (protocol.Outcome, protocol.Group)
-	mayWrite                     func(*station) bool
-	restore, cancel, confirmSync func(*station)
-	raise                        func(protocol.State, protocol.MemberSet) protocol.State
+	getThreshold    func(draw protocol.Level) protocol.Level
+	advertise       func(*station) protocol.Claim
+	getResult       func(*station) (protocol.Outcome, protocol.Group)
+	mayWrite        func(*station) bool
+	restore, cancel func(*station)
+	confirmSync     func(s *station, now time.Duration)
+	getWindowStart  func(*station) time.Duration
+	raise           func(protocol.State, protocol.MemberSet) protocol.State
 	// prepareOperation runs before each operation, and returns the clock reading that the member gets.
 	prepareOperation func(s *station, op operation, now time.Duration) time.Duration
 	// getClockError returns how far a member's clock may be ahead of the true time. It never rises with the index.
@@ -36,13 +38,14 @@ func newProductionRules() *variant {
 		restore:          func(s *station) { s.member = protocol.RestoreMember(s.threshold, s.savedSchedule, s.disk) },
 		cancel:           func(s *station) { s.member.Cancel() },
 		confirmSync:      confirmIfOnDisk,
+		getWindowStart:   func(s *station) time.Duration { return s.member.GetLatestExecuteTime() - s.member.GetSkew() },
 		raise:            protocol.State.Raise,
 	}
 }
 
-func confirmIfOnDisk(s *station) {
+func confirmIfOnDisk(s *station, now time.Duration) {
 	if s.disk == s.written {
-		s.member.ConfirmSaved(0, s.written)
+		s.member.ConfirmSaved(now, s.written)
 	}
 }
 
@@ -131,11 +134,11 @@ func TestSearchRejectsBrokenVariants(t *testing.T) {
 				latest := s.member.GetLatest()
 				return latest.Level == 0 || latest.Level >= s.threshold || s.member.IsClosed()
 			}
-			rules.confirmSync = func(s *station) {
+			rules.confirmSync = func(s *station, now time.Duration) {
 				if !rules.mayWrite(s) {
 					s.member.ConfirmSaved(0, s.member.GetLatest())
 				} else if s.written.Level >= s.member.GetSaved().Level {
-					confirmIfOnDisk(s)
+					confirmIfOnDisk(s, now)
 				}
 			}
 		}},
