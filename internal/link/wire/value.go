@@ -52,15 +52,23 @@ func (k Kind) hasLevel() bool { return k == KindLevel || k == KindState }
 
 func (k Kind) hasMembers() bool { return k >= KindState && k <= KindResults }
 
+// IsResult reports whether a value of the kind has Value.IsAllGo.
+func (k Kind) IsResult() bool { return k == KindSwitched || k == KindResults }
+
 // Value is the newest state of one direction of a channel. Its level is always absolute.
 type Value struct {
-	Kind            Kind
+	Kind Kind
+	// IsAllGo adds to a result that level K+1 exists.
+	IsAllGo         bool
 	Level           protocol.Level
 	Members, Failed protocol.MemberSet
 	Veto            *decision.Veto
 	// FirstCutoff is decision.Record.FirstCutoff, if the sender knows it. Set it with WithFirstCutoff.
 	FirstCutoff time.Duration
 }
+
+// ShowsAllGo reports whether v says that level K+1 exists.
+func (v Value) ShowsAllGo() bool { return v.Kind == KindAllGo || v.IsAllGo }
 
 // hasFirstCutoff is false above level 1, since every member has then saved the first cutoff.
 func (v *Value) hasFirstCutoff() bool {
@@ -200,6 +208,9 @@ func (v *Value) write(w *bitWriter) {
 			writeSpan(w, v.FirstCutoff)
 		}
 	}
+	if v.Kind.IsResult() {
+		w.writeBool(v.IsAllGo)
+	}
 	if v.Kind.hasMembers() {
 		w.writeSized(uint64(v.Members))
 	}
@@ -228,6 +239,7 @@ func readValue(r *bitReader) Value {
 	if v.hasFirstCutoff() && r.readBool() {
 		v.FirstCutoff = readSpan(r)
 	}
+	v.IsAllGo = v.Kind.IsResult() && r.readBool()
 	if v.Kind.hasMembers() {
 		v.Members = protocol.MemberSet(r.readSized())
 	}

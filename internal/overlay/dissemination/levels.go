@@ -31,7 +31,9 @@ type knowledge struct {
 	voted, switched, failed protocol.MemberSet
 	// informed is the members that have claimed that level K+1 exists.
 	informed protocol.MemberSet
-	veto     wire.Value
+	// isExecutingEarly means that level K+1 exists, in a decision with a max_skew.
+	isExecutingEarly bool
+	veto             wire.Value
 }
 
 func (r *relay) getAssigned() protocol.MemberSet { return r.route[r.selfIndex].Members }

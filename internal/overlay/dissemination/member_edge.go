@@ -92,7 +92,7 @@ func (r *relay) getLevelValue(includesSeen bool) wire.Value {
 }
 
 func (r *relay) publishToMembers(now clock.Now, value wire.Value) (isNew bool) {
-	value, recipients := value.WithFirstCutoff(r.pacer.schedule.First), r.served
+	value, recipients := r.addAllGo(value, r.published).WithFirstCutoff(r.pacer.schedule.First), r.served
 	if value == r.published {
 		return false
 	}
@@ -104,7 +104,8 @@ func (r *relay) publishToMembers(now clock.Now, value wire.Value) (isNew bool) {
 	for index := range recipients.Indexes() {
 		e := &r.members[index]
 		switch {
-		case value.Kind == wire.KindLevel || value.Kind == wire.KindState && value.Level != e.channel.GetSent().Level || value.Kind == wire.KindAllGo && r.isSettling:
+		case value.Kind == wire.KindLevel || value.Kind == wire.KindState && value.Level != e.channel.GetSent().Level || value.Kind == wire.KindAllGo && r.isSettling,
+			r.isExecutingEarly && !r.informed.Has(index):
 			// The member's claim is the acknowledgement.
 			demand = r.pacer.getLevelDemand(1, e.slack)
 			demand.AckDelay = r.pacer.Interval + e.slack + r.node.host.GetSyncTime(e.link)
@@ -124,7 +125,7 @@ func (r *relay) publishToMembers(now clock.Now, value wire.Value) (isNew bool) {
 
 func (e *memberEdge) receiveValue(now clock.Now, c *transport.Channel) {
 	r, value, member := e.relay, c.GetReceived(), protocol.OnlyMember(e.index)
-	if value.Kind == wire.KindAllGo {
+	if value.ShowsAllGo() {
 		r.informed |= member
 		if c.GetSent().Kind == wire.KindLevel {
 			c.Withdraw()

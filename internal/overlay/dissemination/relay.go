@@ -130,6 +130,7 @@ func (r *relay) releaseReservation() {
 func (r *relay) takeValue(now clock.Now, value wire.Value, scope protocol.MemberSet) (isNew bool) {
 	before, beforePhase := r.knowledge, r.phase
 	r.pacer.learnFirstCutoff(value.FirstCutoff)
+	r.learnAllGo(value)
 	switch value.Kind {
 	case wire.KindLevel, wire.KindState:
 		if r.mergeLevel(now, value, scope) && r.state.Level != before.state.Level {

@@ -16,11 +16,14 @@ import (
 
 // publishToPeer sends value, unless it is zero or the peer has no channel. demand is for a value that is no level.
 func (r *relay) publishToPeer(now clock.Now, e *peerEdge, value wire.Value, demand scheduler.Demand) {
-	c, value := e.getChannel(), value.WithFirstCutoff(r.pacer.schedule.First)
-	if c == nil || value.Kind == wire.KindNone || value == c.GetSent() {
+	c := e.getChannel()
+	if c == nil {
 		return
 	}
-	if value.Kind == wire.KindLevel || value.Kind == wire.KindState || value.Kind == wire.KindAllGo && r.isSettling {
+	if value = r.addAllGo(value, c.GetSent()).WithFirstCutoff(r.pacer.schedule.First); value.Kind == wire.KindNone || value == c.GetSent() {
+		return
+	}
+	if value.Kind == wire.KindLevel || value.Kind == wire.KindState || value.Kind == wire.KindAllGo && r.isSettling || r.isExecutingEarly && !c.GetReceived().ShowsAllGo() {
 		demand = r.pacer.getLevelDemand(r.pacer.RelayFactor, 0)
 	}
 	// The reports of one period share a frame, which must arrive before the next period. One that is

@@ -58,7 +58,8 @@ func (m *liveDecision) closeRoute(now clock.Now) {
 func (m *liveDecision) publishClaim(now clock.Now) {
 	var value wire.Value
 	self, route := protocol.OnlyMember(m.selfIndex), m.route.member
-	switch claim := m.getClaim(); {
+	claim := m.getClaim()
+	switch {
 	case claim.Result == decision.ResultSwitched:
 		value.Kind = wire.KindSwitched
 	case claim.Result == decision.ResultFailed:
@@ -74,12 +75,16 @@ func (m *liveDecision) publishClaim(now clock.Now) {
 	default:
 		return
 	}
+	value.IsAllGo = value.Kind.IsResult() && claim.Kind == protocol.ClaimAllGo && m.member.GetSchedule().MaxSkew > 0
 	route.SetClaim(now, value)
 }
 
 // takeValue takes what a relay knows of the group.
 func (m *liveDecision) takeValue(now clock.Now, value wire.Value) {
 	all := protocol.AllMembers(len(m.record.Spec.Members))
+	if value.ShowsAllGo() {
+		m.learnAllGo(now)
+	}
 	switch value.Kind {
 	case wire.KindVoted:
 		m.learnVotes(now, all, 0)
@@ -87,8 +92,6 @@ func (m *liveDecision) takeValue(now clock.Now, value wire.Value) {
 		m.learnVotes(now, value.Members&all, value.Failed&all)
 	case wire.KindLevel, wire.KindState:
 		m.learnState(now, protocol.State{Level: value.Level, Seen: value.Members & all}, value.FirstCutoff)
-	case wire.KindAllGo:
-		m.learnAllGo(now)
 	case wire.KindVeto:
 		if value.Members&all != 0 {
 			m.learnVeto(now, bits.TrailingZeros64(uint64(value.Members)), *value.Veto)
