@@ -12,6 +12,7 @@ import (
 	"runtime"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -30,6 +31,7 @@ type adversaryFlags struct {
 	protocol        protocolFlag
 	rounds          []int
 	timing          decision.Timing
+	maxSkew         time.Duration
 	trials, workers int
 	seed            uint64
 	isReal, isJSON  bool
@@ -65,6 +67,7 @@ With no NAME it runs all of these, or with --real the last two:
 	flags.protocol.addFlags(command)
 	command.Flags().IntSliceVar(&flags.rounds, "rounds", []int{10}, "the values of `R` to measure, separated by commas")
 	command.Flags().StringVar((*string)(&flags.timing), "execution", string(decision.TimingEarliest), "request `MODE`: earliest or fixed")
+	command.Flags().DurationVar(&flags.maxSkew, "max-skew", 0, "request this max_skew, with earliest execution")
 	command.Flags().IntVar(&flags.trials, "trials", 0, fmt.Sprintf("submit at least `N` decisions for each row (default: %d times R)", defaultTrialsPerRound))
 	command.Flags().IntVar(&flags.workers, "workers", 0, "simulate `N` fleets at once (default: one for each core)")
 	command.Flags().Uint64Var(&flags.seed, "seed", 1, "seed of the fleets and, in the simulator, of the thresholds")
@@ -85,6 +88,9 @@ func (f *adversaryFlags) buildExperiments(names []string, log io.Writer) ([]adve
 	if f.protocol.newEngine != nil {
 		f.timing = decision.TimingFixed // The other protocols have no level schedule.
 	}
+	if f.maxSkew < 0 || f.maxSkew > decision.MaxSkewLimit || f.maxSkew > 0 && f.timing != decision.TimingEarliest {
+		return nil, fmt.Errorf("--max-skew %v must be from 0s to %v, and requires earliest execution", f.maxSkew, decision.MaxSkewLimit)
+	}
 	selected := slices.DeleteFunc(adversary.List(), func(a adversary.Adversary) bool { return len(names) > 0 || f.isReal && a.IsAdaptive() })
 	for _, name := range names {
 		found, err := adversary.Find(name)
@@ -101,7 +107,7 @@ func (f *adversaryFlags) buildExperiments(names []string, log io.Writer) ([]adve
 		}
 		for _, a := range selected {
 			experiment := adversary.Experiment{
-				Adversary: a, Rounds: rounds, Timing: f.timing, Trials: cmp.Or(f.trials, defaultTrialsPerRound*rounds), Seed: f.seed,
+				Adversary: a, Rounds: rounds, Timing: f.timing, MaxSkew: f.maxSkew, Trials: cmp.Or(f.trials, defaultTrialsPerRound*rounds), Seed: f.seed,
 				Workers: cmp.Or(f.workers, runtime.GOMAXPROCS(0)), NewEngine: f.protocol.newEngine, Protocol: history.Protocol(f.protocol.name),
 			}
 			if f.isReal {

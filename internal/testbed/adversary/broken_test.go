@@ -124,3 +124,19 @@ func (e *earlyTimeEngine) Get(now clock.Now, id decision.ID) (decision.View, err
 	}
 	return view, err
 }
+
+// earlyGoEngine shows GO from max_skew before the time of execution, without level K+1.
+type earlyGoEngine struct{ earlyTimeEngine }
+
+func newEarlyGoEngine(_ int, now clock.Now, config engine.Config) (sim.Engine, error) {
+	inner, err := engine.New(now, config)
+	return &earlyGoEngine{earlyTimeEngine{Engine: inner, archive: config.Archive}}, err
+}
+
+func (e *earlyGoEngine) Get(now clock.Now, id decision.ID) (decision.View, error) {
+	view, err := e.Engine.Get(now, id)
+	if record, _, _ := e.archive.FindRecord(id); hasSavedThreshold(&record) && now.Wall.After(record.GetEarliestExecuteAt()) {
+		view.Status = decision.StatusGo
+	}
+	return view, err
+}

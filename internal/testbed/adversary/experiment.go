@@ -3,6 +3,7 @@ package adversary
 import (
 	"context"
 	"fmt"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -20,6 +21,7 @@ type Experiment struct {
 	Adversary Adversary
 	Rounds    int
 	Timing    decision.Timing
+	MaxSkew   time.Duration
 	// Trials is the least number of decisions to submit. Whole worlds are run.
 	Trials int
 	Seed   uint64
@@ -38,7 +40,7 @@ func (e *Experiment) Run(ctx context.Context) (*Result, error) {
 		return nil, fmt.Errorf("adversary %q reacts to single datagrams and writes, so it runs only in the simulator", e.Adversary.Name)
 	}
 	tally := tally{result: Result{Adversary: e.Adversary.Name, Rounds: e.Rounds, Violations: map[check.Rule]int{}}}
-	terms := scenario.Terms{Rounds: e.Rounds, Deadline: getDeadline(e.Rounds), Timing: e.Timing}
+	terms := scenario.Terms{Rounds: e.Rounds, Deadline: getDeadline(e.Rounds), Timing: e.Timing, MaxSkew: e.MaxSkew}
 	group, groupContext := errgroup.WithContext(ctx)
 	group.SetLimit(max(e.Workers, 1))
 	for index, submitted := uint64(0), 0; submitted < e.Trials && groupContext.Err() == nil; index++ {

@@ -35,6 +35,7 @@ type layout struct {
 	members  []int
 	deadline time.Duration
 	timing   decision.Timing
+	maxSkew  time.Duration
 }
 
 // newLayout returns a small fleet whose background load shares the target's links and batches.
@@ -60,7 +61,7 @@ func (l layout) startRun(t *testing.T, threshold protocol.Level, newEngine engin
 	for index := range world.Decisions {
 		world.Decisions[index].Index = index
 	}
-	target := world.AddDecision(2*time.Second, 0, l.members, scenario.Terms{Rounds: traceRounds, Deadline: l.deadline, Timing: l.timing})
+	target := world.AddDecision(2*time.Second, 0, l.members, scenario.Terms{Rounds: traceRounds, Deadline: l.deadline, Timing: l.timing, MaxSkew: l.maxSkew})
 	r := newRun(t, world, target, threshold, newEngine)
 	r.advanceTo(0)
 	r.advanceTo(r.GetLoadStart() + target.At - time.Millisecond)

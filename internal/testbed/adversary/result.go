@@ -24,6 +24,8 @@ type Result struct {
 	// Splits includes the trials whose history does not exclude a split.
 	Splits          int `json:"splits"`
 	ExecutionSplits int `json:"execution_splits"`
+	// MaxExecuteSkewMilliseconds is the longest time from the first to the last execute of a trial.
+	MaxExecuteSkewMilliseconds int64 `json:"max_execute_skew_ms"`
 	// Lower and Upper are the Clopper-Pearson interval of SplitRate.
 	SplitRate float64 `json:"split_rate"`
 	Lower     float64 `json:"lower"`
@@ -51,6 +53,7 @@ func (t *tally) addWorld(checked *check.Result) {
 			continue
 		}
 		r.Trials++
+		r.MaxExecuteSkewMilliseconds = max(r.MaxExecuteSkewMilliseconds, d.ExecuteSkew.Milliseconds())
 		if d.Go {
 			r.Go++
 		}

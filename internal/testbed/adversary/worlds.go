@@ -94,9 +94,9 @@ func buildTowerWorld(terms scenario.Terms, seed uint64) (*scenario.World, error)
 	duration := deadline
 	world, err := expandWorld(seed, `duration: %v
 fleet: {stations: 160, towers: 4}
-load: {rate: %f, group_size: {min: 5, max: 15}, spread: 0, rounds: %d, deadline: %v, execution: %s}
+load: {rate: %f, group_size: {min: 5, max: 15}, spread: 0, rounds: %d, deadline: %v, execution: %s, max_skew: %v}
 faults: [{kind: tower_outage, at: %[1]v, for: %[4]v, count: 1, select: busiest}]`,
-		duration, decisionCount/duration.Seconds(), terms.Rounds, deadline, terms.Timing)
+		duration, decisionCount/duration.Seconds(), terms.Rounds, deadline, terms.Timing, terms.MaxSkew)
 	if err != nil {
 		return nil, err
 	}

@@ -410,6 +410,9 @@ func (m *memberCheck) checkExecuteTime() {
 	if m.executedAt < m.getEarliest(m.executeAt) {
 		m.fail(RuleExecuteEarly, "it was told to execute at %s, %v before execute_at", formatTime(m.executedAt), m.executeAt-m.executedAt)
 	}
+	if m.executeAt < m.group.executeAt && m.firstGroup == groupUncertain {
+		m.fail(RuleExecuteEarly, "its window opened %v before another member's, and it did not know that all had GO", m.group.executeAt-m.executeAt)
+	}
 	if lastAt > m.getLatest(m.notAfter) {
 		m.fail(RuleExecuteLate, "it was told to execute at %s, %v after execute_not_after", formatTime(lastAt), lastAt-m.notAfter)
 	}

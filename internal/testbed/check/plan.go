@@ -66,7 +66,7 @@ func (d *decisionState) findPlan() (latest plan, lastLead, firstLead time.Durati
 	}
 	lastLead = firstLead
 	for _, stated := range d.statements {
-		if lead := latest.executeAt - stated.executeAt; stated.isGo && lead >= firstLead-d.getMaxSkew() {
+		if lead := latest.executeAt - stated.executeAt; stated.isGo && lead >= firstLead-d.getMaxSkew() && (!stated.isRecovered || lead > 0) {
 			lastLead = min(lastLead, lead)
 		}
 	}
