@@ -139,7 +139,7 @@ func (m *Manager) GetNextCounter(peer fleet.StationID) uint64 {
 }
 
 // Decrypt authenticates datagram, whose source address is from, and neither modifies nor retains it.
-// It does not allocate for a transport datagram.
+// It does not allocate for a transport datagram. For a duplicate of one it returns the content together with ErrReplay.
 func (m *Manager) Decrypt(now time.Duration, from netip.AddrPort, datagram []byte) (Received, error) {
 	length := len(datagram)
 	if length == 0 {

@@ -63,6 +63,20 @@ const (
 	// A link that uses SourceRouted tries SourceFleet with one frame, which may be lost, at intervals that double within these limits.
 	minSourceTrialInterval, maxSourceTrialInterval = time.Second, time.Minute
 
+	// A path is down once it has been unconfirmed for minPathDownTime, and for pathDownFades mean fades up to outageTime.
+	// Until then frames go on two paths, so a late verdict costs bytes and not time.
+	minPathDownTime, pathDownFades = time.Second, 5
+	// An unconfirmed path is probed every minPathProbeSpacing. Once it is down, that grows to silence/pathBackoffDivisor, up to
+	// busyPathProbeSpacing for the primary path of a link with decisions, and otherwise up to backupKeepalive.
+	minPathProbeSpacing, busyPathProbeSpacing, pathBackoffDivisor = 400 * time.Millisecond, 2 * time.Second, 4
+	// backupKeepalive is below the 30 s after which common NATs forget a path. One keepalive in each backupProofInterval
+	// asks for an answer. Together they take about 6.5 MB a month.
+	backupKeepalive, backupProofInterval = 25 * time.Second, 100 * time.Second
+	// backupSilence spans three keepalives of a peer's backup link. After it, this station tests that link.
+	backupSilence = 80 * time.Second
+	// maxCopyBacklog is the longest queue that copies may build on another path. It is scheduler's assumed queue of a link.
+	maxCopyBacklog = 50 * time.Millisecond
+
 	// A link of a burst sends minLinkBurstFrames probes on average, so that two are answered under loss, and at most
 	// maxLinkBurstFrames, which one acknowledgement covers. The answers are due burstTimeout after two round trips.
 	minLinkBurstFrames, maxLinkBurstFrames = 6, 32

@@ -29,13 +29,13 @@ func (l *Link) fillItems(now time.Duration, frame *wire.Frame, counter uint64, s
 	f := filler{Link: l, frame: frame, now: now, counter: counter, ackDelay: clock.Never}
 	wasFull := l.hasLeftOverItem
 	l.hasLeftOverItem = false
-	f.addParities()
+	f.addParities(true)
 	if l.isSuspected {
 		return f.ackDelay
 	}
 	f.space = newFrameSpace(frame, l.transport.plaintext)
 	// On a slow link a long frame would hold up the values that follow it.
-	f.messageBytes = max(int(l.getSlowerRate().BytesPerSecond()*min(spacing, maxProbeInterval).Seconds()), minFragmentBytes)
+	f.messageBytes = max(int(l.path.getSlowerRate().BytesPerSecond()*min(spacing, maxProbeInterval).Seconds()), minFragmentBytes)
 	if l.isLeftOver(l.outbox.peekMessage(now)) {
 		f.messageBytes *= backlogFactor
 	}
@@ -73,13 +73,18 @@ func (f *filler) takeSpace(it *item, size int) bool {
 	return true
 }
 
-func (f *filler) addParities() {
+// fillParities adds only what every frame must have, since the peer reads the parities of its newest frame alone.
+func (l *Link) fillParities(frame *wire.Frame, counter uint64) {
+	(&filler{Link: l, frame: frame, counter: counter}).addParities(false)
+}
+
+func (f *filler) addParities(countsAsCopy bool) {
 	firstSlot, lastSlot := wire.MaxSlots, -1
 	for _, it := range f.items {
 		f.hasFragments = f.hasFragments || it.fragment != nil
 		if it.isPending && it.isFlip() {
 			firstSlot, lastSlot = min(firstSlot, it.channel.out.slot), max(lastSlot, it.channel.out.slot)
-			if it.needsCopy(f.getRedundancy()) {
+			if countsAsCopy && it.needsCopy(f.getRedundancy()) {
 				f.recordCopy(it)
 			} else {
 				it.carriers.add(f.counter)

@@ -61,7 +61,7 @@ type endpoint struct {
 	// isCut drops every datagram that the endpoint sends.
 	isCut bool
 	// isSourceDropped does so for one Source.
-	isSourceDropped [2]bool
+	isSourceDropped [3]bool
 	loss            lossProcess
 	advert          []byte
 	version         uint32
@@ -85,8 +85,19 @@ func (e *endpoint) RecordRoundTrip(_ clock.Now, _ *Link, sample RoundTrip) (hasQ
 
 func (e *endpoint) countFrames() uint64 { return e.sessions.GetNextCounter(e.link.peer.ID) }
 
+// testUplink is one link of a station, which outlasts its processes.
+type testUplink struct {
+	// address is what the other side sees. With a natTimeout, datagrams pass inward only for that long after one has passed outward.
+	address              netip.AddrPort
+	natTimeout, sentAt   time.Duration
+	isDown, dropsInbound bool
+	fades                lossProcess
+}
+
 type delivery struct {
 	side    int
+	uplink  fleet.UplinkID
+	from    netip.AddrPort
 	payload []byte
 }
 
@@ -94,12 +105,15 @@ type delivery struct {
 type pair struct {
 	testing.TB
 	conditions
-	fleet    *fleet.Fleet
-	random   *rand.Rand
-	keys     *rand.ChaCha8
-	now      clock.Now
-	ends     [2]*endpoint
-	inFlight clock.Queue[delivery]
+	fleet   *fleet.Fleet
+	random  *rand.Rand
+	keys    *rand.ChaCha8
+	now     clock.Now
+	ends    [2]*endpoint
+	uplinks [2][fleet.UplinkCount]testUplink
+	// uplinkLoss is that of each link by itself, in both directions.
+	uplinkLoss scheduler.Loss
+	inFlight   clock.Queue[delivery]
 	// handleEvent, unless nil, takes the events of both sides.
 	handleEvent    func(side int, event Event)
 	longestPayload int
@@ -108,11 +122,15 @@ type pair struct {
 func makeKey(side int) fleet.PrivateKey { return fleet.PrivateKey{1: byte(side + 1)} }
 
 func newPair(t testing.TB, seed uint64, link fleet.Link, path conditions) *pair {
+	return newPairWithBackups(t, seed, link, [2]fleet.Uplink{}, path)
+}
+
+func newPairWithBackups(t testing.TB, seed uint64, link fleet.Link, backups [2]fleet.Uplink, path conditions) *pair {
 	stations := make([]fleet.Station, 2)
 	for side := range stations {
 		stations[side] = fleet.Station{
 			ID: fleet.StationID(side + 1), Name: fmt.Sprint("s", side), PublicKey: makeKey(side).DerivePublicKey(),
-			Address: netip.AddrPortFrom(netip.IPv6Loopback(), uint16(side+1)), Link: link,
+			Address: netip.AddrPortFrom(netip.IPv6Loopback(), uint16(side+1)), Link: link, Backup: backups[side],
 		}
 	}
 	f, err := fleet.New(stations)
@@ -121,8 +139,10 @@ func newPair(t testing.TB, seed uint64, link fleet.Link, path conditions) *pair 
 		TB: t, conditions: path, fleet: f, random: rand.New(rand.NewPCG(seed, 0)), keys: rand.NewChaCha8([32]byte{byte(seed)}),
 		now: clock.Now{Mono: time.Second, Wall: time.Unix(1_800_000_000, 0)},
 	}
-	p.start(0)
-	p.start(1)
+	for side, station := range stations {
+		p.uplinks[side] = [...]testUplink{{address: station.Address}, {address: station.Backup.Address}}
+		p.start(side)
+	}
 	return p
 }
 
@@ -166,11 +186,16 @@ func (p *pair) transmit(side int) (wakeAt time.Duration) {
 		if e.loss.isLost(p.random, p.loss, p.now.Mono) || e.isCut || e.isSourceDropped[datagram.Source] {
 			continue
 		}
-		at := p.now.Mono + e.self.Link.GetHopTime(e.self.Link, len(datagram.Payload)+HeaderBytes) + p.drawDuration(p.jitter)
+		local := datagram.Source.GetUplink()
+		remote, isDelivered := p.crossUplinks(side, local, datagram.Address)
+		if !isDelivered {
+			continue
+		}
+		at := p.now.Mono + e.self.GetUplink(local).Link.GetHopTime(e.link.peer.GetUplink(remote).Link, len(datagram.Payload)+HeaderBytes) + p.drawDuration(p.jitter)
 		if p.random.Float64() < p.lateShare {
 			at += p.drawDuration(p.replayDelay)
 		}
-		next := delivery{1 - side, slices.Clone(datagram.Payload)}
+		next := delivery{1 - side, remote, p.uplinks[side][local].address, slices.Clone(datagram.Payload)}
 		p.inFlight.Push(at, next)
 		if p.random.Float64() < p.replayShare {
 			p.inFlight.Push(at+p.drawDuration(p.replayDelay), next)
@@ -178,6 +203,23 @@ func (p *pair) transmit(side int) (wakeAt time.Duration) {
 	}
 	p.takeEvents(side)
 	return wakeAt
+}
+
+// crossUplinks returns the link of the other side that has the address to.
+func (p *pair) crossUplinks(side int, local fleet.UplinkID, to netip.AddrPort) (remote fleet.UplinkID, isDelivered bool) {
+	isWorking := func(u *testUplink) bool {
+		return !u.isDown && (p.uplinkLoss.Probability == 0 || !u.fades.isLost(p.random, p.uplinkLoss, p.now.Mono))
+	}
+	if !isWorking(&p.uplinks[side][local]) {
+		return 0, false
+	}
+	p.uplinks[side][local].sentAt = p.now.Mono
+	for remote := range fleet.UplinkCount {
+		if u := &p.uplinks[1-side][remote]; u.address == to {
+			return remote, isWorking(u) && !u.dropsInbound && (u.natTimeout == 0 || p.now.Mono-u.sentAt < u.natTimeout)
+		}
+	}
+	return 0, false
 }
 
 // advance runs both sides for duration, and returns when either next needs to run.
@@ -191,7 +233,7 @@ func (p *pair) advance(duration time.Duration) (wakeAt time.Duration) {
 		p.now = clock.Now{Mono: at, Wall: p.now.Wall.Add(at - p.now.Mono)}
 		if p.inFlight.GetNextTime() <= at {
 			_, next := p.inFlight.Pop()
-			p.ends[next.side].Receive(p.now, p.ends[1-next.side].self.Address, next.payload)
+			p.ends[next.side].ReceiveOn(p.now, next.uplink, next.from, next.payload)
 			p.takeEvents(next.side)
 		}
 	}

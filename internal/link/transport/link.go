@@ -2,7 +2,6 @@ package transport
 
 import (
 	"maps"
-	"net/netip"
 	"slices"
 	"time"
 
@@ -29,19 +28,16 @@ type Role struct {
 	MinKeepalive time.Duration
 	// ProbeSpacing is the least time between the frames of probes and handshakes.
 	ProbeSpacing time.Duration
+	// KeepsBackupOpen means that the paths through backup links get keepalives, which also test them.
+	KeepsBackupOpen bool
 }
 
-// Link is the path to one peer.
+// Link is the connection to one peer.
 type Link struct {
 	transport *Transport
 	peer      *fleet.Station
-	// usableRate is the bytes per second that the peer's link can take.
-	usableRate float64
-	role       Role
-	// address follows the peer's newest authenticated datagram, for peers behind NAT.
-	address netip.AddrPort
-	source  sourceSelector
-	flow    scheduler.Flow
+	role      Role
+	flow      scheduler.Flow
 	// isRemoved means that the peer has left the fleet.
 	isRemoved bool
 	// redundancy is nil unless the peer's cell has more loss than the station's other links.
@@ -49,7 +45,9 @@ type Link struct {
 
 	exchange
 
-	path path
+	paths pathSet
+	// path is paths.active.
+	path *Path
 	// lastSentAt is when the last frame was sent, and minGap the time that the slower end needs for it.
 	lastSentAt, minGap time.Duration
 	// spacing is the time between frames that the link's values last asked for.
@@ -105,8 +103,7 @@ type exchange struct {
 
 func newLink(t *Transport, peer *fleet.Station) *Link {
 	l := &Link{
-		transport: t, address: peer.Address, lastSentAt: distantPast, loadAt: distantPast, spacing: minSpacing,
-		path:     newPath(2 * t.self.Link.GetHopTime(peer.Link, scheduler.FrameBytes)),
+		transport: t, lastSentAt: distantPast, loadAt: distantPast, spacing: minSpacing,
 		liveness: liveness{silentSince: clock.Never, overdueAt: clock.Never, initiatedAt: distantPast, heardAt: distantPast, returnedAt: distantPast},
 	}
 	l.flow.Send = l.transmit
@@ -117,7 +114,8 @@ func newLink(t *Transport, peer *fleet.Station) *Link {
 }
 
 func (l *Link) setPeer(peer *fleet.Station) {
-	l.peer, l.usableRate = peer, scheduler.GetPacedRate(peer.Link.Rate)
+	l.paths.setStations(l.transport.self, peer)
+	l.peer, l.path = peer, l.paths.active
 }
 
 func (l *Link) startExchange() {
@@ -208,10 +206,6 @@ func (l *Link) getPeerIntervalScale(now time.Duration) float64 {
 
 // SetHomeRelay names the link to the relay of the station's own cell, or nil.
 func (t *Transport) SetHomeRelay(l *Link) { t.homeRelay = l }
-
-func (l *Link) getSlowerRate() fleet.BitRate {
-	return min(l.peer.Link.Rate, l.transport.self.Link.Rate)
-}
 
 // getSlot returns the earliest time of the next frame at the given spacing.
 func (l *Link) getSlot(spacing time.Duration) time.Duration {

@@ -116,12 +116,17 @@ func (l *Link) getSuspicionAt() time.Duration {
 
 // getProbeCount returns how many probes in a row loss alone cannot plausibly leave unanswered.
 func (l *Link) getProbeCount() int {
-	loss := min(max(l.getRedundancy().Probability, coldLoss), 0.5)
 	// The queue of a relay that was last full drops probes too. Where loss is rare, suspecting it would
 	// let decisions skip its admission and break its guarantees.
 	if l.getRedundancy().Probability < rareLoss && l.load.IntervalScale >= 1 {
-		loss = 0.5
+		return countUnlikelyLosses(0.5)
 	}
+	return countUnlikelyLosses(l.getRedundancy().Probability)
+}
+
+// countUnlikelyLosses returns how many round trips in a row are implausible to fail at the given loss.
+func countUnlikelyLosses(loss float64) int {
+	loss = min(max(loss, coldLoss), 0.5)
 	return int(suspicionAssurance / -math.Log(loss*(2-loss)))
 }
 

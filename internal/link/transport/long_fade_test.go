@@ -23,7 +23,7 @@ func measureCell(hasLongFades bool, duration time.Duration, isSilent func(linkIn
 func runCell(hasLongFades bool, duration time.Duration, isSilent func(l *Link, linkIndex int, now time.Duration) bool) (relay *Transport, loss scheduler.Loss) {
 	relay = &Transport{silentSince: clock.Never, hasLongFades: hasLongFades}
 	for range cellLinkCount {
-		relay.links = append(relay.links, &Link{role: Role{IsInCell: true}, liveness: liveness{silentSince: clock.Never}})
+		relay.links = append(relay.links, &Link{role: Role{IsInCell: true}, path: &Path{}, liveness: liveness{silentSince: clock.Never}})
 	}
 	for range minLossSamples {
 		relay.loss.addFate(0, false, false)

@@ -202,6 +202,9 @@ func (l *Link) recordFates(largest, arrived uint64, next uint64, lostBefore time
 	l.hasFate = l.hasFate && oldest == l.fateCounter
 	for l.fateCounter = max(oldest, l.fateCounter); l.fateCounter <= largest; l.fateCounter++ {
 		frame, isLost := l.getSentFrame(l.fateCounter), arrived>>(largest-l.fateCounter)&1 == 0
+		if frame.isPathProbe {
+			continue
+		}
 		if isLost && frame.sentAt >= lostBefore {
 			return
 		}

@@ -129,7 +129,7 @@ func (l *Link) isWindowOpen() bool {
 	}
 	for _, it := range l.items {
 		if it.isPending && it.fragment != nil {
-			windowBytes := max(l.getSlowerRate().BytesPerSecond()*l.path.getTimeout().Seconds(), maxPacketBytes)
+			windowBytes := max(l.path.getSlowerRate().BytesPerSecond()*l.path.getTimeout().Seconds(), maxPacketBytes)
 			return l.outbox.lastSequence-it.fragment.Sequence < messageWindow-maxPacketBytes && float64(l.outbox.inFlightBytes) < windowBytes
 		}
 	}

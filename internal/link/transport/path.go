@@ -1,60 +1,98 @@
 package transport
 
 import (
+	"math/rand/v2"
+	"net/netip"
 	"time"
+
+	"github.com/pelham-grid/gonogo/internal/base/clock"
+	"github.com/pelham-grid/gonogo/internal/domain/fleet"
+	"github.com/pelham-grid/gonogo/internal/link/scheduler"
+	"github.com/pelham-grid/gonogo/internal/link/wire"
 )
 
-// RoundTrip is one sample of a link.
-type RoundTrip struct {
-	// Nominal is what the fleet file's delays and rates explain of Elapsed.
-	Elapsed, Nominal time.Duration
-	// HostDelay is the part of Elapsed for which the frame and its acknowledgement waited for a processor at either end.
-	HostDelay time.Duration
-	// IsUndisturbed means that the frame was sent alone, by a station that was far from full. Of frames sent
-	// close together the fastest is acknowledged, which would hide the jitter.
-	IsUndisturbed bool
-	// IsQuiet is the second of those conditions.
-	IsQuiet bool
+// Path joins one link of this station to one link of a peer.
+type Path struct {
+	id wire.PathID
+	// local and remote are the nominal links of the two ends.
+	local, remote fleet.Link
+	// usableRate is the bytes per second that the path can take. The scheduler already paces the local primary link.
+	usableRate float64
+	// busyUntil is when the copies that were sent so far conform to usableRate.
+	busyUntil time.Duration
+	// declaredAddress is that of the fleet file, and address follows a peer behind NAT. Either is invalid while it is unknown.
+	declaredAddress, address netip.AddrPort
+
+	roundTripEstimator
+	pathLiveness
 }
 
-// sentFrame is what a link remembers of a frame until its fate is known.
-type sentFrame struct {
-	sentAt time.Duration
-	// hostDelaySeconds is that of RecordSendDelay.
-	hostDelaySeconds float32
-	wireBytes        uint16
-	isQuiet          bool
-	hasClock         bool
+// pathLiveness tracks whether a path delivers. It is used only on a link with several paths.
+type pathLiveness struct {
+	// isDown is true for a path through a backup link until its first confirmation.
+	isDown bool
+	// unconfirmedCount frames have asked for an answer since unconfirmedSince, and the peer has confirmed none of them.
+	unconfirmedSince time.Duration
+	unconfirmedCount int
+	// requestedAt is the time of the last wire.PathRequest.
+	sentAt, requestedAt, heardAt, confirmedAt time.Duration
 }
 
-// path estimates a link's round trip.
-type path struct {
-	// roundTrip and deviation follow every sample, for timeouts.
-	roundTrip, deviation          time.Duration
-	sampleCount, undisturbedCount int
+func newPath(id wire.PathID, self, peer *fleet.Station) *Path {
+	p := &Path{id: id, pathLiveness: pathLiveness{
+		isDown: id != 0, unconfirmedSince: clock.Never, sentAt: distantPast, requestedAt: distantPast, heardAt: distantPast, confirmedAt: distantPast,
+	}}
+	p.setStations(self, peer)
+	p.roundTripEstimator = newRoundTripEstimator(2 * p.getHopTime(scheduler.FrameBytes))
+	return p
 }
 
-func newPath(nominal time.Duration) path {
-	return path{roundTrip: nominal + nominal/2, deviation: nominal / 4}
+func (p *Path) setStations(self, peer *fleet.Station) {
+	remote := peer.GetUplink(p.id.GetRemote())
+	p.local, p.remote, p.usableRate = self.GetUplink(p.id.GetLocal()).Link, remote.Link, scheduler.GetPacedRate(remote.Link.Rate)
+	if p.id.GetLocal() == fleet.Backup {
+		p.usableRate = scheduler.GetPacedRate(p.getSlowerRate())
+	}
+	if remote.Address != p.declaredAddress {
+		p.declaredAddress, p.address = remote.Address, remote.Address
+	}
 }
 
-func (p *path) addSample(roundTrip, nominal time.Duration) {
-	const warmupSamples = 8
-	// One sample from a paused peer must not inflate the timeouts for long.
-	roundTrip = min(roundTrip, 4*p.roundTrip+100*time.Millisecond+nominal)
-	p.sampleCount = min(p.sampleCount+1, warmupSamples)
-	difference := roundTrip - p.roundTrip
-	p.roundTrip += difference / time.Duration(p.sampleCount)
-	p.deviation += (difference.Abs() - p.deviation) / time.Duration(max(p.sampleCount, warmupSamples/2))
+func (p *Path) getHopTime(wireBytes int) time.Duration {
+	return p.local.GetHopTime(p.remote, wireBytes)
 }
 
-// getAckWait returns how long an acknowledgement waits for a frame to travel in.
-func (p *path) getAckWait() time.Duration { return p.roundTrip / ackWaitDivisor }
+func (p *Path) getSlowerRate() fleet.BitRate { return min(p.local.Rate, p.remote.Rate) }
 
-// getTimeout returns the time from a frame to its acknowledgement, if that is not held back.
-func (p *path) getTimeout() time.Duration {
-	return p.roundTrip + p.getAckWait() + p.getReorderTime() + minSpacing
+func (p *Path) getSendTime(wireBytes int) time.Duration {
+	return clock.FromSeconds(float64(wireBytes) / p.usableRate)
 }
 
-// getReorderTime returns how much later than a frame another must be sent to rarely overtake it.
-func (p *path) getReorderTime() time.Duration { return 4*p.deviation + time.Millisecond }
+// chooseAddress also tries the declared address of a silent path, since a learned NAT mapping expires.
+func (p *Path) chooseAddress(random *rand.Rand, isSilent bool) netip.AddrPort {
+	if isSilent && p.address != p.declaredAddress && p.declaredAddress.IsValid() && random.IntN(2) == 0 {
+		return p.declaredAddress
+	}
+	return p.address
+}
+
+func (p *pathLiveness) expectConfirmation(now time.Duration) {
+	p.unconfirmedSince, p.unconfirmedCount = min(p.unconfirmedSince, now), p.unconfirmedCount+1
+}
+
+// confirm takes the peer's word that a frame has arrived. A path that is down must also deliver in the other direction.
+func (p *pathLiveness) confirm(now time.Duration) {
+	if !p.isDown || p.heardAt >= p.unconfirmedSince {
+		p.isDown, p.unconfirmedSince, p.unconfirmedCount, p.confirmedAt = false, clock.Never, 0, now
+	}
+}
+
+// getRetryAt returns when an unconfirmed path next needs a wire.PathRequest. The spacing grows with the silence up to maxSpacing.
+func (p *Path) getRetryAt(now, maxSpacing time.Duration) time.Duration {
+	spacing := max(minPathProbeSpacing, 2*p.getTimeout())
+	// A datagram on a path that is down shows that it may have returned.
+	if p.isDown && p.heardAt <= p.requestedAt {
+		spacing = max(spacing, min((now-p.unconfirmedSince)/pathBackoffDivisor, maxSpacing))
+	}
+	return max(p.unconfirmedSince, p.requestedAt) + spacing
+}

@@ -1,21 +1,22 @@
 package transport
 
 import (
-	"net/netip"
 	"time"
 
 	"github.com/pelham-grid/gonogo/internal/base/clock"
 	"github.com/pelham-grid/gonogo/internal/link/wire"
 )
 
-func (l *Link) receiveFrame(now clock.Now, from netip.AddrPort, counter uint64, frame *wire.Frame, wireBytes int) {
+func (l *Link) receiveFrame(now clock.Now, from arrival, counter uint64, frame *wire.Frame, wireBytes int) {
 	t := l.transport
 	if now.Mono-t.silentSince > outageTime+l.path.roundTrip {
 		t.outageEndAt = now.Mono
 	}
 	t.silentSince = clock.Never
-	l.recordIdleEnd(now.Mono)
-	isFirst := l.arrived == 0
+	isFirst, isPathProbe := l.arrived == 0, frame.Paths.ProbeKind != wire.NoPathProbe
+	if !isPathProbe {
+		l.recordIdleEnd(now.Mono)
+	}
 	isNewest := isFirst || counter > l.largest
 	l.unackedCount++
 	if isNewest {
@@ -24,16 +25,27 @@ func (l *Link) receiveFrame(now clock.Now, from netip.AddrPort, counter uint64, 
 			distance = reorderFrameCount
 		}
 		l.reorder.recordNewest(now.Mono, counter, distance)
-		l.arrived, l.largest, l.largestAt, l.address = l.arrived<<(counter-l.largest)|1, counter, now.Mono, from
+		l.paths.recordNewest(now.Mono, from, distance, isPathProbe)
+		l.arrived, l.largest, l.largestAt = l.arrived<<(counter-l.largest)|1, counter, now.Mono
 		l.largestHostDelay = t.receiveDelay
 	} else {
-		l.reorder.recordOvertaken(now.Mono, counter, l.largest-counter)
+		// The difference between two paths is no jitter.
+		if !l.paths.hasUsedOtherPath(from, now.Mono-reorderPeriod) {
+			l.reorder.recordOvertaken(now.Mono, counter, l.largest-counter)
+		}
 		l.arrived |= 1 << (l.largest - counter)
 	}
-	if isFirst || now.Mono-l.heardAt > clockSilence {
+	if !isPathProbe {
+		l.paths.recordCopy(now.Mono, from, l.largest-counter, true)
+	} else if p := l.paths.recordProbe(now.Mono, from, &frame.Paths); p != nil && frame.Paths.ProbeKind == wire.PathRequest {
+		l.sendPathProbe(now.Mono, p, wire.PathAnswer)
+	}
+	if isFirst || !isPathProbe && now.Mono-l.heardAt > clockSilence {
 		l.clockNeededSince = now.Mono
 	}
-	l.heardAt = now.Mono
+	if isFirst || !isPathProbe {
+		l.heardAt = now.Mono
+	}
 	if isFirst {
 		// The handshake has shown that the peer is alive.
 		l.startAt = 0
@@ -43,7 +55,10 @@ func (l *Link) receiveFrame(now clock.Now, from netip.AddrPort, counter uint64, 
 	}
 	// Acknowledgements must be read in order, since a short one is relative to the last.
 	if isNewest && frame.HasAck {
-		l.receiveAck(now, frame, wireBytes)
+		l.receiveAck(now, from, frame, wireBytes)
+	}
+	if now.Mono < l.overdueAt {
+		l.updatePaths(now.Mono)
 	}
 	l.reviewWakeupTrial(now)
 	if isNewest && len(frame.Advert) > 0 {
@@ -142,7 +157,7 @@ func (l *Link) acceptChannel(handle wire.Handle, opening []byte) {
 	}
 }
 
-func (l *Link) receiveAck(now clock.Now, frame *wire.Frame, wireBytes int) {
+func (l *Link) receiveAck(now clock.Now, from arrival, frame *wire.Frame, wireBytes int) {
 	next := l.transport.sessions.GetNextCounter(l.peer.ID)
 	largest, ok := expandAck(frame.Ack.Largest, frame.IsFullAck, l.ackedEnd, next)
 	if !ok {
@@ -166,9 +181,14 @@ func (l *Link) receiveAck(now clock.Now, frame *wire.Frame, wireBytes int) {
 	if frame.IsFullAck {
 		ackWidth, l.load, l.loadAt = wire.FullAckWidth, frame.Ack.Load, now.Mono
 		if isRemembered && frame.Ack.Delay < wire.MaxAckDelay {
-			hasQueued := l.sampleRoundTrip(now, frame, largest, next, wireBytes)
+			hasQueued := l.sampleRoundTrip(now, from, frame, largest, next, wireBytes)
 			// A needless repeat costs one frame, but a false loss would mislead every plan.
-			l.recordFates(largest, arrived, next, lostBefore-l.path.getReorderTime(), hasQueued)
+			// The loss is that of the active path alone, which is known up to its newest arrival.
+			if backupOnly := frame.Paths.BackupOnly; l.path.id != 0 {
+				l.recordFates(largest, arrived, next, lostBefore-l.path.getReorderTime(), hasQueued)
+			} else if backupOnly&1 == 0 {
+				l.recordFates(largest, arrived&^backupOnly, next, lostBefore-l.path.getReorderTime(), hasQueued)
+			}
 		}
 	}
 	l.recordWakeupAck(now.Mono, frame.Ack.HostDelay+l.transport.receiveDelay, largest, arrived)
@@ -180,19 +200,25 @@ func (l *Link) receiveAck(now clock.Now, frame *wire.Frame, wireBytes int) {
 	}
 	l.ackedEnd = largest + 1
 	if isNew {
-		l.recordSourceAck(largest, arrived)
+		if l.paths.source.recordAck(largest, arrived, l.isSuspected) {
+			l.transport.lastSource = l.paths.source.selected
+		}
+		l.paths.recordReport(now.Mono, &frame.Paths)
 		l.confirmAlive(now.Mono, largest)
 	}
 }
 
-func (l *Link) sampleRoundTrip(now clock.Now, frame *wire.Frame, largest, next uint64, ackBytes int) (hasQueued bool) {
+func (l *Link) sampleRoundTrip(now clock.Now, from arrival, frame *wire.Frame, largest, next uint64, ackBytes int) (hasQueued bool) {
 	t, sent := l.transport, l.getSentFrame(largest)
 	roundTrip := max(now.Mono-sent.sentAt-frame.Ack.Delay, 0)
 	// No decision may depend on a centre, so its clock has no vote.
 	if frame.HasClock && !l.peer.IsCentre {
 		t.clocks.AddSample(now, l.peer.ID, frame.Clock, roundTrip)
 	}
-	nominal := t.self.Link.GetHopTime(l.peer.Link, int(sent.wireBytes)) + t.self.Link.GetHopTime(l.peer.Link, ackBytes)
+	if !l.paths.isActiveRoundTrip(sent.paths, from, &frame.Paths) {
+		return false
+	}
+	nominal := l.path.getHopTime(int(sent.wireBytes)) + l.path.getHopTime(ackBytes)
 	gap := l.path.roundTrip / 3
 	isAlone := (largest == 0 || sent.sentAt-l.getSentFrame(largest-1).sentAt >= gap) && (largest == next-1 || l.getSentFrame(largest+1).sentAt-sent.sentAt >= gap)
 	l.path.addSample(roundTrip, nominal)

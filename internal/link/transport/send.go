@@ -1,7 +1,6 @@
 package transport
 
 import (
-	"net/netip"
 	"time"
 
 	"github.com/pelham-grid/gonogo/internal/base/clock"
@@ -22,10 +21,11 @@ func (l *Link) transmit(now clock.Now) {
 		// A long silence may mean that the peer restarted and lost the session.
 		isStale := l.isSuspected || t.sessions.NeedsRekey(now.Mono, l.peer.ID)
 		l.minGap = l.getShortestGap()
-		l.chooseSource(now.Mono)
+		l.paths.source.selected = t.getExpectedSource(l)
+		l.paths.source.chooseSource(now.Mono, l.isSuspected, l.HasSession())
 		if !isEstablished || isStale && now.Mono-l.initiatedAt > initiationInterval {
 			l.initiatedAt = now.Mono
-			l.sendDatagram(now.Mono, t.sessions.Initiate(now.Mono, l.peer.ID, t.arena))
+			t.queueOnPaths(now.Mono, l, t.sessions.Initiate(now.Mono, l.peer.ID, t.arena), false)
 		}
 		if isEstablished {
 			l.sendFrame(now, spacing)
@@ -35,6 +35,12 @@ func (l *Link) transmit(now clock.Now) {
 		l.lastSentAt = now.Mono
 		sendAt, spacing = l.updateSendAt(now.Mono, isEstablished)
 	}
+	if p, kind, dueAt := l.findPathProbe(now.Mono); dueAt <= now.Mono+earlySend {
+		l.sendPathProbe(now.Mono, p, kind)
+		l.updatePaths(now.Mono)
+	}
+	_, _, pathProbeAt := l.findPathProbe(now.Mono)
+	sendAt = min(sendAt, pathProbeAt)
 	if suspicionAt := l.getSuspicionAt(); !l.isSuspected && suspicionAt > now.Mono {
 		sendAt = min(sendAt, suspicionAt)
 	}
@@ -95,22 +101,6 @@ func (l *Link) updateSendAt(now time.Duration, isEstablished bool) (sendAt, spac
 	}
 }
 
-// chooseAddress also tries the fleet's address of a silent peer, since a learned NAT mapping expires.
-func (l *Link) chooseAddress() netip.AddrPort {
-	if l.address != l.peer.Address && l.isSuspected && l.transport.random.IntN(2) == 0 {
-		return l.peer.Address
-	}
-	return l.address
-}
-
-// sendDatagram sends what has just been appended to the arena.
-func (l *Link) sendDatagram(now time.Duration, arena []byte) (wireBytes int) {
-	datagram := Datagram{Peer: l.peer.ID, Address: l.chooseAddress(), Source: l.source.current, IsPeerSilent: (l.isSuspected || !l.HasSession()) && l.GetSilence(now) > probeLifetime}
-	wireBytes = l.transport.queueDatagram(now, datagram, arena, l.role.IsInCell)
-	l.minGap = max(l.minGap, time.Duration(float64(wireBytes)/l.usableRate*float64(time.Second)))
-	return wireBytes
-}
-
 func (l *Link) sendFrame(now clock.Now, spacing time.Duration) {
 	t := l.transport
 	counter := t.sessions.GetNextCounter(l.peer.ID)
@@ -142,8 +132,9 @@ func (l *Link) sendFrame(now clock.Now, spacing time.Duration) {
 	}
 	l.isAckOverdue = false
 	t.plaintext = frame.Append(t.plaintext[:0])
-	wireBytes := l.sendDatagram(now.Mono, t.sessions.Encrypt(l.peer.ID, t.arena, t.plaintext))
-	*l.getSentFrame(counter) = sentFrame{sentAt: now.Mono, wireBytes: uint16(wireBytes), hasClock: frame.HasClock, isQuiet: t.scheduler.GetUtilization() < quietUtilization}
+	l.paths.source.recordFrame(counter, l.isSuspected)
+	wireBytes, paths := t.queueOnPaths(now.Mono, l, t.sessions.Encrypt(l.peer.ID, t.arena, t.plaintext), ackDelay != clock.Never)
+	*l.getSentFrame(counter) = sentFrame{sentAt: now.Mono, wireBytes: uint16(wireBytes), paths: paths, hasClock: frame.HasClock, isQuiet: t.scheduler.GetUtilization() < quietUtilization}
 	t.lastFrames = append(t.lastFrames, l.getSentFrame(counter))
 }
 
@@ -177,5 +168,6 @@ func (l *Link) fillHeader(now clock.Now, frame *wire.Frame, counter uint64) {
 	if frame.HasClock {
 		frame.Clock, l.clockAt = t.clocks.MakeSample(now), now.Mono+clockPeriod
 	}
+	frame.Paths = l.paths.takeReport(frame.IsFullAck)
 	l.ackAt, l.unackedCount, l.needsFullAck = clock.Never, 0, false
 }

@@ -1,8 +1,12 @@
 package transport
 
-import "time"
+import (
+	"time"
 
-// Source selects the local address of a datagram. On a host with one address both are the same.
+	"github.com/pelham-grid/gonogo/internal/domain/fleet"
+)
+
+// Source selects the local address of a datagram. On a host with one address the first two are the same.
 type Source uint8
 
 // Sources.
@@ -12,10 +16,20 @@ const (
 	// SourceRouted is the address that the kernel selects for the route. After a failover to another uplink,
 	// that uplink's carrier may drop every other source.
 	SourceRouted
+	// SourceBackup is the socket of the backup link.
+	SourceBackup
 )
 
-// sourceSelector finds a Source from which a link's frames arrive, and prefers SourceFleet. Only acknowledgements can
-// tell: an interface keeps its address without a carrier, and its carrier without service.
+// GetUplink returns the local link of the source.
+func (s Source) GetUplink() fleet.UplinkID {
+	if s == SourceBackup {
+		return fleet.Backup
+	}
+	return fleet.Primary
+}
+
+// sourceSelector finds a Source from which the frames of a station with one link arrive, and prefers SourceFleet. Only
+// acknowledgements can tell: an interface keeps its address without a carrier, and its carrier without service.
 type sourceSelector struct {
 	// selected is the source of a link that is not suspected, and current that of the latest transmit opportunity.
 	selected, current Source
@@ -24,53 +38,60 @@ type sourceSelector struct {
 	trialAt, trialInterval time.Duration
 }
 
-// getSource returns the source that is expected to work. A link without a session follows the station's other links.
-func (l *Link) getSource() Source {
-	if l.HasSession() {
-		return l.source.selected
-	}
-	return l.transport.lastSource
-}
-
 // chooseSource sets the source of a transmit opportunity. A suspected link alternates.
-func (l *Link) chooseSource(now time.Duration) {
-	s := &l.source
-	switch s.selected = l.getSource(); {
-	case l.isSuspected:
+func (s *sourceSelector) chooseSource(now time.Duration, isSuspected, hasSession bool) {
+	switch {
+	case isSuspected:
 		s.current ^= SourceRouted
 	case s.selected == SourceFleet:
-		s.current, s.fleetFrames, s.trialAt, s.trialInterval = SourceFleet, carrierSet{}, 0, 0
-		return
-	case now >= s.trialAt && l.HasSession():
+		*s = sourceSelector{}
+	case now >= s.trialAt && hasSession:
 		s.trialInterval = min(max(2*s.trialInterval, minSourceTrialInterval), maxSourceTrialInterval)
 		s.current, s.trialAt = SourceFleet, now+s.trialInterval
 	default:
 		s.current = SourceRouted
 	}
-	if s.current == SourceFleet && l.transport.sessions.IsEstablished(l.peer.ID) {
-		s.fleetFrames.add(l.transport.sessions.GetNextCounter(l.peer.ID))
+}
+
+func (s *sourceSelector) recordFrame(counter uint64, isSuspected bool) {
+	if s.current == SourceFleet && (isSuspected || s.selected != SourceFleet) {
+		s.fleetFrames.add(counter)
 	}
 }
 
-// recordSourceAck takes an acknowledgement of a new frame, before it ends the link's suspicion.
-func (l *Link) recordSourceAck(largest, arrived uint64) {
+// recordAck takes an acknowledgement of a new frame, before it ends the link's suspicion. It reports whether that selects a source.
+func (s *sourceSelector) recordAck(largest, arrived uint64, isSuspected bool) (isSelected bool) {
 	switch {
-	case l.source.fleetFrames.hasArrived(largest, arrived):
-		l.selectSource(SourceFleet)
-	case l.isSuspected:
-		l.selectSource(SourceRouted)
+	case s.fleetFrames.hasArrived(largest, arrived):
+		s.selectSource(SourceFleet)
+	case isSuspected:
+		s.selectSource(SourceRouted)
+	default:
+		return false
 	}
+	return true
 }
 
-// recordSourceResponse takes a handshake response, which does not name the initiation that it answers. After a
-// wrong guess the link is suspected again, or a trial succeeds.
-func (l *Link) recordSourceResponse() {
-	if l.isSuspected {
-		l.selectSource(l.source.current)
-	}
+func (s *sourceSelector) selectSource(source Source) {
+	*s = sourceSelector{selected: source, current: source}
 }
 
-func (l *Link) selectSource(source Source) {
-	l.source = sourceSelector{selected: source, current: source}
-	l.transport.lastSource = source
+// getExpectedSource returns the source that is expected to work for l. A link without a session follows the station's other links.
+func (t *Transport) getExpectedSource(l *Link) Source {
+	if l.HasSession() {
+		return l.paths.source.selected
+	}
+	return t.lastSource
+}
+
+// getSource returns the Source of a datagram on a local link. A station with a backup link never needs SourceRouted.
+func (t *Transport) getSource(uplink fleet.UplinkID, selected Source) Source {
+	switch {
+	case uplink == fleet.Backup:
+		return SourceBackup
+	case t.self.HasBackup():
+		return SourceFleet
+	default:
+		return selected
+	}
 }

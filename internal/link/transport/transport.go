@@ -74,7 +74,12 @@ type Counters struct {
 	DatagramsReceived, DatagramsInvalid uint64
 	// DatagramsUnknownVersion is the part of DatagramsInvalid with an unknown wire version.
 	DatagramsUnknownVersion uint64
+	// Uplinks is indexed by fleet.UplinkID.
+	Uplinks [fleet.UplinkCount]UplinkCounters
 }
+
+// UplinkCounters is the traffic of one of the station's links, IP and UDP headers included.
+type UplinkCounters struct{ BytesSent, BytesReceived uint64 }
 
 // Config is everything that a Transport starts from. Self must be in Fleet.
 type Config struct {
@@ -109,6 +114,7 @@ type Transport struct {
 	homeRelay *Link
 	// lastSource is the source that a link last found to work.
 	lastSource Source
+	uplinks    [fleet.UplinkCount]uplinkState
 
 	// silentSince is since when the station has waited for an acknowledgement and received nothing on any
 	// link. outageEndAt is when such a silence of more than outageTime last ended.
@@ -193,9 +199,15 @@ func (t *Transport) TakeEvent() (event Event, found bool) {
 	return event, true
 }
 
-// Receive takes one datagram. The caller must take the resulting events before the next call.
+// Receive is ReceiveOn for the primary link.
 func (t *Transport) Receive(now clock.Now, from netip.AddrPort, datagram []byte) {
+	t.ReceiveOn(now, fleet.Primary, from, datagram)
+}
+
+// ReceiveOn takes one datagram that has arrived on a local link. The caller must take the resulting events before the next call.
+func (t *Transport) ReceiveOn(now clock.Now, uplink fleet.UplinkID, from netip.AddrPort, datagram []byte) {
 	t.counters.DatagramsReceived++
+	t.counters.Uplinks[uplink].BytesReceived += uint64(len(datagram) + HeaderBytes)
 	received, err := t.sessions.Decrypt(now.Mono, from, datagram)
 	if err == nil && received.Kind == session.KindTransport {
 		err = t.received.Decode(received.Payload)
@@ -209,25 +221,35 @@ func (t *Transport) Receive(now clock.Now, from netip.AddrPort, datagram []byte)
 	if received.PeerRestarted {
 		t.EnsureLink(received.Peer).reset()
 	}
+	if l := t.byPeer[received.Peer]; errors.Is(err, session.ErrReplay) && l != nil && l.largest-received.Counter < reorderFrameCount {
+		l.paths.recordCopy(now.Mono, l.paths.identifyArrival(uplink, from), l.largest-received.Counter, false)
+	}
 	if err != nil {
 		return
 	}
 	l, wireBytes := t.EnsureLink(received.Peer), len(datagram)+HeaderBytes
+	t.uplinks[uplink].heardAt = now.Mono
 	t.scheduler.RecordReceived(wireBytes, l.role.IsInCell)
 	switch received.Kind {
 	case session.KindReply:
 		// Replies skip the schedule, so drop them when a flood of initiations fills the link.
 		if len(received.Reply) > 0 && t.scheduler.GetBacklog(now.Mono) < time.Second {
-			t.queueDatagram(now.Mono, Datagram{Peer: received.Peer, Address: from, Source: l.getSource()}, append(t.arena, received.Reply...), l.role.IsInCell)
+			reply := Datagram{Peer: received.Peer, Address: from, Source: t.getSource(uplink, t.getExpectedSource(l)), Payload: t.takePayload(append(t.arena, received.Reply...))}
+			t.queueDatagram(now.Mono, reply, l.role.IsInCell, true)
 		}
 	case session.KindResponse:
-		l.recordSourceResponse()
+		// A response does not name the initiation that it answers. After a wrong guess the link is suspected again, or a trial succeeds.
+		if source := &l.paths.source; l.isSuspected {
+			source.selectSource(source.current)
+			t.lastSource = source.selected
+		}
+		l.paths.newest, l.paths.newestAt = l.paths.identifyArrival(uplink, from), now.Mono
 		// The peer cannot use the session before it gets a frame.
 		l.confirmAlive(now.Mono, l.lastNeedsAck)
 		l.lastSentAt = distantPast
 		l.Announce(now)
 	default:
-		l.receiveFrame(now, from, received.Counter, &t.received, wireBytes)
+		l.receiveFrame(now, l.paths.identifyArrival(uplink, from), received.Counter, &t.received, wireBytes)
 	}
 }
 
@@ -239,32 +261,50 @@ func (t *Transport) Transmit(now clock.Now) (datagrams []Datagram, wakeAt time.D
 	wakeAt = t.scheduler.Run(now)
 	probes, probeAt := t.sessions.TakeProbes(now.Mono)
 	for _, probe := range probes {
-		t.queueDatagram(now.Mono, Datagram{Peer: probe.Peer, Address: probe.Address, Source: t.lastSource}, append(t.arena, probe.Payload...), false)
+		t.queueCloneProbe(now.Mono, probe)
 	}
 	datagrams = t.datagrams
 	t.datagrams, t.arena = t.datagrams[:0], t.arena[:0]
 	return datagrams, min(wakeAt, probeAt)
 }
 
-// queueDatagram takes the datagram that has just been appended to the arena. A nil arena means that
-// the session could not produce one.
-func (t *Transport) queueDatagram(now time.Duration, datagram Datagram, arena []byte, isInCell bool) (wireBytes int) {
-	if arena == nil {
-		return 0
+// queueCloneProbe sends from each local link. A probe of the peer's primary address also goes to its backup link.
+func (t *Transport) queueCloneProbe(now time.Duration, probe session.Probe) {
+	paths := &t.EnsureLink(probe.Peer).paths
+	for _, p := range paths.all {
+		address := probe.Address
+		if p.id.GetRemote() == fleet.Backup {
+			if address = p.address; probe.Address != paths.all[0].declaredAddress || !address.IsValid() {
+				continue
+			}
+		}
+		t.queueDatagram(now, Datagram{Peer: probe.Peer, Address: address, Source: t.getSource(p.id.GetLocal(), t.lastSource), Payload: probe.Payload}, false, p.id == 0)
 	}
-	datagram.Payload = arena[len(t.arena):len(arena):len(arena)]
+}
+
+// takePayload returns the datagram that has just been appended to the arena.
+func (t *Transport) takePayload(arena []byte) []byte {
+	payload := arena[len(t.arena):len(arena):len(arena)]
 	t.arena = arena
+	return payload
+}
+
+// queueDatagram adds a datagram to the result of Transmit. isScheduled means that it takes capacity which the scheduler manages.
+func (t *Transport) queueDatagram(now time.Duration, datagram Datagram, isInCell, isScheduled bool) {
 	t.datagrams = append(t.datagrams, datagram)
-	wireBytes = len(datagram.Payload) + HeaderBytes
+	wireBytes := len(datagram.Payload) + HeaderBytes
 	t.counters.DatagramsSent++
 	t.counters.BytesSent += uint64(wireBytes)
-	t.scheduler.RecordSent(now, wireBytes, isInCell)
-	return wireBytes
+	t.counters.Uplinks[datagram.Source.GetUplink()].BytesSent += uint64(wireBytes)
+	if isScheduled {
+		t.scheduler.RecordSent(now, wireBytes, isInCell)
+	}
 }
 
 // SetFleet replaces the fleet. rekeyed lists the peers whose sessions were dropped.
 func (t *Transport) SetFleet(self *fleet.Station, f *fleet.Fleet, rekeyed []fleet.StationID) {
-	t.self, t.fleet, t.loopback.peer = self, f, self
+	t.self, t.fleet = self, f
+	t.loopback.setPeer(self)
 	t.links = slices.DeleteFunc(t.links, func(l *Link) bool {
 		station := f.FindByID(l.peer.ID)
 		if station == nil || slices.Contains(rekeyed, l.peer.ID) {
@@ -274,9 +314,6 @@ func (t *Transport) SetFleet(self *fleet.Station, f *fleet.Fleet, rekeyed []flee
 			l.isRemoved, l.isSuspected = true, true
 			delete(t.byPeer, l.peer.ID)
 			return true
-		}
-		if station.Address != l.peer.Address {
-			l.address = station.Address
 		}
 		l.setPeer(station)
 		return false

@@ -62,6 +62,7 @@ type Frame struct {
 	Fragments []Fragment
 	Entries   []Entry
 	Parities  Parities
+	Paths     Paths
 	// Extensions are ignored by a receiver that does not know them. They are not counted in MaxHeaderBytes.
 	Extensions codec.Fields
 }
@@ -83,8 +84,8 @@ const (
 
 // Size bounds for filling a frame.
 const (
-	// MaxHeaderBytes covers the flags, the acknowledgement, the clock sample and the counts.
-	MaxHeaderBytes = 1 + (8 + 4 + 4 + 3) + 5*binary.MaxVarintLen64 + 4
+	// MaxHeaderBytes covers the paths, the flags, the acknowledgement, the clock sample and the counts.
+	MaxHeaderBytes = maxPathsBytes + 1 + (8 + 4 + 4 + 3) + 5*binary.MaxVarintLen64 + 4
 	// MaxFragmentOverhead covers a fragment's sequence number, flags and length.
 	MaxFragmentOverhead = binary.MaxVarintLen64 + 2
 	// MaxAckDelay is the largest Ack.Delay.
@@ -108,6 +109,7 @@ func (f *Frame) Append(out []byte) []byte {
 	if f.Extensions != "" {
 		out = f.Extensions.Append(append(out, extensionsPrefix))
 	}
+	out = f.Paths.appendTo(out)
 	flagsIndex := len(out)
 	out = append(out, byte(packFlags(f.AckSoon, f.AckNow, f.HasAck, f.IsFullAck, f.HasClock, len(f.Advert) > 0, len(f.Fragments) > 0)))
 	switch ack := &f.Ack; {
@@ -153,7 +155,7 @@ func (f *Frame) Append(out []byte) []byte {
 // Reset empties the frame and keeps its buffers.
 func (f *Frame) Reset() {
 	f.AckSoon, f.AckNow, f.HasAck, f.IsFullAck, f.HasClock = false, false, false, false, false
-	f.Ack, f.Clock, f.Advert, f.Extensions = Ack{}, clockoffset.Sample{}, nil, ""
+	f.Ack, f.Clock, f.Advert, f.Paths, f.Extensions = Ack{}, clockoffset.Sample{}, nil, Paths{}, ""
 	f.Fragments, f.Entries, f.Parities.Count = f.Fragments[:0], f.Entries[:0], 0
 }
 
@@ -164,6 +166,10 @@ func (f *Frame) Decode(plaintext []byte) error {
 	flags := reader.ReadUint8()
 	if flags == extensionsPrefix {
 		f.Extensions, flags = reader.ReadFields(maxFrameBytes), reader.ReadUint8()
+	}
+	if flags == pathsPrefix {
+		f.Paths = readPaths(&reader)
+		flags = reader.ReadUint8()
 	}
 	if flags&(flagPaused|flagClock) == flagPaused {
 		reader.Fail(codec.ErrOutOfRange)

@@ -120,10 +120,10 @@ func (n *Network) GetSyncProbeDelay() (delay time.Duration, isNeeded bool) {
 	return n.linkState.GetSyncProbeDelay()
 }
 
-// Receive takes one datagram. Call Poll until it is empty before the next.
-func (n *Network) Receive(now clock.Now, from netip.AddrPort, payload []byte) {
+// ReceiveOn takes one datagram that has arrived on a local link. Call Poll until it is empty before the next.
+func (n *Network) ReceiveOn(now clock.Now, uplink fleet.UplinkID, from netip.AddrPort, payload []byte) {
 	n.now = now
-	n.transport.Receive(now, from, payload)
+	n.transport.ReceiveOn(now, uplink, from, payload)
 }
 
 // RunTimers fires the timers that are due.

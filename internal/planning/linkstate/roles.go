@@ -48,7 +48,7 @@ func getPassiveKeepalive(role transport.Role) time.Duration { return role.Keepal
 func (s *Monitor) getMemberRole(now time.Duration) transport.Role {
 	role := getCellRole(s.cell)
 	role.MinKeepalive = getMinKeepalive(s.cell)
-	role.IsInCell, role.MeasuresLoss, role.Keepalive = true, true, getPassiveKeepalive(role)
+	role.IsInCell, role.MeasuresLoss, role.KeepsBackupOpen, role.Keepalive = true, true, true, getPassiveKeepalive(role)
 	if now < s.probeUntil {
 		role.Keepalive = min(role.Keepalive, getProbeInterval(s.cell)+getProbeInterval(s.cell)/8)
 	}
@@ -102,7 +102,7 @@ func (s *Monitor) SetFleet(now clock.Now, self *fleet.Station, p *placement.Plac
 	if s.isAreaRelay() {
 		s.openRelayLinks(now, role)
 	} else {
-		role.MinKeepalive = getMinKeepalive(s.home)
+		role.MinKeepalive, role.KeepsBackupOpen = getMinKeepalive(s.home), true
 		s.keepOpen(now, s.home.Relay, role, 0)
 		t.SetHomeRelay(t.FindLink(s.home.Relay.ID))
 	}

@@ -165,10 +165,15 @@ func (e *Engine) probeClocks(now clock.Now) {
 	}
 }
 
-// Receive takes one datagram. It does not retain payload.
+// Receive is ReceiveOn for the primary link.
 func (e *Engine) Receive(now clock.Now, from netip.AddrPort, payload []byte) {
+	e.ReceiveOn(now, fleet.Primary, from, payload)
+}
+
+// ReceiveOn takes one datagram that has arrived on a local link. It does not retain payload.
+func (e *Engine) ReceiveOn(now clock.Now, uplink fleet.UplinkID, from netip.AddrPort, payload []byte) {
 	e.now = now
-	e.network.Receive(now, from, payload)
+	e.network.ReceiveOn(now, uplink, from, payload)
 	if e.clocks.CountSamples() != e.usedSampleCount {
 		e.applyClockSamples(now)
 	}

@@ -1,0 +1,158 @@
+package transport
+
+import (
+	"net/netip"
+	"time"
+
+	"github.com/pelham-grid/gonogo/internal/base/clock"
+	"github.com/pelham-grid/gonogo/internal/domain/fleet"
+	"github.com/pelham-grid/gonogo/internal/link/scheduler"
+	"github.com/pelham-grid/gonogo/internal/link/wire"
+)
+
+// uplinkState is what the station knows of one of its own links, over all peers.
+type uplinkState struct {
+	// heardAt is the time of the last authentic datagram, and busyUntil when the copies so far conform to the link's rate.
+	heardAt, busyUntil time.Duration
+}
+
+// queueOnPaths sends the datagram that has just been appended to the arena on each path that needs it, and returns those paths.
+func (t *Transport) queueOnPaths(now time.Duration, l *Link, arena []byte, needsAck bool) (wireBytes int, used wire.PathSet) {
+	if arena == nil {
+		return 0, 0
+	}
+	s, payload := &l.paths, t.takePayload(arena)
+	wireBytes = len(payload) + HeaderBytes
+	isPeerSilent := (l.isSuspected || !l.HasSession()) && l.GetSilence(now) > probeLifetime
+	send := func(uplink fleet.UplinkID, address netip.AddrPort) {
+		datagram := Datagram{Peer: l.peer.ID, Address: address, Source: t.getSource(uplink, s.source.current), Payload: payload, IsPeerSilent: isPeerSilent}
+		t.queueDatagram(now, datagram, l.role.IsInCell, uplink == s.active.id.GetLocal())
+	}
+	needsReplyCopy := s.hasBackup() && s.needsReplyCopy()
+	if needsReplyCopy && s.newest.path == unknownPath {
+		send(s.newest.uplink, s.newest.from)
+	}
+	for _, p := range s.all {
+		isCopyNeeded := needsReplyCopy && p.id == s.newest.path || now+earlySend >= l.overdueAt && t.mayBypassFault(now, l, p)
+		if p != s.active && (!isCopyNeeded || !p.address.IsValid() || !t.reserveCopy(now, p, wireBytes)) {
+			continue
+		}
+		send(p.id.GetLocal(), p.chooseAddress(t.random, l.isSuspected))
+		used, p.sentAt = used.With(p.id), now
+		if needsAck {
+			p.expectConfirmation(now)
+		}
+	}
+	l.minGap = max(l.minGap, s.active.getSendTime(wireBytes))
+	return wireBytes, used
+}
+
+// mayBypassFault reports whether p may avoid what keeps the link's acknowledgement overdue. While this station's active link
+// hears other peers the fault is probably at the other end, so its other link gets copies only after a further timeout.
+func (t *Transport) mayBypassFault(now time.Duration, l *Link, p *Path) bool {
+	active := l.paths.active
+	heardAt := t.uplinks[active.id.GetLocal()].heardAt
+	return p.id.GetLocal() == active.id.GetLocal() || heardAt <= l.heardAt || now-heardAt > active.roundTrip/2 || now > l.overdueAt+active.getTimeout()
+}
+
+// reserveCopy reports whether the path and the station's own link have room for a copy. The scheduler paces only the active path.
+func (t *Transport) reserveCopy(now time.Duration, p *Path, wireBytes int) bool {
+	uplink := &t.uplinks[p.id.GetLocal()]
+	if max(p.busyUntil, uplink.busyUntil) > now+maxCopyBacklog {
+		return false
+	}
+	p.busyUntil = max(p.busyUntil, now) + p.getSendTime(wireBytes)
+	uplink.busyUntil = max(uplink.busyUntil, now) + clock.FromSeconds(float64(wireBytes)/scheduler.GetPacedRate(p.local.Rate))
+	return true
+}
+
+// updatePaths follows each sign of the peer's life, and each unanswered path probe.
+func (l *Link) updatePaths(now time.Duration) {
+	if !l.paths.hasBackup() {
+		return
+	}
+	redundancy := l.getRedundancy()
+	downTime := min(max(minPathDownTime, pathDownFades*redundancy.Fade), outageTime)
+	if l.paths.updateActive(now, downTime, countUnlikelyLosses(redundancy.Probability)) {
+		// The frames since the old path failed were lost to an outage.
+		l.path, l.fateCounter, l.hasFate = l.paths.active, l.transport.sessions.GetNextCounter(l.peer.ID), false
+	}
+	if _, _, dueAt := l.findPathProbe(now); dueAt != clock.Never {
+		l.wakeBy(max(dueAt, now), maxProbeInterval)
+	}
+}
+
+// findPathProbe returns nothing while the peer is silent, since every frame is then copied onto every path.
+func (l *Link) findPathProbe(now time.Duration) (p *Path, kind wire.PathProbeKind, dueAt time.Duration) {
+	if !l.paths.hasBackup() || !l.HasSession() || now >= l.overdueAt {
+		return nil, wire.NoPathProbe, clock.Never
+	}
+	return l.paths.findNextProbe(now, probeContext{ackedSentAt: l.ackedSentAt, keepsBackupOpen: l.role.KeepsBackupOpen, isBusy: l.openCount > 0})
+}
+
+// sendPathProbe sends a frame with a fresh counter on p alone.
+func (l *Link) sendPathProbe(now time.Duration, p *Path, kind wire.PathProbeKind) {
+	t := l.transport
+	counter, frame := t.sessions.GetNextCounter(l.peer.ID), &t.sending
+	frame.Reset()
+	frame.Paths = wire.Paths{ProbeKind: kind, ProbePath: p.id}
+	l.fillParities(frame, counter)
+	t.plaintext = frame.Append(t.plaintext[:0])
+	if p.sentAt = now; kind == wire.PathRequest {
+		p.requestedAt = now
+		p.expectConfirmation(now)
+	}
+	if arena := t.sessions.Encrypt(l.peer.ID, t.arena, t.plaintext); arena != nil {
+		datagram := Datagram{
+			Peer: l.peer.ID, Address: p.chooseAddress(t.random, p.isDown && kind == wire.PathRequest && p.heardAt < p.unconfirmedSince),
+			Source: t.getSource(p.id.GetLocal(), l.paths.source.selected), Payload: t.takePayload(arena),
+		}
+		t.queueDatagram(now, datagram, l.role.IsInCell, p.id.GetLocal() == l.path.id.GetLocal())
+		*l.getSentFrame(counter) = sentFrame{sentAt: now, isPathProbe: true}
+	}
+}
+
+// UplinkStatus is the state of one of a station's links.
+type UplinkStatus uint8
+
+// States of a link.
+const (
+	// UplinkUnknown is that of a link which does not exist, or which no reachable peer tests.
+	UplinkUnknown UplinkStatus = iota
+	UplinkUp
+	// UplinkDown means that the station communicates, but not through this link.
+	UplinkDown
+)
+
+// UplinkStatuses is indexed by fleet.UplinkID.
+type UplinkStatuses [fleet.UplinkCount]UplinkStatus
+
+func (s *UplinkStatuses) addEvidence(isWorking [fleet.UplinkCount]bool) {
+	for id := range fleet.UplinkCount {
+		if isWorking[id] {
+			s[id] = UplinkUp
+		} else if s[id] == UplinkUnknown {
+			s[id] = UplinkDown
+		}
+	}
+}
+
+func (l *Link) testsUplinks() bool { return l.role.KeepsBackupOpen && l.HasSession() && !l.isSuspected }
+
+// GetUplinkStatuses returns the states of the links of a station with a backup link: this one, or a peer.
+func (t *Transport) GetUplinkStatuses(station *fleet.Station) (statuses UplinkStatuses) {
+	switch l := t.byPeer[station.ID]; {
+	case !station.HasBackup():
+	case station.ID == t.self.ID:
+		for _, l := range t.links {
+			if l.testsUplinks() {
+				local, _ := l.paths.findWorkingUplinks()
+				statuses.addEvidence(local)
+			}
+		}
+	case l != nil && l.testsUplinks():
+		_, remote := l.paths.findWorkingUplinks()
+		statuses.addEvidence(remote)
+	}
+	return statuses
+}

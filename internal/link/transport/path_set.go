@@ -1,0 +1,245 @@
+package transport
+
+import (
+	"net/netip"
+	"slices"
+	"time"
+
+	"github.com/pelham-grid/gonogo/internal/base/clock"
+	"github.com/pelham-grid/gonogo/internal/domain/fleet"
+	"github.com/pelham-grid/gonogo/internal/link/wire"
+)
+
+// unknownPath is the ID of the path to an address that no path probe has explained.
+const unknownPath = wire.PathCount
+
+// pathSet is the paths of one link. Each frame goes on the active path. The same ciphertext also goes on the path of the peer's
+// newest frame, and on every path while an acknowledgement is overdue. The receiver's replay window drops the duplicates.
+type pathSet struct {
+	// all is in order of ID, so the primary path is first.
+	all []*Path
+	// active is the primary path, unless that is down and another is not.
+	active *Path
+	// newest is the origin of the peer's newest frame, which arrived at newestAt.
+	newest   arrival
+	newestAt time.Duration
+	source   sourceSelector
+
+	// heard holds the paths of the frames that have arrived since the last acknowledgement, as the peer sees them. It
+	// keeps the previous set while isHeardReported.
+	heard           wire.PathSet
+	isHeardReported bool
+	// Bit i of backupOnly is set if the peer's frame largest-i has arrived, but not on the primary path.
+	backupOnly uint64
+}
+
+// arrival is how a datagram reached the station.
+type arrival struct {
+	uplink fleet.UplinkID
+	from   netip.AddrPort
+	// path is unknownPath if the peer has a backup link and from belongs to none of its links.
+	path wire.PathID
+}
+
+// setStations keeps the state of the paths that remain.
+func (s *pathSet) setStations(self, peer *fleet.Station) {
+	var all []*Path
+	for id := range wire.PathCount {
+		if id.GetLocal() == fleet.Backup && !self.HasBackup() || id.GetRemote() == fleet.Backup && !peer.HasBackup() || id != 0 && self == peer {
+			continue
+		}
+		p := s.findPath(id)
+		if p == nil {
+			p = newPath(id, self, peer)
+		}
+		p.setStations(self, peer)
+		all = append(all, p)
+	}
+	if len(all) != len(s.all) || !slices.Contains(all, s.active) {
+		s.active, s.newest, s.heard, s.backupOnly = all[0], arrival{}, wire.PrimaryPathSet, 0
+	}
+	s.all = all
+}
+
+func (s *pathSet) hasBackup() bool { return len(s.all) > 1 }
+
+func (s *pathSet) findPath(id wire.PathID) *Path {
+	for _, p := range s.all {
+		if p.id == id {
+			return p
+		}
+	}
+	return nil
+}
+
+// identifyArrival finds the path of a datagram that has no path number.
+func (s *pathSet) identifyArrival(uplink fleet.UplinkID, from netip.AddrPort) arrival {
+	if !s.hasBackup() {
+		return arrival{uplink, from, 0}
+	}
+	if s.findPath(wire.NewPathID(uplink, fleet.Backup)) == nil {
+		return arrival{uplink, from, wire.NewPathID(uplink, fleet.Primary)}
+	}
+	// A host whose primary interface is down may route that link's datagrams through the backup one, so the backup address comes first.
+	for _, p := range slices.Backward(s.all) {
+		if p.id.GetLocal() == uplink && (from == p.address || from == p.declaredAddress) {
+			return arrival{uplink, from, p.id}
+		}
+	}
+	return arrival{uplink, from, unknownPath}
+}
+
+// recordNewest takes a frame that is distance above the previous highest counter, before recordCopy does.
+func (s *pathSet) recordNewest(now time.Duration, a arrival, distance uint64, isProbe bool) {
+	s.backupOnly <<= distance
+	if isProbe {
+		return
+	}
+	s.newest, s.newestAt = a, now
+	// With one link at the peer no path number is needed.
+	if p := s.findPath(a.path); p != nil && s.findPath(wire.NewPathID(a.uplink, fleet.Backup)) == nil {
+		p.address = a.from
+	}
+}
+
+// recordCopy takes each copy of the frame that is age below the highest counter.
+func (s *pathSet) recordCopy(now time.Duration, a arrival, age uint64, isFirstCopy bool) {
+	if !s.hasBackup() {
+		return
+	}
+	if s.isHeardReported {
+		s.heard, s.isHeardReported = 0, false
+	}
+	if p := s.findPath(a.path); p != nil {
+		p.heardAt, s.heard = now, s.heard.With(p.id.Reverse())
+	}
+	if a.path == 0 {
+		s.backupOnly &^= 1 << age
+	} else if isFirstCopy {
+		s.backupOnly |= 1 << age
+	}
+}
+
+// recordProbe takes a fresh frame with a path number. Only such a frame sets the address of a peer with two links: of any
+// other, the copy that would teach the second address is dropped as a duplicate.
+func (s *pathSet) recordProbe(now time.Duration, a arrival, section *wire.Paths) (p *Path) {
+	p = s.findPath(section.ProbePath.Reverse())
+	isMisrouted := p == nil || p.id.GetLocal() != a.uplink || p.id.GetRemote() == fleet.Primary && a.path != unknownPath && a.path != p.id
+	if isMisrouted {
+		return nil
+	}
+	p.address, p.heardAt = a.from, now
+	if section.ProbeKind == wire.PathAnswer {
+		p.confirm(now)
+	}
+	return p
+}
+
+// takeReport returns the paths' part of an acknowledgement.
+func (s *pathSet) takeReport(isFullAck bool) (section wire.Paths) {
+	section.HeardChange, s.isHeardReported = s.heard^wire.PrimaryPathSet, true
+	if isFullAck {
+		section.BackupOnly = s.backupOnly & (1<<(wire.FullAckWidth+1) - 1)
+	}
+	return section
+}
+
+// recordReport takes the paths' part of an acknowledgement of a new frame.
+func (s *pathSet) recordReport(now time.Duration, section *wire.Paths) {
+	for _, p := range s.all {
+		if (section.HeardChange ^ wire.PrimaryPathSet).Has(p.id) {
+			p.confirm(now)
+		}
+	}
+}
+
+// isActiveRoundTrip reports whether a frame that was sent on sentOn, and its acknowledgement, both took the active path.
+func (s *pathSet) isActiveRoundTrip(sentOn wire.PathSet, ack arrival, section *wire.Paths) bool {
+	active := wire.PathSet(0).With(s.active.id)
+	return !s.hasBackup() || ack.path == s.active.id && (sentOn == active || sentOn.Has(s.active.id) && section.HeardChange^wire.PrimaryPathSet == active)
+}
+
+// hasUsedOtherPath reports whether a datagram has arrived on another path than that of a since the given time.
+func (s *pathSet) hasUsedOtherPath(a arrival, since time.Duration) bool {
+	return slices.ContainsFunc(s.all, func(p *Path) bool { return p.id != a.path && p.heardAt >= since })
+}
+
+// needsReplyCopy reports whether the peer's newest frame came another way than the active path, which has been silent.
+// Otherwise a backup link that is faster than the primary one would attract all traffic.
+func (s *pathSet) needsReplyCopy() bool {
+	return s.newest.from.IsValid() && s.newest.path != s.active.id && s.newestAt-s.active.heardAt > s.active.roundTrip
+}
+
+// updateActive marks the paths as down that have stayed unconfirmed for downTime and for over minCount frames, while the peer
+// answers on another. It reports whether the active path has changed.
+func (s *pathSet) updateActive(now, downTime time.Duration, minCount int) (hasChanged bool) {
+	previous := s.active
+	for _, p := range s.all {
+		p.isDown = p.isDown || p.unconfirmedCount > minCount && now-p.unconfirmedSince > downTime+2*p.getTimeout()
+	}
+	if !s.all[0].isDown {
+		s.active = s.all[0]
+	} else if s.active.isDown {
+		for _, p := range s.all {
+			if !p.isDown && (s.active.isDown || p.confirmedAt > s.active.confirmedAt) {
+				s.active = p
+			}
+		}
+	}
+	return s.active != previous
+}
+
+// probeContext is what the schedule of path probes needs to know of the link.
+type probeContext struct {
+	// ackedSentAt is the send time of the newest acknowledged frame.
+	ackedSentAt time.Duration
+	// keepsBackupOpen is that of the link's role. isBusy means that the link has an open channel.
+	keepsBackupOpen, isBusy bool
+}
+
+// findNextProbe returns the path probe that is due first, or clock.Never.
+func (s *pathSet) findNextProbe(now time.Duration, context probeContext) (next *Path, kind wire.PathProbeKind, dueAt time.Duration) {
+	dueAt = clock.Never
+	offer := func(p *Path, offeredKind wire.PathProbeKind, at time.Duration) {
+		if at < dueAt {
+			next, kind, dueAt = p, offeredKind, at
+		}
+	}
+	// An acknowledgement that does not confirm a path, or an unanswered request, puts it in doubt. Silence on all paths does not.
+	isInDoubt := func(p *Path) bool {
+		return p.unconfirmedSince != clock.Never && max(context.ackedSentAt, p.requestedAt) >= p.unconfirmedSince
+	}
+	isSearching := isInDoubt(s.active)
+	for _, p := range s.all {
+		switch {
+		case !p.address.IsValid():
+		case isInDoubt(p):
+			if context.isBusy && (p.id == 0 || isSearching) {
+				offer(p, wire.PathRequest, p.getRetryAt(now, busyPathProbeSpacing))
+			} else if context.keepsBackupOpen || isSearching && !p.isDown {
+				offer(p, wire.PathRequest, p.getRetryAt(now, backupKeepalive))
+			}
+		case !context.keepsBackupOpen || p == s.active || p.id == 0:
+		case p.isDown && (p.id.GetLocal() == fleet.Backup || p.heardAt > distantPast):
+			offer(p, wire.PathRequest, p.requestedAt+minPathProbeSpacing)
+		case p.id.GetLocal() == fleet.Primary && !p.isDown:
+			offer(p, wire.PathRequest, max(p.heardAt, p.confirmedAt)+backupSilence)
+		case p.id.GetLocal() == fleet.Primary:
+		case p.sentAt+backupKeepalive >= p.confirmedAt+backupProofInterval:
+			offer(p, wire.PathRequest, p.sentAt+backupKeepalive)
+		default:
+			offer(p, wire.PathKeepalive, p.sentAt+backupKeepalive)
+		}
+	}
+	return next, kind, dueAt
+}
+
+// findWorkingUplinks returns, for each end, the links that belong to a path which is not down.
+func (s *pathSet) findWorkingUplinks() (local, remote [fleet.UplinkCount]bool) {
+	for _, p := range s.all {
+		if !p.isDown {
+			local[p.id.GetLocal()], remote[p.id.GetRemote()] = true, true
+		}
+	}
+	return local, remote
+}
