@@ -18,6 +18,11 @@ data_directory: /var/lib/gonogo
 # all interfaces. Set it if a NAT router forwards to another port, or to bind one interface.
 #listen_address: 192.168.1.10:7400
 
+# The network interface of the backup link, if the fleet file gives this station one. Its socket
+# takes the port of backup_address, or else that of the primary link.
+#backup_interface: wwan0
+#backup_listen_address: 192.168.2.10:7400
+
 # The station does not vote YES while its clock is further than this from its peers' clocks.
 # Use the same value at every station.
 #max_clock_error: 400ms

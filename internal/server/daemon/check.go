@@ -29,7 +29,7 @@ func CheckConfig(path string) (summary string, err error) {
 	member, memberErr := loadMembership(config, accepted)
 	directoryErr := checkWritableDirectory(config.DataDirectory)
 	if memberErr == nil {
-		memberErr = checkListenFamily(config, member)
+		memberErr = errors.Join(checkListenFamily(config, member), checkBackupInterface(config, member.self))
 		directoryErr = cmp.Or(directoryErr, store.CheckDirectory(config.DataDirectory, member.self.ID))
 	}
 	if directoryErr != nil {

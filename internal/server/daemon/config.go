@@ -6,7 +6,10 @@ import (
 	"log/slog"
 	"net/netip"
 	"path/filepath"
+	"strings"
 	"time"
+
+	"golang.org/x/sys/unix"
 
 	"github.com/pelham-grid/gonogo/internal/domain/protocol"
 	"github.com/pelham-grid/gonogo/internal/station/engine"
@@ -35,6 +38,10 @@ type Config struct {
 	// ListenAddress is the UDP address to bind. If empty, it is the port of the station's address in
 	// the fleet file, on all interfaces unless that address is loopback.
 	ListenAddress string `yaml:"listen_address,omitempty"`
+	// BackupInterface is the network interface of the backup link that the fleet file declares.
+	BackupInterface string `yaml:"backup_interface,omitempty"`
+	// BackupListenAddress is ListenAddress for that link. Without a backup_address in the fleet file, the default port is the primary link's.
+	BackupListenAddress string `yaml:"backup_listen_address,omitempty"`
 
 	MaxClockError time.Duration `yaml:"max_clock_error"`
 	RiskCeiling   float64       `yaml:"risk_ceiling"`
@@ -134,6 +141,11 @@ func (c *Config) validate() error {
 	require(c.DataDirectory != "", "data_directory", "is required")
 	_, err := netip.ParseAddrPort(c.ListenAddress)
 	require(c.ListenAddress == "" || err == nil, "listen_address", addressSyntax, c.ListenAddress)
+	_, err = unix.NewIfreq(c.BackupInterface)
+	require(err == nil && !strings.ContainsAny(c.BackupInterface, "/: \t"), "backup_interface", "%q is not the name of a network interface, such as wwan0", c.BackupInterface)
+	_, err = netip.ParseAddrPort(c.BackupListenAddress)
+	require(c.BackupListenAddress == "" || err == nil, "backup_listen_address", addressSyntax, c.BackupListenAddress)
+	require(c.BackupListenAddress == "" || c.BackupInterface != "", "backup_listen_address", "needs backup_interface")
 
 	require(c.MaxClockError >= minClockError && c.MaxClockError <= maxClockError,
 		"max_clock_error", "%v is outside %v to %v", c.MaxClockError, minClockError, maxClockError)

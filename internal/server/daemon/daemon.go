@@ -184,11 +184,18 @@ func (d *daemon) waitUnlessStopped(ctx context.Context, done <-chan struct{}) bo
 func (d *daemon) serveUntilStopped(ctx context.Context) error {
 	var workers sync.WaitGroup
 	failures := make(chan error, 3)
-	workers.Go(func() { failures <- fmt.Errorf("receive datagrams: %w", d.driver.runReceiver()) })
+	workers.Go(func() { failures <- fmt.Errorf("receive datagrams: %w", d.driver.runReceiver(d.driver.socket)) })
 	workers.Go(func() { failures <- fmt.Errorf("wait for the timer: %w", d.driver.runTimer()) })
 	workers.Go(func() { failures <- fmt.Errorf("serve the API: %w", d.server.Serve(d.server.listener)) })
 	workers.Go(d.driver.runWriter)
 	workers.Go(d.driver.runReader)
+	backupContext, stopBackup := context.WithCancel(context.WithoutCancel(ctx))
+	workers.Go(func() {
+		d.driver.backup.maintainSocket(backupContext, backupSocketConfig{
+			config: &d.config, primary: d.driver.socket, receive: d.driver.runReceiver, logger: d.logger,
+			getSelf: func() *fleet.Station { return d.driver.GetFleet().FindByID(d.self) },
+		})
+	})
 	centreContext, stopCentre := context.WithCancel(ctx)
 	if d.driver.centre != nil {
 		workers.Go(func() { d.driver.centre.Run(centreContext) })
@@ -216,6 +223,7 @@ func (d *daemon) serveUntilStopped(ctx context.Context) error {
 	}
 	stopCentre()
 	d.driver.stop()
+	stopBackup()
 	err = errors.Join(err, d.closeSockets())
 
 	closed := make(chan error, 1)

@@ -30,6 +30,7 @@ type driver struct {
 	readClock   func() clock.Now
 	store       *store.Store
 	socket      *udpSocket
+	backup      backupSocket
 	timer       *wakeTimer
 	hub         *api.Hub
 	certificate *apiCertificate
@@ -96,6 +97,7 @@ func (d *driver) callEngineAheadOfQueue(input func(now clock.Now) error) error {
 	d.timer.setExpiry(now.Mono, output.WakeAt)
 	if len(output.Datagrams) > 0 {
 		d.socket.sendDatagrams(output.Datagrams)
+		d.backup.sendDatagrams(output.Datagrams)
 		d.engine.RecordSendDelay(time.Since(startedAt))
 	}
 	if output.UnsavedAlarms != nil {
@@ -144,15 +146,15 @@ func (d *driver) unlockOrCrash() {
 	d.mutex.Unlock()
 }
 
-func (d *driver) runReceiver() error {
-	return d.socket.receiveBatches(func(count int) bool {
+func (d *driver) runReceiver(socket *udpSocket) error {
+	return socket.receiveBatches(func(count int) bool {
 		return nil == d.callEngineAheadOfQueue(func(now clock.Now) error {
 			// The kernel's timestamps are on the system clock, which now may not follow. A step of it falsifies one batch.
 			systemTime := time.Now()
 			for index := range count {
-				datagram := d.socket.getDatagram(index)
+				datagram := socket.getDatagram(index)
 				d.engine.SetReceiveDelay(max(systemTime.Sub(datagram.QueuedAt), 0))
-				d.engine.Receive(now, datagram.Source, datagram.Payload)
+				d.engine.ReceiveOn(now, socket.uplink, datagram.Source, datagram.Payload)
 			}
 			return nil
 		})

@@ -1,6 +1,7 @@
 package daemon
 
 import (
+	"context"
 	"errors"
 	"io"
 	"net"
@@ -14,6 +15,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/pelham-grid/gonogo/internal/base/udpbatch"
+	"github.com/pelham-grid/gonogo/internal/domain/fleet"
 	"github.com/pelham-grid/gonogo/internal/link/transport"
 	"github.com/pelham-grid/gonogo/internal/station/engine"
 )
@@ -37,6 +39,7 @@ type udpBinding struct {
 
 // udpSocket moves batches of datagrams without allocating.
 type udpSocket struct {
+	uplink       fleet.UplinkID
 	bindingMutex sync.Mutex
 	udpBinding
 	// receiveBufferBytes is what the kernel granted, which net.core.rmem_max caps silently.
@@ -50,11 +53,16 @@ type udpSocket struct {
 }
 
 func listenUDP(address netip.AddrPort) (*udpSocket, error) {
-	connection, err := net.ListenUDP("udp", net.UDPAddrFromAddrPort(address))
+	return listenUDPWith(net.ListenConfig{}, address, fleet.Primary)
+}
+
+func listenUDPWith(listener net.ListenConfig, address netip.AddrPort, uplink fleet.UplinkID) (*udpSocket, error) {
+	packetConnection, err := listener.ListenPacket(context.Background(), "udp", address.String())
 	if err != nil {
 		return nil, err
 	}
-	socket := &udpSocket{udpBinding: udpBinding{connection: connection, closer: connection}, incoming: udpbatch.NewReceiver(receiveSlotBytes)}
+	connection := packetConnection.(*net.UDPConn)
+	socket := &udpSocket{uplink: uplink, udpBinding: udpBinding{connection: connection, closer: connection}, incoming: udpbatch.NewReceiver(receiveSlotBytes)}
 	socket.source.Store(&netip.Addr{})
 	if err := socket.configureOptions(); err != nil {
 		return nil, errors.Join(err, connection.Close())
@@ -140,7 +148,7 @@ func (s *udpSocket) receiveOnBinding(binding udpBinding, handleBatch func(count 
 
 func (s *udpSocket) getDatagram(index int) udpbatch.Datagram { return s.incoming.GetDatagram(index) }
 
-// sendDatagrams drops and counts what the kernel refuses, as the network might. It is not safe for
+// sendDatagrams sends those of the socket's link. It drops and counts what the kernel refuses, as the network might. It is not safe for
 // concurrent use, nor after close.
 func (s *udpSocket) sendDatagrams(datagrams []engine.Datagram) {
 	s.sendThrough(&s.outgoing, s.descriptor, datagrams)
@@ -148,11 +156,13 @@ func (s *udpSocket) sendDatagrams(datagrams []engine.Datagram) {
 
 // sendThrough is sendDatagrams for a caller with its own Sender, which keeps descriptor open.
 func (s *udpSocket) sendThrough(outgoing *udpbatch.Sender, descriptor int, datagrams []engine.Datagram) {
-	sources := [...]netip.Addr{transport.SourceFleet: *s.source.Load(), transport.SourceRouted: {}}
+	sources := [...]netip.Addr{transport.SourceFleet: *s.source.Load(), transport.SourceRouted: {}, transport.SourceBackup: {}}
 	for index, datagram := range datagrams {
-		if datagram.IsPeerSilent && s.isSendBufferHalfFull() {
+		switch {
+		case datagram.Source.GetUplink() != s.uplink:
+		case datagram.IsPeerSilent && s.isSendBufferHalfFull():
 			s.sendErrors.Add(1)
-		} else {
+		default:
 			outgoing.AddDatagram(sources[datagram.Source], datagram.Address, datagram.Payload)
 		}
 		if outgoing.IsFull() || index == len(datagrams)-1 {
