@@ -8,7 +8,7 @@ import (
 
 // Traffic is the sum of history.Traffic entries.
 type Traffic struct {
-	Datagrams, Bytes, Drops uint64
+	Datagrams, Bytes, BackupBytes, Drops uint64
 }
 
 // Machine is the health of the test machines: sums of counts, and the maximum of everything else.
@@ -44,6 +44,7 @@ func (c *counters) addTraffic(at time.Duration, traffic *history.Traffic) {
 	sum := &c.trafficBySecond[second]
 	sum.Datagrams += traffic.Datagrams
 	sum.Bytes += traffic.Bytes
+	sum.BackupBytes += traffic.BackupBytes
 	for cause, count := range traffic.Drops {
 		if count > 0 {
 			sum.Drops += count

@@ -39,7 +39,8 @@ func (g *groupCheck) checkPrediction(summary *Decision) {
 		g.fail(RuleBelowMinGo, int32(r.initiator), "it was admitted with a predicted_go of %g, below its min_go of %g", r.predictedGo, r.open.MinGo)
 	}
 	isNew := func(f *Fault) bool { return f.Start >= g.startedAt && f.Kind != history.FaultSwitchFailure }
-	if g.hasControllerExcuse(g.deadline) || r.hasUnreachable || g.hasFault(g.listRoute(), g.getPlannedSpan(), isNew) {
+	if g.hasControllerExcuse(g.deadline) || r.hasUnreachable || g.hasFault(g.listRoute(), g.getPlannedSpan(), isNew) ||
+		g.hasBackupFault(g.listRoute(), g.getPlannedSpan(), isNew) {
 		return
 	}
 	count.Decisions++

@@ -20,6 +20,8 @@ type faultSpan struct {
 // faultScope says which stations each fault acts on, and when.
 type faultScope struct {
 	spansByStation [][]faultSpan
+	// backupSpansByStation holds the faults that act on a station's backup link.
+	backupSpansByStation [][]faultSpan
 	// pathSpans holds the faults that act on the paths between stations: partitions, link cuts and loss.
 	pathSpans []faultSpan
 	// lossSpans are the times with injected loss.
@@ -115,11 +117,15 @@ func (f *Fault) actsOnPath(stations []int) bool {
 
 // isAffected reports whether a member had a fault of its own during span, or was partitioned from another.
 func (c *checker) isAffected(members []int, span interval) bool {
-	isUnrecorded := func(station int) bool { return c.timelines[station].hasCondition(unrecorded, span.start, span.end) }
-	return slices.ContainsFunc(members, isUnrecorded) || c.hasFault(members, span, func(fault *Fault) bool {
+	isAbsent := func(station int) bool {
+		return c.timelines[station].hasCondition(unrecorded|dark, span.start, span.end)
+	}
+	return slices.ContainsFunc(members, isAbsent) || c.hasFault(members, span, func(fault *Fault) bool {
 		switch fault.Kind {
 		case history.FaultLinkCut, history.FaultLoss, history.FaultDelay, history.FaultTowerRate, history.FaultSwitchFailure:
 			return false
+		case history.FaultTowerOutage, history.FaultStationOutage:
+			return false // The loss of one of two links does not make a station dark.
 		default:
 			return fault.Kind != history.FaultClockSkew || c.header.HasFaultScope()
 		}

@@ -98,7 +98,7 @@ func mergeFaults(faults []Fault) []Fault {
 	})
 	var merged []Fault
 	for _, fault := range faults {
-		if last := len(merged) - 1; last >= 0 && compareTargets(merged[last], fault) == 0 &&
+		if last := len(merged) - 1; last >= 0 && compareTargets(merged[last], fault) == 0 && merged[last].IsPrimaryOnly == fault.IsPrimaryOnly &&
 			fault.Start <= min(merged[last].End, merged[last].Start+hostFaultSlack) {
 			merged[last].End = max(merged[last].End, fault.End)
 		} else {
@@ -147,11 +147,7 @@ func (c *checker) buildTimelines(hosts []hostRecord) {
 		}
 	}
 	for index, fault := range c.result.Faults {
-		slack := c.result.Tolerance
-		if fault.External {
-			slack = hostFaultSlack
-		}
-		span := interval{fault.Start - slack, fault.End + slack}
+		span := c.getFaultInterval(&fault)
 		if fault.Kind == history.FaultDrain {
 			for _, station := range fault.Stations {
 				c.result.Faults[index].End = max(c.result.Faults[index].End, c.findReadyTime(station, &fault))
@@ -174,9 +170,19 @@ func (c *checker) buildTimelines(hosts []hostRecord) {
 			c.addStationSpan(station, index, &fault, span)
 		}
 	}
+	c.addBackupSpans()
 	for index := range c.timelines {
 		slices.SortFunc(c.timelines[index].episodes, func(a, b episode) int { return cmp.Compare(a.start, b.start) })
 	}
+}
+
+// getFaultInterval widens the fault's times by their uncertainty.
+func (c *checker) getFaultInterval(fault *Fault) interval {
+	slack := c.result.Tolerance
+	if fault.External {
+		slack = hostFaultSlack
+	}
+	return interval{fault.Start - slack, fault.End + slack}
 }
 
 func (c *checker) addEpisode(station int, fault *Fault, span interval) {

@@ -207,6 +207,8 @@ type Traffic struct {
 	// Datagrams and Bytes count what stations sent. Bytes includes IP and UDP headers.
 	Datagrams uint64 `json:"datagrams"`
 	Bytes     uint64 `json:"bytes"`
+	// BackupBytes is the part of Bytes that was sent from or to a backup link.
+	BackupBytes uint64 `json:"backup_bytes,omitempty"`
 	// Drops counts the datagrams that the model dropped, by cause.
 	Drops map[string]uint64 `json:"drops,omitempty"`
 	// LostPaths has the paths on which injected loss dropped datagrams. It is empty if that dropped over MaxLostPaths.
@@ -224,7 +226,9 @@ type Usage struct {
 	// BytesSent and BytesReceived include IP and UDP headers.
 	BytesSent     uint64 `json:"bytes_sent,omitempty"`
 	BytesReceived uint64 `json:"bytes_received,omitempty"`
-	Syncs         uint64 `json:"syncs,omitempty"`
+	// BackupBytes is the part of both that crossed the station's backup link.
+	BackupBytes uint64 `json:"backup_bytes,omitempty"`
+	Syncs       uint64 `json:"syncs,omitempty"`
 	// CPUTime, RunQueueTime and SyncTime are measured on real processes only. They are the times for which the
 	// station's threads ran, waited for a core, and wrote and synced batches.
 	CPUTime      time.Duration `json:"cpu_ns,omitempty"`
@@ -234,10 +238,16 @@ type Usage struct {
 	IsRelay bool `json:"relay,omitempty"`
 }
 
+// AddBackupBytes adds the traffic of the station's backup link.
+func (u *Usage) AddBackupBytes(sent, received uint64) {
+	u.Add(&Usage{BytesSent: sent, BytesReceived: received, BackupBytes: sent + received})
+}
+
 // Add adds the counts of other to u.
 func (u *Usage) Add(other *Usage) {
 	u.BytesSent += other.BytesSent
 	u.BytesReceived += other.BytesReceived
+	u.BackupBytes += other.BackupBytes
 	u.Syncs += other.Syncs
 	u.CPUTime += other.CPUTime
 	u.RunQueueTime += other.RunQueueTime

@@ -71,6 +71,8 @@ type Fault struct {
 	Towers []string   `json:"towers,omitempty"`
 	Disk   Disk       `json:"disk,omitempty"`
 	Mode   OutageMode `json:"mode,omitempty"`
+	// IsPrimaryOnly means that a station outage spares backup links.
+	IsPrimaryOnly bool `json:"primary_only,omitempty"`
 	// IsCrash marks a kill that the scenario did not ask for: the process exited by itself.
 	IsCrash bool `json:"crash,omitempty"`
 	// Offset is what clock_skew adds to the targets' clocks.

@@ -80,10 +80,12 @@ type Header struct {
 type Station struct {
 	Name string `json:"name"`
 	// Tower is empty for a wired relay and a control centre.
-	Tower    string  `json:"tower,omitempty"`
-	IsCentre bool    `json:"centre,omitempty"`
-	X        float64 `json:"x"`
-	Y        float64 `json:"y"`
+	Tower string `json:"tower,omitempty"`
+	// BackupTower is empty for a station with one link.
+	BackupTower string  `json:"backup_tower,omitempty"`
+	IsCentre    bool    `json:"centre,omitempty"`
+	X           float64 `json:"x"`
+	Y           float64 `json:"y"`
 	// Host is the index of the host that runs the station and its controller.
 	Host int `json:"host,omitempty"`
 }

@@ -37,6 +37,8 @@ func (d Drop) String() string { return dropNames[d] }
 type Counters struct {
 	// Datagrams and Bytes count what stations sent. Bytes includes HeaderBytes.
 	Datagrams, Bytes uint64
+	// BackupBytes is the part of Bytes that was sent from or to a backup link.
+	BackupBytes uint64
 	// Delivered excludes the second copies that Duplicated counts.
 	Delivered, Duplicated uint64
 	Drops                 [dropCauseCount]uint64
@@ -48,6 +50,7 @@ type Counters struct {
 func (c *Counters) Add(other Counters) {
 	c.Datagrams += other.Datagrams
 	c.Bytes += other.Bytes
+	c.BackupBytes += other.BackupBytes
 	c.Delivered += other.Delivered
 	c.Duplicated += other.Duplicated
 	c.UplinkBusy += other.UplinkBusy

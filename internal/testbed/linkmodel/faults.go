@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/pelham-grid/gonogo/internal/domain/fleet"
 	"github.com/pelham-grid/gonogo/internal/testbed/scenario"
 )
 
@@ -138,8 +139,10 @@ func hasStation(fault *scenario.Fault, station int) bool {
 	return found
 }
 
-func (c *conditions) isStationDark(station int) bool {
-	return slices.ContainsFunc(c.stationOutages, func(fault *scenario.Fault) bool { return hasStation(fault, station) })
+func (c *conditions) isLinkDark(l *link) bool {
+	return slices.ContainsFunc(c.stationOutages, func(fault *scenario.Fault) bool {
+		return hasStation(fault, l.station) && (l.uplink == fleet.Primary || !fault.IsPrimaryOnly)
+	})
 }
 
 func (c *conditions) findCut(from, to int) Drop {

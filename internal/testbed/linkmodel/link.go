@@ -10,13 +10,14 @@ import (
 
 // link is a station's link to its tower.
 type link struct {
-	shard         int
-	delay, jitter time.Duration
-	nanosPerByte  float64
-	fadeSeed      uint64
-	up, down      direction
-	natTimeout    time.Duration
-	// natExpiries holds, by peer, the time until which it may send to the station. It is nil without a NAT.
+	station, shard int
+	uplink         fleet.UplinkID
+	delay, jitter  time.Duration
+	nanosPerByte   float64
+	fadeSeed       uint64
+	up, down       direction
+	natTimeout     time.Duration
+	// natExpiries holds, by the link of a peer, the time until which it may send to the station. It is nil without a NAT.
 	natExpiries map[int]time.Duration
 }
 

@@ -186,7 +186,7 @@ func TestNATAdmitsOnlyRecentPeers(t *testing.T) {
 	expectPath(t, n, 31*time.Second, west[0], wiredRelay, 35*time.Millisecond+8*time.Microsecond, NotDropped)
 
 	const datagramBytes = testPayloadBytes + HeaderBytes
-	if sent, received := n.Shards()[0].TakeStationBytes(west[0]); sent != 2*datagramBytes || received != datagramBytes {
+	if sent, received := n.Shards()[0].TakeLinkBytes(west[0]); sent != 2*datagramBytes || received != datagramBytes {
 		t.Errorf("the station sent %d and received %d bytes, expected 2 datagrams and 1", sent, received)
 	}
 }

@@ -7,7 +7,7 @@ import (
 	"github.com/pelham-grid/gonogo/internal/testbed/scenario"
 )
 
-// Datagram is what the model needs to know of a datagram. From and To are station indexes.
+// Datagram is what the model needs to know of a datagram. From and To are link indexes.
 type Datagram struct {
 	From, To     int
 	PayloadBytes int
@@ -36,6 +36,9 @@ type Shard struct {
 func (s *Shard) Send(now time.Duration, d Datagram) (time.Duration, Drop) {
 	s.counters.Datagrams++
 	s.counters.Bytes += uint64(d.PayloadBytes + HeaderBytes)
+	if max(d.From, d.To) >= len(s.network.world.Stations) {
+		s.counters.BackupBytes += uint64(d.PayloadBytes + HeaderBytes)
+	}
 	l := &s.network.links[d.From]
 	l.up.byteCount += uint64(d.PayloadBytes + HeaderBytes)
 	if d.PayloadBytes > MaxPayloadBytes {
@@ -44,7 +47,7 @@ func (s *Shard) Send(now time.Duration, d Datagram) (time.Duration, Drop) {
 	if l.natExpiries != nil {
 		l.natExpiries[d.To] = now + l.natTimeout
 	}
-	sentAt, drop := s.crossLink(s.atSend.refresh(s, now), now, d.From, &l.up, d.PayloadBytes, DropSenderQueue)
+	sentAt, drop := s.crossLink(s.atSend.refresh(s, now), now, l, &l.up, d.PayloadBytes, DropSenderQueue)
 	if drop != NotDropped {
 		return 0, s.countDrop(d, drop)
 	}
@@ -57,7 +60,8 @@ func (s *Shard) CrossUp(now time.Duration, d Datagram) (time.Duration, Drop) {
 	c := s.atUplink.refresh(s, now)
 	sentAt, drop := s.crossTower(c, now, &s.uplink, &s.counters.UplinkBusy, d.PayloadBytes, DropUplinkQueue)
 	if drop == NotDropped {
-		drop = c.findCut(d.From, d.To)
+		path := s.network.getPath(d)
+		drop = c.findCut(path[0], path[1])
 	}
 	if drop != NotDropped {
 		return 0, s.countDrop(d, drop)
@@ -73,7 +77,7 @@ func (s *Shard) CrossDown(now time.Duration, d Datagram) (Delivery, Drop) {
 	l := &s.network.links[d.To]
 	sentAt, drop := s.crossTower(c, now, &s.downlink, &s.counters.DownlinkBusy, d.PayloadBytes, DropDownlinkQueue)
 	if drop == NotDropped {
-		sentAt, drop = s.crossLink(c, sentAt, d.To, &l.down, d.PayloadBytes, DropReceiverQueue)
+		sentAt, drop = s.crossLink(c, sentAt, l, &l.down, d.PayloadBytes, DropReceiverQueue)
 	}
 	if drop == NotDropped && l.natExpiries != nil && sentAt+c.towerDelay+l.delay >= l.natExpiries[d.From] {
 		drop = DropNAT
@@ -92,11 +96,11 @@ func (s *Shard) CrossDown(now time.Duration, d Datagram) (Delivery, Drop) {
 	return delivery, NotDropped
 }
 
-func (s *Shard) crossLink(c *conditions, now time.Duration, station int, d *direction, payloadBytes int, overflow Drop) (time.Duration, Drop) {
-	l, spec := &s.network.links[station], s.network.world.Scenario
+func (s *Shard) crossLink(c *conditions, now time.Duration, l *link, d *direction, payloadBytes int, overflow Drop) (time.Duration, Drop) {
+	spec := s.network.world.Scenario
 	sentAt, ok := d.limiter.enqueue(now, getTransmitTime(payloadBytes, l.nanosPerByte), spec.Fleet.Queue)
 	switch {
-	case c.isStationDark(station):
+	case c.isLinkDark(l):
 		return 0, DropStationOutage
 	case !ok:
 		return 0, overflow
@@ -120,9 +124,16 @@ func (s *Shard) crossTower(c *conditions, now time.Duration, limiter *rateLimite
 	return sentAt, NotDropped
 }
 
+// getPath returns the stations at the ends of d.
+func (n *Network) getPath(d Datagram) history.Path {
+	from, _ := n.world.SplitLinkIndex(d.From)
+	to, _ := n.world.SplitLinkIndex(d.To)
+	return history.Path{from, to}
+}
+
 func (s *Shard) countDrop(d Datagram, cause Drop) Drop {
 	if cause == DropLoss || cause == DropFade {
-		s.lostPaths.AddPaths(history.Path{d.From, d.To})
+		s.lostPaths.AddPaths(s.network.getPath(d))
 	}
 	s.counters.Drops[cause]++
 	return cause
@@ -135,10 +146,10 @@ func (s *Shard) TakeCounters() Counters {
 	return counters
 }
 
-// TakeStationBytes returns what one of the shard's stations has sent and received since the previous
+// TakeLinkBytes returns what one of the shard's links has sent and received since the previous
 // call, headers included.
-func (s *Shard) TakeStationBytes(station int) (sent, received uint64) {
-	l := &s.network.links[station]
+func (s *Shard) TakeLinkBytes(link int) (sent, received uint64) {
+	l := &s.network.links[link]
 	sent, received, l.up.byteCount, l.down.byteCount = l.up.byteCount, l.down.byteCount, 0, 0
 	return sent, received
 }

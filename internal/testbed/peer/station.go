@@ -179,8 +179,8 @@ func (s *Station) CastVote(now clock.Now, id decision.ID, ballot decision.Ballot
 	return nil
 }
 
-// Receive implements sim.Engine.
-func (s *Station) Receive(now clock.Now, _ netip.AddrPort, payload []byte) {
+// ReceiveOn implements sim.Engine. A comparison protocol uses only primary links.
+func (s *Station) ReceiveOn(now clock.Now, _ fleet.UplinkID, _ netip.AddrPort, payload []byte) {
 	received, isValid := decodePacket(payload)
 	if !isValid {
 		return

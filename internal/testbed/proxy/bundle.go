@@ -63,7 +63,7 @@ func appendPacket(out []byte, p *packet, sentAt time.Duration) []byte {
 }
 
 // readPacket decodes one packet, whose payload aliases in. sentAt is on the local clock.
-func readPacket(in []byte, sentAt time.Duration, stationCount int) (p packet, rest []byte, ok bool) {
+func readPacket(in []byte, sentAt time.Duration, linkCount int) (p packet, rest []byte, ok bool) {
 	if len(in) < packetHeaderBytes {
 		return p, nil, false
 	}
@@ -74,7 +74,7 @@ func readPacket(in []byte, sentAt time.Duration, stationCount int) (p packet, re
 		time:     sentAt + time.Duration(int32(binary.BigEndian.Uint32(in[7:])))*time.Microsecond,
 	}
 	length, rest := int(binary.BigEndian.Uint16(in[11:])), in[packetHeaderBytes:]
-	if p.stage > stageDeliver || p.sender >= stationCount || p.receiver >= stationCount || length > min(len(rest), linkmodel.MaxPayloadBytes) {
+	if p.stage > stageDeliver || p.sender >= linkCount || p.receiver >= linkCount || length > min(len(rest), linkmodel.MaxPayloadBytes) {
 		return p, nil, false
 	}
 	p.payload = rest[:length]

@@ -79,11 +79,11 @@ func (p *Proxy) TakeLostPaths() []history.Path {
 	return paths.ListIfComplete()
 }
 
-// TakeStationBytes returns what a station has sent and received since the previous call. Both are zero
-// unless this host models the station's link.
-func (p *Proxy) TakeStationBytes(station int) (sent, received uint64) {
-	w := p.stationWorkers[station]
+// TakeLinkBytes returns what a link has sent and received since the previous call. Both are zero
+// unless this host models the link.
+func (p *Proxy) TakeLinkBytes(link int) (sent, received uint64) {
+	w := p.linkWorkers[link]
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	return w.getShard(station).TakeStationBytes(station)
+	return w.getShard(link).TakeLinkBytes(link)
 }

@@ -110,7 +110,7 @@ func (m *mesh) receiveBundles() {
 			m.foreignCount.Add(1)
 		}
 		for index, received := range packets {
-			m.proxy.stationWorkers[received.getOwner()].postPackets(packets[index : index+1])
+			m.proxy.linkWorkers[received.getOwner()].postPackets(packets[index : index+1])
 		}
 	}
 }
@@ -126,7 +126,7 @@ func (m *mesh) decodeBundle(source netip.AddrPort, in []byte, packets []*packet)
 	sentAt := min(max(m.peers[header.host].acceptHeader(now, header), now-maxSocketAge), now)
 	for len(in) > 0 {
 		var received packet
-		if received, in, ok = readPacket(in, sentAt, len(p.stationWorkers)); !ok || p.getHost(&received) != p.hostIndex {
+		if received, in, ok = readPacket(in, sentAt, len(p.linkWorkers)); !ok || !p.world.HasLink(received.sender) || !p.world.HasLink(received.receiver) || p.getHost(&received) != p.hostIndex {
 			return packets, false
 		}
 		packets = append(packets, received.clone())

@@ -19,7 +19,8 @@ const (
 type packet struct {
 	stage stage
 	// time is when the model has stage happen, which may be earlier than the proxy runs it.
-	time             time.Duration
+	time time.Duration
+	// sender and receiver are link indexes.
 	sender, receiver int
 	payload          []byte
 }
@@ -37,7 +38,7 @@ func (p *packet) clone() *packet {
 
 func (p *packet) release() { packetPool.Put(p) }
 
-// getOwner returns the station whose worker runs the next stage.
+// getOwner returns the link whose worker runs the next stage.
 func (p *packet) getOwner() int {
 	if p.stage <= stageCrossUp {
 		return p.sender

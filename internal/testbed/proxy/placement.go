@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/pelham-grid/gonogo/internal/domain/fleet"
 	"github.com/pelham-grid/gonogo/internal/testbed/scenario"
 )
 
@@ -20,7 +21,7 @@ type Placement struct {
 	HostCount int
 	// StationHosts holds, by station index, the host that runs the station's process.
 	StationHosts []int
-	// LinkHosts holds, by station index, the host that models the station's link and its tower.
+	// LinkHosts holds, by link index, the host that models the link and its tower.
 	LinkHosts []int
 }
 
@@ -30,10 +31,14 @@ func NewPlacement(world *scenario.World, hostCount int) (*Placement, error) {
 	if limit := min(MaxHosts, world.Scenario.Fleet.Stations); hostCount < 1 || hostCount > limit {
 		return nil, fmt.Errorf("host count %d is outside 1 to %d for %d stations", hostCount, limit, world.Scenario.Fleet.Stations)
 	}
-	placement := &Placement{hostCount, make([]int, len(world.Stations)), make([]int, len(world.Stations))}
-	getFirstHost := func(tower int) int { return tower * hostCount / len(world.Towers) }
+	placement := &Placement{hostCount, make([]int, len(world.Stations)), make([]int, world.CountLinks())}
+	// A twin has no stations of its own, and shares the host of its tower.
+	towerCount := world.Scenario.Fleet.Towers
+	towerHosts := make([]int, towerCount)
+	getFirstHost := func(tower int) int { return tower * hostCount / towerCount }
 	for rank, towerIndex := range orderTowers(world, hostCount) {
 		tower, linkHost := &world.Towers[towerIndex], getFirstHost(rank)
+		towerHosts[towerIndex] = linkHost
 		firstHost, rangeLength := linkHost, max(1, getFirstHost(rank+1)-linkHost)
 		if rangeLength >= minHostsForDedicatedProxy {
 			firstHost, rangeLength = firstHost+1, rangeLength-1
@@ -42,9 +47,14 @@ func NewPlacement(world *scenario.World, hostCount int) (*Placement, error) {
 			placement.StationHosts[station], placement.LinkHosts[station] = firstHost+rank%rangeLength, linkHost
 		}
 	}
+	for index := range world.Stations {
+		if station := &world.Stations[index]; station.HasBackup() {
+			placement.LinkHosts[world.GetLinkIndex(index, fleet.Backup)] = towerHosts[station.BackupTower%towerCount]
+		}
+	}
 	wiredCount := len(world.Stations) - world.Scenario.Fleet.Stations
 	for rank := range wiredCount {
-		station, host := world.Scenario.Fleet.Stations+rank, getFirstHost(rank*len(world.Towers)/wiredCount)
+		station, host := world.Scenario.Fleet.Stations+rank, getFirstHost(rank*towerCount/wiredCount)
 		placement.StationHosts[station], placement.LinkHosts[station] = host, host
 	}
 	return placement, nil
@@ -53,16 +63,17 @@ func NewPlacement(world *scenario.World, hostCount int) (*Placement, error) {
 // orderTowers returns the tower indexes in an order whose equal parts, one for each host, have about equal numbers of
 // memberships in the scenario's decisions. In index order a hotspot would fall on one or two hosts.
 func orderTowers(world *scenario.World, hostCount int) []int {
-	loads, byLoad := make([]int, len(world.Towers)), make([]int, len(world.Towers))
+	towerCount := world.Scenario.Fleet.Towers
+	loads, byLoad := make([]int, towerCount), make([]int, towerCount)
 	for index := range world.Decisions {
 		for _, member := range world.Decisions[index].Members {
 			loads[world.Stations[member].Tower]++
 		}
 	}
 	// freeRanks holds, by host, the positions in the result that have no tower yet.
-	freeRanks, hostLoads, order := make([][]int, hostCount), make([]int, hostCount), make([]int, len(world.Towers))
+	freeRanks, hostLoads, order := make([][]int, hostCount), make([]int, hostCount), make([]int, towerCount)
 	for index := range byLoad {
-		host := index * hostCount / len(world.Towers)
+		host := index * hostCount / towerCount
 		byLoad[index], freeRanks[host] = index, append(freeRanks[host], index)
 	}
 	slices.SortStableFunc(byLoad, func(a, b int) int { return loads[b] - loads[a] })

@@ -45,6 +45,7 @@ type Config struct {
 
 // Proxy is safe for concurrent use.
 type Proxy struct {
+	world     *scenario.World
 	network   *linkmodel.Network
 	placement *Placement
 	hostIndex int
@@ -57,7 +58,7 @@ type Proxy struct {
 	publicPort, privatePort uint16
 	privatePortLease        *net.UDPConn
 	workers                 []*worker
-	stationWorkers          []*worker
+	linkWorkers             []*worker
 	// mesh is nil with one host.
 	mesh *mesh
 
@@ -68,11 +69,11 @@ type Proxy struct {
 
 // Start opens the sockets and begins to forward. No fault is scheduled.
 func Start(config Config) (*Proxy, error) {
-	stationCount := len(config.World.Stations)
-	if stationCount > maxStations {
-		return nil, fmt.Errorf("%d stations exceed the proxy's limit of %d", stationCount, maxStations)
+	linkCount := config.World.CountLinks()
+	if linkCount > maxLinks {
+		return nil, fmt.Errorf("%d stations need %d addresses; the proxy's limit is %d", len(config.World.Stations), linkCount, maxLinks)
 	}
-	p := &Proxy{network: linkmodel.New(config.World), placement: config.Placement, hostIndex: config.HostIndex, startedAt: time.Now()}
+	p := &Proxy{world: config.World, network: linkmodel.New(config.World), placement: config.Placement, hostIndex: config.HostIndex, startedAt: time.Now()}
 	p.reorderDelay = min(p.network.GetLookahead()/2, maxReorderDelay)
 	p.sleepInterval = min(max(p.reorderDelay/5, tickInterval), maxSleepInterval)
 
@@ -84,8 +85,8 @@ func Start(config Config) (*Proxy, error) {
 	for index, descriptor := range descriptors {
 		p.workers = append(p.workers, newWorker(p, index, descriptor))
 	}
-	for station := range stationCount {
-		p.stationWorkers = append(p.stationWorkers, p.workers[p.network.GetShardIndex(station)%len(p.workers)])
+	for link := range linkCount {
+		p.linkWorkers = append(p.linkWorkers, p.workers[p.network.GetShardIndex(link)%len(p.workers)])
 	}
 	if p.privatePortLease, p.privatePort, err = leasePrivatePort(); err == nil && config.Placement.HostCount > 1 {
 		p.mesh, err = openMesh(p, config)

@@ -80,8 +80,8 @@ func startTestNetwork(t testing.TB, world *scenario.World, hostCount, workerCoun
 	return network
 }
 
-func (n *testNetwork) getProxy(station int) *Proxy {
-	return n.proxies[n.placement.StationHosts[station]]
+func (n *testNetwork) getProxy(link int) *Proxy {
+	return n.proxies[n.proxies[0].getStationHost(link)]
 }
 
 func (n *testNetwork) send(t testing.TB, sender, receiver int, payload []byte) {

@@ -106,8 +106,8 @@ func (w *worker) receiveDatagrams() (isSocketEmpty bool) {
 		now := w.proxy.ToModelTime(wallTime)
 		for index := range count {
 			message := w.incoming.GetDatagram(index)
-			sender, receiver, ok := w.proxy.findStations(message.Source, message.Destination)
-			if !ok || w.proxy.stationWorkers[sender] != w {
+			sender, receiver, ok := w.proxy.findLinks(message.Source, message.Destination)
+			if !ok || w.proxy.linkWorkers[sender] != w {
 				w.counters.Foreign++
 				continue
 			}
@@ -152,7 +152,7 @@ func (w *worker) drainInbox() {
 // routePacket passes a packet to the host and the worker that run its next stage.
 func (w *worker) routePacket(pending *packet) {
 	p := w.proxy
-	owner := p.stationWorkers[pending.getOwner()]
+	owner := p.linkWorkers[pending.getOwner()]
 	switch host := p.getHost(pending); {
 	case host != p.hostIndex:
 		p.mesh.enqueue(&w.outbox, host, pending, &w.counters)
@@ -172,7 +172,7 @@ func (w *worker) routePacket(pending *packet) {
 // getHost returns the host that runs the packet's next stage.
 func (p *Proxy) getHost(pending *packet) int {
 	if pending.stage == stageDeliver {
-		return p.placement.StationHosts[pending.receiver]
+		return p.getStationHost(pending.receiver)
 	}
 	return p.placement.LinkHosts[pending.getOwner()]
 }
@@ -226,8 +226,8 @@ func (w *worker) runModelStage(current *packet) {
 	w.routePacket(current)
 }
 
-func (w *worker) getShard(station int) *linkmodel.Shard {
-	return w.proxy.network.Shards()[w.proxy.network.GetShardIndex(station)]
+func (w *worker) getShard(link int) *linkmodel.Shard {
+	return w.proxy.network.Shards()[w.proxy.network.GetShardIndex(link)]
 }
 
 func (w *worker) readCounters() Counters {

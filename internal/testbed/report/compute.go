@@ -245,14 +245,14 @@ func (r *Report) computeCalibration(result *check.Result) {
 }
 
 func (r *Report) countTraffic(result *check.Result) {
-	var dropCount uint64
+	var dropCount, backupBytes uint64
 	for index, traffic := range result.TrafficBySecond {
 		second := r.getOrCreateSecond(index)
 		// A datagram can be dropped in a later second than it was sent in.
 		second.Datagrams, second.Loss = traffic.Datagrams, min(divide(float64(traffic.Drops), float64(traffic.Datagrams)), 1)
 		r.Datagrams += traffic.Datagrams
 		r.WireBytes += traffic.Bytes
-		dropCount += traffic.Drops
+		dropCount, backupBytes = dropCount+traffic.Drops, backupBytes+traffic.BackupBytes
 	}
 	maps.Copy(r.Drops, result.DropsByCause)
 	var queueDropCount uint64
@@ -263,6 +263,7 @@ func (r *Report) countTraffic(result *check.Result) {
 	}
 	r.QueueLoss = divide(float64(queueDropCount), float64(r.Datagrams))
 	r.WireBytesPerDecision = divide(float64(r.WireBytes), float64(r.Admitted))
+	r.BackupByteShare = divide(float64(backupBytes), float64(r.WireBytes))
 	r.ObservedLoss = min(divide(float64(dropCount), float64(r.Datagrams)), 1)
 	if r.Mode == history.ModeReal {
 		m := &result.Machine
@@ -292,7 +293,7 @@ func (r *Report) computeUsage(result *check.Result) {
 		toRate := func(count uint64) float64 { return divide(float64(count), float64(stationCount)*r.DurationS) }
 		toShare := func(total time.Duration) float64 { return divide(total.Seconds(), float64(stationCount)*r.DurationS) }
 		return &Usage{
-			stationCount, toRate(sum.BytesSent), toRate(sum.BytesReceived), toRate(sum.Syncs),
+			stationCount, toRate(sum.BytesSent), toRate(sum.BytesReceived), toRate(sum.BackupBytes), toRate(sum.Syncs),
 			toShare(sum.CPUTime), toShare(sum.RunQueueTime), toShare(sum.SyncTime),
 		}
 	}

@@ -105,6 +105,7 @@ type Report struct {
 	EarlyGoP99S float64 `json:"early_go_p99_s"`
 
 	WireBytesPerDecision float64           `json:"wire_bytes_per_decision"`
+	BackupByteShare      float64           `json:"backup_byte_share"`
 	InjectedLoss         float64           `json:"injected_loss"`
 	ObservedLoss         float64           `json:"observed_loss"`
 	QueueLoss            float64           `json:"queue_loss"`
@@ -163,7 +164,9 @@ type Usage struct {
 	Stations               int     `json:"stations"`
 	BytesSentPerSecond     float64 `json:"bytes_sent_per_second"`
 	BytesReceivedPerSecond float64 `json:"bytes_received_per_second"`
-	SyncsPerSecond         float64 `json:"syncs_per_second"`
+	// BackupBytesPerSecond is the part of both that crossed the stations' own backup links.
+	BackupBytesPerSecond float64 `json:"backup_bytes_per_second,omitempty"`
+	SyncsPerSecond       float64 `json:"syncs_per_second"`
 	// CPUShare, RunQueueShare and SyncShare are the times of history.Usage as shares of the load's duration.
 	CPUShare      float64 `json:"cpu_share,omitempty"`
 	RunQueueShare float64 `json:"run_queue_share,omitempty"`

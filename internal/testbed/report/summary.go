@@ -129,6 +129,9 @@ func (r *Report) listRows() []row {
 	}
 	add("Members", "%s", formatCounts(r.Outcomes))
 	add("Network", "%.1f kB per decision; loss %.1f%% observed, %.1f%% injected", r.WireBytesPerDecision/1000, 100*r.ObservedLoss, 100*r.InjectedLoss)
+	if r.BackupByteShare > 0 {
+		add("", "%.2f%% of the bytes used a backup link", 100*r.BackupByteShare)
+	}
 	addUsage := func(label string, usage *Usage) {
 		if usage != nil {
 			add(label, "%.2f kB/s sent, %.2f kB/s received, %.1f syncs/s (mean of %s)",

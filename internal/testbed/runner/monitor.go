@@ -11,6 +11,7 @@ import (
 	"github.com/prometheus/procfs"
 
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
+	"github.com/pelham-grid/gonogo/internal/domain/fleet"
 	"github.com/pelham-grid/gonogo/internal/testbed/history"
 	"github.com/pelham-grid/gonogo/internal/testbed/proxy"
 )
@@ -93,7 +94,10 @@ func (m *monitor) takeUsage() []history.Usage {
 	usages := make([]history.Usage, len(m.run.stationsByIndex))
 	for index, station := range m.run.stationsByIndex {
 		usage := &usages[index]
-		usage.BytesSent, usage.BytesReceived = m.run.proxy.TakeStationBytes(index)
+		usage.BytesSent, usage.BytesReceived = m.run.proxy.TakeLinkBytes(index)
+		if m.run.world.Stations[index].HasBackup() {
+			usage.AddBackupBytes(m.run.proxy.TakeLinkBytes(m.run.world.GetLinkIndex(index, fleet.Backup)))
+		}
 		if station != nil {
 			usage.Syncs, usage.IsRelay = station.faults.syncCount.Swap(0), station.isRelay.Load()
 			usage.SyncTime = time.Duration(station.faults.syncTime.Swap(0))
@@ -117,7 +121,7 @@ func (m *monitor) recordSample(processCount int) (*history.Traffic, *history.Hea
 	}
 	traffic := &history.Traffic{
 		Datagrams: change.Datagrams - previous.Model.Datagrams, Bytes: change.Bytes - previous.Model.Bytes, Drops: change.GetDropsByName(),
-		LostPaths: m.run.proxy.TakeLostPaths(),
+		BackupBytes: change.BackupBytes - previous.Model.BackupBytes, LostPaths: m.run.proxy.TakeLostPaths(),
 	}
 	health := &history.Health{
 		// The count of lost bundles falls when a reordered one arrives.

@@ -85,6 +85,9 @@ func (s *Station) writeFiles() error {
 	config.Station, config.KeyFile, config.DataDirectory = s.Name, keyName, dataName
 	config.FleetFile, config.API.TokenFile = filepath.Join("..", "..", fleetFileName), filepath.Join("..", "..", tokenFileName)
 	config.ListenAddress, config.API.ListenAddress = s.testbed.proxy.GetPrivateAddress(s.Index).String(), s.APIAddress.String()
+	if world := s.testbed.config.World; world.Stations[s.Index].HasBackup() {
+		config.BackupInterface, config.BackupListenAddress = "lo", s.testbed.proxy.GetPrivateAddress(world.GetLinkIndex(s.Index, fleet.Backup)).String()
+	}
 	if err := os.MkdirAll(s.getPath(""), 0o755); err != nil {
 		return err
 	}

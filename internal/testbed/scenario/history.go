@@ -25,6 +25,9 @@ func (w *World) BuildHeader(declared *fleet.Fleet, mode history.Mode, start time
 		if !station.IsWired() {
 			header.Stations[index].Tower = w.Towers[station.Tower].Name
 		}
+		if station.HasBackup() {
+			header.Stations[index].BackupTower = w.Towers[station.BackupTower].Name
+		}
 		for _, cell := range []*placement.Cell{cells.FindAreaCell(station.ID), cells.FindWiredCell(station.ID)} {
 			if cell != nil {
 				header.Relays[index] = append(header.Relays[index], ToIndex(cell.Relay.ID))
@@ -72,7 +75,7 @@ func (w *World) BuildOpenEntry(d *Decision) history.Entry {
 // BuildFaultEntry returns the history entry of a fault that is applied on time.
 func (w *World) BuildFaultEntry(f *Fault) history.Entry {
 	fault := &history.Fault{
-		Kind: f.Kind, End: f.GetEnd(), Stations: f.Stations, Disk: f.Disk, Mode: f.Mode, Offset: f.Offset,
+		Kind: f.Kind, End: f.GetEnd(), Stations: f.Stations, Disk: f.Disk, Mode: f.Mode, Offset: f.Offset, IsPrimaryOnly: f.IsPrimaryOnly,
 		Loss: f.Loss, Delay: f.Delay, Rate: f.Rate, Share: f.Share, OneWay: f.OneWay, PairSeed: f.PairSeed,
 	}
 	for _, tower := range f.Towers {

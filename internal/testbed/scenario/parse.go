@@ -162,21 +162,30 @@ func readFleet(v value) FleetSpec {
 	f.WiredRelays = m.get("wired_relays").readInt(0, 0, maxWiredRelays)
 	f.Centres = m.get("centres").readInt(0, 0, maxCentres)
 	f.Queue = m.get("queue").readDuration(200*time.Millisecond, 0, maxLinkDelay)
+	var totalShare float64
 	if links := m.get("links"); links.isSet() {
-		f.Links = nil
-		var totalShare float64
-		items := links.readList()
-		for _, item := range items {
-			link := readLinkClass(item, 1/float64(len(items)))
-			f.Links = append(f.Links, link)
-			totalShare += link.Share
-		}
-		// The tolerance admits thirds written as 0.33.
-		if math.Abs(totalShare-1) > 0.011 {
+		if f.Links, totalShare = readLinkClasses(links); math.Abs(totalShare-1) > shareTolerance {
 			links.fail("the shares sum to %g; expected 1", totalShare)
 		}
 	}
+	backupLinks := m.get("backup_links")
+	if f.BackupLinks, totalShare = readLinkClasses(backupLinks); totalShare > 1+shareTolerance {
+		backupLinks.fail("the shares sum to %g; expected at most 1", totalShare)
+	}
+	f.BackupTowers = readChoice(m.get("backup_towers"), BackupTowersNeighbour, BackupTowersNeighbour, BackupTowersSeparate)
 	return f
+}
+
+// shareTolerance admits thirds written as 0.33.
+const shareTolerance = 0.011
+
+func readLinkClasses(v value) (classes []LinkClass, totalShare float64) {
+	items := v.readList()
+	for _, item := range items {
+		link := readLinkClass(item, 1/float64(len(items)))
+		classes, totalShare = append(classes, link), totalShare+link.Share
+	}
+	return classes, totalShare
 }
 
 func readLinkClass(v value, defaultShare float64) LinkClass {
@@ -344,6 +353,8 @@ func readFault(v value, fleetSpec *FleetSpec) FaultSpec {
 	switch kind {
 	case FaultLinkCut, FaultPartition:
 		f.Share, f.OneWay = m.get("share").readFraction(f.Share), m.get("one_way").readBool()
+	case FaultStationOutage:
+		f.IsPrimaryOnly = readChoice(m.get("link"), "both", "both", "primary") == "primary"
 	case FaultLoss:
 		f.Loss = m.get("loss").readFraction(f.Loss)
 	case FaultDelay:

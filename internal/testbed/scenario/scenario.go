@@ -34,6 +34,9 @@ type FleetSpec struct {
 	// Queue is the length of each drop-tail queue, in time at the queue's rate.
 	Queue time.Duration
 	Links []LinkClass
+	// The shares of BackupLinks sum to at most 1, and the other stations have one link.
+	BackupLinks  []LinkClass
+	BackupTowers BackupTowers
 }
 
 // levelDatagramBytes is a datagram that carries a few levels, headers included.
@@ -187,4 +190,6 @@ type FaultSpec struct {
 	Disk   Disk
 	Offset time.Duration
 	Mode   history.OutageMode
+	// IsPrimaryOnly means that a station outage spares backup links.
+	IsPrimaryOnly bool
 }

@@ -24,7 +24,8 @@ type World struct {
 	Scenario *Scenario
 	// Stations holds the scenario's stations, then its wired relays, then its control centres.
 	Stations []Station
-	Towers   []Tower
+	// Towers holds the scenario's towers, then their twins if it has separate backup towers.
+	Towers []Tower
 	// Decisions and Faults are in order of At.
 	Decisions []Decision
 	Faults    []Fault
@@ -38,6 +39,9 @@ type Station struct {
 	Location fleet.Location
 	Tower    int
 	Link     LinkClass
+	// BackupLink is the zero value for a station with one link.
+	BackupLink  LinkClass
+	BackupTower int
 	// Key is derived from the seed, so it protects nothing outside a test.
 	Key      fleet.PrivateKey
 	IsCentre bool
@@ -71,6 +75,7 @@ func (s *Scenario) Expand() *World {
 	stationGrid := newGrid(locations)
 	w.generateDecisions(stationGrid)
 	w.generateFaults(stationGrid)
+	w.generateBackups()
 	return w
 }
 
@@ -136,8 +141,8 @@ func (w *World) assignTowers(indexes []int, towerCount int, size fleet.Location)
 }
 
 // BuildFleet returns the fleet that an operator would declare, with the address that getAddress
-// gives for each station index. It omits jitter, loss, load and faults.
-func (w *World) BuildFleet(getAddress func(station int) netip.AddrPort) (*fleet.Fleet, error) {
+// gives for each link index. It omits jitter, loss, load and faults.
+func (w *World) BuildFleet(getAddress func(link int) netip.AddrPort) (*fleet.Fleet, error) {
 	rows := make([]fleet.Station, len(w.Stations))
 	for index := range w.Stations {
 		station := &w.Stations[index]
@@ -150,6 +155,13 @@ func (w *World) BuildFleet(getAddress func(station int) netip.AddrPort) (*fleet.
 			tower := &w.Towers[station.Tower]
 			rows[index].Tower = fleet.Tower{Name: tower.Name, Rate: tower.Rate}
 			rows[index].Location, rows[index].HasLocation = station.Location, true
+		}
+		if station.HasBackup() {
+			link, tower := &station.BackupLink, &w.Towers[station.BackupTower]
+			rows[index].Backup = fleet.Uplink{
+				Address: getAddress(w.GetLinkIndex(index, fleet.Backup)), Tower: fleet.Tower{Name: tower.Name, Rate: tower.Rate},
+				Link: fleet.Link{Rate: link.Rate, Delay: link.Delay},
+			}
 		}
 	}
 	return fleet.New(rows)

@@ -15,7 +15,7 @@ import (
 
 // recordCeilings records each decision's GO probability on idealized links: every member sends its
 // level straight to every other, in the two links' nominal delays, and waits only for this run's fades,
-// outages, partitions, crashes and pauses. ids is indexed like World.Decisions.
+// outages, partitions, crashes and pauses. A backup link costs nothing. ids is indexed like World.Decisions.
 func (s *Simulation) recordCeilings(ids []decision.ID) {
 	faultsByStation := make([][]*scenario.Fault, len(s.stations))
 	for index := range s.faults {
@@ -71,6 +71,9 @@ func (s *Simulation) newIdealRun(script *scenario.Decision, id decision.ID, faul
 	for index, station := range script.Members {
 		m := &r.members[index]
 		m.link, m.delay, m.faults = s.network.NewProbe(station), s.world.Stations[station].Link.Delay, faultsByStation[station]
+		if declared := &s.world.Stations[station]; declared.HasBackup() {
+			m.delay = min(m.delay, declared.BackupLink.Delay)
+		}
 		_, m.voteDelay = s.world.GetVote(script, station)
 		if r.threshold > 0 {
 			continue

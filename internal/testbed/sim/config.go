@@ -12,6 +12,7 @@ import (
 
 	"github.com/pelham-grid/gonogo/internal/base/clock"
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
+	"github.com/pelham-grid/gonogo/internal/domain/fleet"
 	"github.com/pelham-grid/gonogo/internal/station/engine"
 	"github.com/pelham-grid/gonogo/internal/testbed/history"
 	"github.com/pelham-grid/gonogo/internal/testbed/scenario"
@@ -22,7 +23,7 @@ var Epoch = time.Date(2030, time.January, 1, 0, 0, 0, 0, time.UTC)
 
 // Engine is the part of *engine.Engine that the simulator calls.
 type Engine interface {
-	Receive(now clock.Now, from netip.AddrPort, payload []byte)
+	ReceiveOn(now clock.Now, uplink fleet.UplinkID, from netip.AddrPort, payload []byte)
 	Advance(now clock.Now) engine.Output
 	CompleteSync(now clock.Now, err error)
 	CompleteRead(now clock.Now)
@@ -97,14 +98,14 @@ type Verdict struct {
 
 const stationPort = 7400
 
-// GetAddress returns the address of a station index in the simulated network.
-func GetAddress(station int) netip.AddrPort {
-	return netip.AddrPortFrom(netip.AddrFrom4([4]byte{10, byte(station >> 16), byte(station >> 8), byte(station)}), stationPort)
+// GetAddress returns the address of a link index in the simulated network. That of a primary link is its station index.
+func GetAddress(link int) netip.AddrPort {
+	return netip.AddrPortFrom(netip.AddrFrom4([4]byte{10, byte(link >> 16), byte(link >> 8), byte(link)}), stationPort)
 }
 
-// findStation inverts GetAddress.
-func findStation(address netip.AddrPort, stationCount int) (station int, found bool) {
+// findLink inverts GetAddress.
+func findLink(address netip.AddrPort, world *scenario.World) (link int, found bool) {
 	bytes := address.Addr().As16()
-	station = int(bytes[13])<<16 | int(bytes[14])<<8 | int(bytes[15])
-	return station, station < stationCount && GetAddress(station) == address
+	link = int(bytes[13])<<16 | int(bytes[14])<<8 | int(bytes[15])
+	return link, world.HasLink(link) && GetAddress(link) == address
 }

@@ -42,7 +42,7 @@ func (e *fakeEngine) observeInput(now clock.Now, input uint64) {
 	e.lastInput, e.digest = now, scenario.Hash(e.digest^input, uint64(now.Mono))
 }
 
-func (e *fakeEngine) Receive(now clock.Now, _ netip.AddrPort, payload []byte) {
+func (e *fakeEngine) ReceiveOn(now clock.Now, _ fleet.UplinkID, _ netip.AddrPort, payload []byte) {
 	e.receivedCount++
 	e.observeInput(now, binary.LittleEndian.Uint64(payload))
 	clear(payload)

@@ -22,7 +22,8 @@ const stepsPerWorker = 100
 //  2. its stations up to E, which cannot affect each other inside the window;
 //  3. its uplink up to E+L, which is all that step 1 of the next window needs.
 //
-// So a window needs one barrier, and a station handles all its events of the window consecutively.
+// So a window needs one barrier, and a station handles all its events of the window consecutively. A backup link
+// belongs to another shard than its station, so with backup links each of the three steps needs a barrier.
 type scheduler struct {
 	lookahead time.Duration
 	now       time.Duration
@@ -68,6 +69,17 @@ func (s *Simulation) advanceTo(ctx context.Context, end time.Duration) error {
 }
 
 func (s *Simulation) runParallelWindow(end time.Duration) {
+	if s.world.CountLinks() == len(s.stations) {
+		s.runOnAllShards((*shard).runWindow, end, s.flushEntries)
+		return
+	}
+	s.runOnAllShards((*shard).runDownlink, end, func() {})
+	s.runOnAllShards((*shard).runStations, end, s.flushEntries)
+	s.runOnAllShards((*shard).runUplink, end, func() {})
+}
+
+// runOnAllShards calls run for each shard in parallel, and runMeanwhile once on the caller's goroutine.
+func (s *Simulation) runOnAllShards(run func(*shard, time.Duration), end time.Duration, runMeanwhile func()) {
 	var claimedCount atomic.Int32
 	runShards := func() {
 		for {
@@ -75,7 +87,7 @@ func (s *Simulation) runParallelWindow(end time.Duration) {
 			if index >= len(s.shardsByLoad) {
 				return
 			}
-			s.shardsByLoad[index].runWindow(end)
+			run(s.shardsByLoad[index], end)
 		}
 	}
 	workerCount := min(s.config.Workers, len(s.shards))
@@ -89,7 +101,7 @@ func (s *Simulation) runParallelWindow(end time.Duration) {
 	for range workerCount - 1 {
 		workers.Go(runShards)
 	}
-	s.flushEntries()
+	runMeanwhile()
 	runShards()
 	workers.Wait()
 }
@@ -101,6 +113,10 @@ func (s *Simulation) runSerialWindow(end time.Duration) {
 	s.serialEnd = end
 	for _, sh := range s.shards {
 		sh.runDownlink(end)
+	}
+	for _, sh := range s.shards {
+		sh.stepCount = 0
+		sh.scheduleBackupDeliveries()
 	}
 	for _, st := range s.stations {
 		s.enqueueStation(st)

@@ -8,6 +8,7 @@ import (
 
 	"github.com/pelham-grid/gonogo/internal/base/clock"
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
+	"github.com/pelham-grid/gonogo/internal/domain/fleet"
 	"github.com/pelham-grid/gonogo/internal/station/engine"
 	"github.com/pelham-grid/gonogo/internal/testbed/history"
 	"github.com/pelham-grid/gonogo/internal/testbed/linkmodel"
@@ -229,7 +230,8 @@ func (st *station) start() {
 
 func (st *station) deliver(p *packet) (isReceived bool) {
 	if hook := st.sim.config.Hooks.OnDeliver; hook != nil {
-		switch verdict := hook(st.now, Datagram{p.From, p.To, p.payload}); {
+		from, _ := st.sim.world.SplitLinkIndex(p.From)
+		switch verdict := hook(st.now, Datagram{from, st.index, p.payload}); {
 		case verdict.Drop:
 			st.shard.hookDropCount++
 			p.release()
@@ -255,7 +257,8 @@ func (st *station) deliver(p *packet) (isReceived bool) {
 }
 
 func (st *station) receive(p *packet) {
-	st.engine.Receive(st.readClock(), GetAddress(p.From), p.payload)
+	_, uplink := st.sim.world.SplitLinkIndex(p.To)
+	st.engine.ReceiveOn(st.readClock(), uplink, GetAddress(p.From), p.payload)
 	p.release()
 }
 
@@ -302,13 +305,13 @@ func (st *station) advance() {
 func (st *station) applyOutput(output *engine.Output) error {
 	for index := range output.Datagrams {
 		datagram := &output.Datagrams[index]
-		to, found := findStation(datagram.Address, len(st.sim.stations))
+		to, found := findLink(datagram.Address, st.sim.world)
 		if !found && st.sim.publishing.initial != nil {
 			continue // A revision may hold a wrong address.
 		} else if !found {
 			return fmt.Errorf("engine sent a datagram to %v, which is no station's address", datagram.Address)
 		}
-		st.send(to, datagram.Payload)
+		st.send(datagram.Source.GetUplink(), to, datagram.Payload)
 	}
 	if output.Batch != nil {
 		if st.batch != nil {
@@ -338,24 +341,26 @@ func (st *station) applyOutput(output *engine.Output) error {
 	return nil
 }
 
-func (st *station) send(to int, payload []byte) {
+// send takes the link index of the receiver.
+func (st *station) send(uplink fleet.UplinkID, to int, payload []byte) {
 	sh := st.shard
 	var verdict Verdict
 	if hook := st.sim.config.Hooks.OnSend; hook != nil {
-		if verdict = hook(st.now, Datagram{st.index, to, payload}); verdict.Drop {
+		receiver, _ := st.sim.world.SplitLinkIndex(to)
+		if verdict = hook(st.now, Datagram{st.index, receiver, payload}); verdict.Drop {
 			sh.unmodelled.Add(linkmodel.Counters{Datagrams: 1, Bytes: uint64(len(payload) + linkmodel.HeaderBytes)})
 			sh.hookDropCount++
 			return
 		}
 	}
-	at, drop := sh.model.Send(st.now, linkmodel.Datagram{From: st.index, To: to, PayloadBytes: len(payload)})
-	if drop != linkmodel.NotDropped {
-		return
-	}
 	st.sentCount++
-	p := newPacket(st.index, to, payload)
+	p := newPacket(st.sim.world.GetLinkIndex(st.index, uplink), to, payload)
 	p.order, p.hookDelay = uint64(st.index)<<40|st.sentCount, max(verdict.Delay, 0)
-	sh.uplink.PushOrdered(at, p.order, p)
+	if uplink == fleet.Backup {
+		st.sim.getShard(p.From).backupSends.postPacket(st.now, p)
+	} else {
+		sh.sendPacket(st.now, p)
+	}
 }
 
 func (st *station) scheduleSync() {

@@ -3,6 +3,7 @@ package sim
 import (
 	"time"
 
+	"github.com/pelham-grid/gonogo/internal/domain/fleet"
 	"github.com/pelham-grid/gonogo/internal/testbed/history"
 	"github.com/pelham-grid/gonogo/internal/testbed/linkmodel"
 )
@@ -57,7 +58,7 @@ func (s *Simulation) recordTraffic() {
 		statistics.PeakMeanTowerUtilization = max(statistics.PeakMeanTowerUtilization, min(meanUtilization, 1))
 	}
 	s.lastTrafficAt = s.now
-	traffic := &history.Traffic{Datagrams: total.Datagrams, Bytes: total.Bytes, Drops: total.GetDropsByName()}
+	traffic := &history.Traffic{Datagrams: total.Datagrams, Bytes: total.Bytes, BackupBytes: total.BackupBytes, Drops: total.GetDropsByName()}
 	var lostPaths linkmodel.LostPaths
 	for _, sh := range s.shards {
 		lostPaths.AddPaths(sh.model.TakeLostPaths()...)
@@ -72,7 +73,7 @@ func (s *Simulation) recordTraffic() {
 // resetUsage discards what the stations consumed before the load, and notes their roles.
 func (s *Simulation) resetUsage() {
 	for _, st := range s.stations {
-		st.shard.model.TakeStationBytes(st.index)
+		st.countBytes()
 		st.usage = history.Usage{IsRelay: st.readStatus(s.now).IsRelay}
 	}
 }
@@ -80,8 +81,17 @@ func (s *Simulation) resetUsage() {
 // takeUsage keeps what the stations have consumed since resetUsage.
 func (s *Simulation) takeUsage() {
 	for _, st := range s.stations {
-		st.usage.BytesSent, st.usage.BytesReceived = st.shard.model.TakeStationBytes(st.index)
+		st.countBytes()
 		st.loadUsage = st.usage
+	}
+}
+
+// countBytes sets the station's usage to the traffic of its links since the previous call.
+func (st *station) countBytes() {
+	st.usage.BytesSent, st.usage.BytesReceived = st.shard.model.TakeLinkBytes(st.index)
+	if s := st.sim; s.world.Stations[st.index].HasBackup() {
+		link := s.world.GetLinkIndex(st.index, fleet.Backup)
+		st.usage.AddBackupBytes(s.getShard(link).model.TakeLinkBytes(link))
 	}
 }
 

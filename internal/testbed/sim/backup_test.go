@@ -1,0 +1,34 @@
+package sim
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+const everyStationBackedUp = "fleet.backup_links=[{class: cellular, share: 0.7}, {class: radio, share: 0.3}]"
+
+func TestDecisionsOutlastTheLossOfOneLink(t *testing.T) {
+	for name, overrides := range map[string][]string{
+		"dark tower":         {"faults=[{kind: tower_outage, at: 4s, for: 1m}]"},
+		"dark primary links": {"faults=[{kind: station_outage, at: 4s, for: 1m, count: 20, link: primary}]"},
+		"backups behind NAT": {"faults=[{kind: tower_outage, at: 4s, for: 1m}]", "fleet.backup_links=[{nat_timeout: 30s}]"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r, content := runProductionEngines(t, 1, append([]string{everyStationBackedUp, "network.loss=0"}, overrides...)...)
+			require.Equal(t, r.GoCounts.All, r.GoCounts.Unaffected, "the loss of one link affects no decision")
+			require.Equal(t, 1.0, *r.GoRate)
+			require.Equal(t, 1.0, *r.GoRateCeiling)
+			require.Greater(t, r.BackupByteShare, 0.05)
+			_, parallelContent := runProductionEngines(t, 4, append([]string{everyStationBackedUp, "network.loss=0"}, overrides...)...)
+			require.True(t, string(content) == string(parallelContent), "the number of workers changes the history")
+		})
+	}
+}
+
+func TestLossOfBothLinksAffectsAMember(t *testing.T) {
+	r, _ := runProductionEngines(t, 1, everyStationBackedUp, "faults=[{kind: tower_outage, at: 0s, for: 1m, count: 2, select: adjacent}]")
+	require.Less(t, r.GoCounts.Unaffected.Eligible, r.GoCounts.All.Eligible)
+	require.Positive(t, r.GoCounts.Unaffected.Eligible)
+	require.Less(t, *r.GoRateCeiling, 1.0)
+}
