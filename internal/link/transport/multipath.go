@@ -12,7 +12,7 @@ import (
 
 // uplinkState is what the station knows of one of its own links, over all peers.
 type uplinkState struct {
-	// heardAt is the time of the last authentic datagram, and busyUntil when the copies so far conform to the link's rate.
+	// heardAt is the time of the last frame that was no path probe, and busyUntil when the copies so far conform to the link's rate.
 	heardAt, busyUntil time.Duration
 }
 
@@ -33,7 +33,7 @@ func (t *Transport) queueOnPaths(now time.Duration, l *Link, arena []byte, needs
 		send(s.newest.uplink, s.newest.from)
 	}
 	for _, p := range s.all {
-		isCopyNeeded := needsReplyCopy && p.id == s.newest.path || now+earlySend >= l.overdueAt && t.mayBypassFault(now, l, p)
+		isCopyNeeded := needsReplyCopy && p.id == s.newest.path || p != s.active && t.mayBypassFault(now, l, p)
 		if p != s.active && (!isCopyNeeded || !p.address.IsValid() || !t.reserveCopy(now, p, wireBytes)) {
 			continue
 		}
@@ -47,12 +47,20 @@ func (t *Transport) queueOnPaths(now time.Duration, l *Link, arena []byte, needs
 	return wireBytes, used
 }
 
-// mayBypassFault reports whether p may avoid what keeps the link's acknowledgement overdue. While this station's active link
-// hears other peers the fault is probably at the other end, so its other link gets copies only after a further timeout.
+// mayBypassFault reports whether p may avoid a fault of the link's active path. The station's other links show whether that is at
+// this end. If they are heard on the active local link, the other one gets copies only after a further timeout. If they are heard only
+// on the other one, it gets them without any timeout.
 func (t *Transport) mayBypassFault(now time.Duration, l *Link, p *Path) bool {
-	active := l.paths.active
+	active, isOverdue := l.path, now+earlySend >= l.overdueAt
 	heardAt := t.uplinks[active.id.GetLocal()].heardAt
-	return p.id.GetLocal() == active.id.GetLocal() || heardAt <= l.heardAt || now-heardAt > active.roundTrip/2 || now > l.overdueAt+active.getTimeout()
+	switch {
+	case p.id.GetLocal() == active.id.GetLocal():
+		return isOverdue
+	case t.uplinks[p.id.GetLocal()].heardAt-heardAt > active.roundTrip:
+		return true
+	default:
+		return isOverdue && (heardAt <= l.heardAt || now-heardAt > active.roundTrip/2 || now > l.overdueAt+active.getTimeout())
+	}
 }
 
 // reserveCopy reports whether the path and the station's own link have room for a copy. The scheduler paces only the active path.

@@ -37,6 +37,7 @@ func (l *Link) receiveFrame(now clock.Now, from arrival, counter uint64, frame *
 	}
 	if !isPathProbe {
 		l.paths.recordCopy(now.Mono, from, l.largest-counter, true)
+		t.uplinks[from.uplink].heardAt = now.Mono
 	} else if p := l.paths.recordProbe(now.Mono, from, &frame.Paths); p != nil && frame.Paths.ProbeKind == wire.PathRequest {
 		l.sendPathProbe(now.Mono, p, wire.PathAnswer)
 	}

@@ -223,12 +223,12 @@ func (t *Transport) ReceiveOn(now clock.Now, uplink fleet.UplinkID, from netip.A
 	}
 	if l := t.byPeer[received.Peer]; errors.Is(err, session.ErrReplay) && l != nil && l.largest-received.Counter < reorderFrameCount {
 		l.paths.recordCopy(now.Mono, l.paths.identifyArrival(uplink, from), l.largest-received.Counter, false)
+		t.uplinks[uplink].heardAt = now.Mono
 	}
 	if err != nil {
 		return
 	}
 	l, wireBytes := t.EnsureLink(received.Peer), len(datagram)+HeaderBytes
-	t.uplinks[uplink].heardAt = now.Mono
 	t.scheduler.RecordReceived(wireBytes, l.role.IsInCell)
 	switch received.Kind {
 	case session.KindReply:

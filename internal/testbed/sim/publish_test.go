@@ -287,7 +287,7 @@ func TestRevocationUnderLoad(t *testing.T) {
 		}
 		require.LessOrEqual(t, len(r.listLagging()), len(r.rows)/1000)
 		for _, st := range r.stations[:world.Scenario.Fleet.Stations] {
-			sent, received := st.shard.model.TakeStationBytes(st.index)
+			sent, received := st.shard.model.TakeLinkBytes(st.index)
 			byteCounts[index] = append(byteCounts[index], int(sent+received+st.loadUsage.BytesSent+st.loadUsage.BytesReceived))
 		}
 		require.NoError(t, r.Run(t.Context()))
