@@ -22,7 +22,7 @@ func (l *Link) limitIntervalScale(intervalScale float64, demand *scheduler.Deman
 	if intervalScale >= 1 || l.countWiredEnds() == 0 {
 		return intervalScale
 	}
-	if floor := scheduler.GetSpacingFloor(l.path.roundTrip, l.getSlowerRate()); float64(floor) > intervalScale*float64(demand.Interval) {
+	if floor := scheduler.GetSpacingFloor(l.path.roundTrip, l.path.getSlowerRate()); float64(floor) > intervalScale*float64(demand.Interval) {
 		return float64(floor) / float64(max(demand.Interval, floor))
 	}
 	return intervalScale

@@ -169,14 +169,19 @@ func (e *Engine) probeClocks(now clock.Now) {
 	}
 }
 
-// Receive takes one datagram. It does not retain payload.
+// Receive is ReceiveOn for the primary link.
 func (e *Engine) Receive(now clock.Now, from netip.AddrPort, payload []byte) {
+	e.ReceiveOn(now, fleet.Primary, from, payload)
+}
+
+// ReceiveOn takes one datagram that has arrived on a local link. It does not retain payload.
+func (e *Engine) ReceiveOn(now clock.Now, uplink fleet.UplinkID, from netip.AddrPort, payload []byte) {
 	e.now = now
 	if e.wired.host != nil {
 		e.wired.host.Receive(now, from, payload, e.wired.receiveDelay)
 		return
 	}
-	e.network.Receive(now, from, payload)
+	e.network.ReceiveOn(now, uplink, from, payload)
 	e.handleInput(now)
 }
 
