@@ -1,6 +1,6 @@
 // Package fleetsync spreads signed revisions of the fleet file. Two nodes compare serial numbers, and the one that is behind fetches
 // patches from the other. A node compares with its dependents after each change, and with its sources now and then.
-// Only the signature is trusted, so any node may serve any other. Every call is direct, so no relay can withhold or answer one.
+// Only the signature is trusted, so any node may serve any other. Polls and pages are direct, so no relay can withhold or answer them.
 //
 // A Node is a deterministic state machine that never calls back, and is not safe for concurrent use. It leaves the costly
 // verification of an Update to its host.
@@ -135,7 +135,7 @@ func (n *Node) HandleEvent(now clock.Now, event *rpc.Event) {
 		n.handlePageTimeout(now, t)
 	case event.Type == rpc.EventReply:
 		n.start.hasAnswer = true
-		n.poll.hasSourceAnswered = n.poll.hasSourceAnswered || slices.Contains(n.listSources(), event.Peer)
+		n.poll.hasSourceAnswered = n.poll.hasSourceAnswered || answer.serial > 0 && slices.Contains(n.listSources(), event.Peer)
 		n.compareSerial(event.Peer, answer.serial)
 	case event.Type == rpc.EventDone && event.Call == n.poll.call:
 		n.finishPoll(now)
@@ -144,7 +144,7 @@ func (n *Node) HandleEvent(now clock.Now, event *rpc.Event) {
 
 func (n *Node) serveRequest(now clock.Now, event *rpc.Event) {
 	var asked request
-	if !event.Request.IsDirect || codec.DecodePrefix(event.Body, asked.codeFields) != nil {
+	if event.Peer.IsCell() || codec.DecodePrefix(event.Body, asked.codeFields) != nil || asked.pageBytes > 0 && !event.Request.IsDirect {
 		return
 	}
 	answer := n.buildReply(event.Peer, &asked)
@@ -169,7 +169,7 @@ func (n *Node) listSources() []fleet.StationID {
 // startCall returns zero if the endpoint is full.
 func (n *Node) startCall(now clock.Now, asked request, call rpc.Call) rpc.CallID {
 	asked.serial = n.snapshot.Fleet.GetSerial()
-	call.Kind, call.Priority, call.IsDirect, call.Body = rpc.KindFleet, rpc.PriorityBulk, true, codec.Encode(asked.codeFields)
+	call.Kind, call.Priority, call.Body = rpc.KindFleet, rpc.PriorityBulk, codec.Encode(asked.codeFields)
 	call.RetryInterval = max(call.RetryInterval, retryInterval)
 	id, _ := n.config.RPC.Start(now, call)
 	return id
@@ -182,17 +182,19 @@ func (n *Node) announceRevision(now clock.Now, previous *fleet.Fleet) {
 	}
 	n.announcements = nil
 	self, before, after, isTold := n.config.Self, getTopology(previous), getTopology(n.snapshot.Fleet), map[fleet.StationID]bool{}
-	announce := func(now clock.Now, peers []fleet.StationID, timeout time.Duration) {
+	announce := func(now clock.Now, peers []fleet.StationID, timeout time.Duration, isDirect bool) {
 		for _, peer := range peers {
 			if !isTold[peer] && n.snapshot.Fleet.FindByID(peer) != nil {
 				isTold[peer] = true
-				n.announcements = append(n.announcements, n.startCall(now, request{}, rpc.Call{Peers: []fleet.StationID{peer}, Timeout: timeout}))
+				n.announcements = append(n.announcements, n.startCall(now, request{}, rpc.Call{Peers: []fleet.StationID{peer}, Timeout: timeout, IsDirect: isDirect}))
 			}
 		}
 	}
-	announce(now, slices.Concat(after.dependents[self], before.dependents[self]), announcementTimeout)
+	// A wired relay tells its members through its cell nodes, whose keepalives follow each member's NAT.
+	announce(now, after.dependents[self], announcementTimeout, !n.snapshot.Fleet.FindByID(self).RelayOnly)
+	announce(now, before.dependents[self], announcementTimeout, true)
 	if later := slices.Concat(after.secondaryDependents[self], before.secondaryDependents[self]); len(later) > 0 {
-		n.announcementTimer.Fire = func(now clock.Now) { announce(now, later, secondaryTimeout) }
+		n.announcementTimer.Fire = func(now clock.Now) { announce(now, later, secondaryTimeout, true) }
 		n.timers.Expedite(&n.announcementTimer, now.Mono+secondaryDelay)
 	}
 }
@@ -216,7 +218,7 @@ func (n *Node) startPoll(now clock.Now) {
 		n.silentSince = now.Mono
 	}
 	n.config.RPC.Cancel(n.poll.call)
-	n.poll = poll{call: n.startCall(now, request{}, rpc.Call{Peers: peers, Timeout: pollTimeout}), hasSourceAnswered: len(peers) == 0}
+	n.poll = poll{call: n.startCall(now, request{}, rpc.Call{Peers: peers, Timeout: pollTimeout, IsDirect: true}), hasSourceAnswered: len(peers) == 0}
 	n.timers.Set(&n.pollTimer, now.Mono+2*pollTimeout) // It applies if the call has not started.
 }
 

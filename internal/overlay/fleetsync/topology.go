@@ -25,17 +25,25 @@ func getTopology(f *fleet.Fleet) *topology {
 func buildTopology(f *fleet.Fleet) *topology {
 	type edges = map[fleet.StationID][]fleet.StationID
 	t := &topology{sources: edges{}, dependents: edges{}, secondaryDependents: edges{}}
-	addSource := func(station, source *fleet.Station, dependents edges) {
-		if source != nil && source.ID != station.ID && !slices.Contains(t.sources[station.ID], source.ID) {
-			t.sources[station.ID], dependents[source.ID] = append(t.sources[station.ID], source.ID), append(dependents[source.ID], station.ID)
+	addSource := func(station, node *fleet.Station, dependents edges) {
+		if node == nil {
+			return
+		}
+		// A revision belongs to a wired relay's process, and not to its cell nodes.
+		if source := node.ID.GetProcess(); source != station.ID && !slices.Contains(t.sources[station.ID], source) {
+			t.sources[station.ID], dependents[source] = append(t.sources[station.ID], source), append(dependents[source], station.ID)
 		}
 	}
 	stations, isRelay := f.Stations(), map[*fleet.Station]bool{}
 	for index := range stations {
 		if cell := placement.Get(f).FindAreaCell(stations[index].ID); cell != nil {
+			secondary := cell.SecondaryRelay
+			if secondary == nil {
+				secondary = placement.Get(f).FindFieldCell(stations[index].ID).Relay
+			}
 			addSource(&stations[index], cell.Relay, t.dependents)
-			addSource(&stations[index], cell.SecondaryRelay, t.secondaryDependents)
-			isRelay[cell.Relay], isRelay[cell.SecondaryRelay] = true, true
+			addSource(&stations[index], secondary, t.secondaryDependents)
+			isRelay[cell.Relay], isRelay[secondary] = true, true
 		}
 	}
 	for index := range stations {

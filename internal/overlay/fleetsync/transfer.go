@@ -122,7 +122,7 @@ func (n *Node) requestPage(now clock.Now, t *transfer) {
 	}
 	asked := request{pageBytes: n.getPageBytes(t.peer), offset: len(t.content), base: n.snapshot.digest}
 	t.call = n.startCall(now, asked, rpc.Call{
-		Peers: []fleet.StationID{t.peer}, Timeout: pageTimeout, RetryInterval: pageRetryInterval, Owner: t,
+		Peers: []fleet.StationID{t.peer}, Timeout: pageTimeout, IsDirect: true, RetryInterval: pageRetryInterval, Owner: t,
 		ReplyBytes: min(cmp.Or(t.update.length-asked.offset, smallUpdateBytes), asked.pageBytes),
 	})
 }

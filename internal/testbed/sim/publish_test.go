@@ -45,9 +45,9 @@ func startPublishingRun(t *testing.T, config Config) *publishingRun {
 	return r
 }
 
-// runWithEachRelayKind passes test an idle, lossy fleet with field relays, and one with wired relays.
+// runWithEachRelayKind passes test idle, lossy fleets with no, one and several wired relays.
 func runWithEachRelayKind(t *testing.T, test func(t *testing.T, config Config)) {
-	for _, wiredCount := range []int{0, 2} {
+	for _, wiredCount := range []int{0, 1, 3} {
 		t.Run(fmt.Sprint(wiredCount, " wired relays"), func(t *testing.T) {
 			world := expandScenario(t, smallScenario, "fleet.centres=1", "network.loss=0.1", fmt.Sprint("fleet.wired_relays=", wiredCount))
 			world.Decisions = nil
@@ -90,11 +90,11 @@ func (r *publishingRun) expectSpreadWithin(timeout time.Duration) {
 	r.t.Logf("serial number %d took %v", r.serial, r.Now()-startedAt)
 }
 
-// listPlainMembers returns the indexes of the members of station 0's cell that are neither of its relays.
+// listPlainMembers returns the indexes of the members of station 0's cell that are no field relay.
 func (r *publishingRun) listPlainMembers() (cell *placement.Cell, members []int) {
 	cell = placement.Get(r.GetFleet()).FindAreaCell(1)
 	for _, member := range cell.Members {
-		if member != cell.Relay && member != cell.SecondaryRelay {
+		if field := placement.Get(r.GetFleet()).FindFieldCell(member.ID); member != field.Relay && member != field.SecondaryRelay {
 			members = append(members, scenario.ToIndex(member.ID))
 		}
 	}
@@ -139,7 +139,7 @@ func TestRemovedRelayCannotWithholdARevision(t *testing.T) {
 		cell, members := r.listPlainMembers()
 		r.Kill(members[0], time.Minute, scenario.DiskKeep)
 		r.runFor(time.Second)
-		r.removeStation(cell.Relay.ID)
+		r.removeStation(cell.Relay.ID.GetProcess())
 		r.runFor(30 * time.Second)
 		require.Equal(t, members[:1], r.listLagging())
 		r.runFor(28 * time.Second)
@@ -235,7 +235,7 @@ func TestNodeWithoutSignersTakesNoRevisionAndBlocksNone(t *testing.T) {
 	runWithEachRelayKind(t, func(t *testing.T, config Config) {
 		declared, err := config.World.BuildFleet(GetAddress)
 		require.NoError(t, err)
-		relay := scenario.ToIndex(placement.Get(declared).FindAreaCell(1).Relay.ID)
+		relay := scenario.ToIndex(placement.Get(declared).FindAreaCell(1).Relay.ID.GetProcess())
 		config.NewEngine = func(station int, now clock.Now, config engine.Config) (Engine, error) {
 			if station == relay {
 				config.Snapshot = nil
