@@ -97,11 +97,12 @@ func (n *Node) SetSnapshot(now clock.Now, snapshot *Snapshot) {
 	if snapshot == previous {
 		return
 	}
+	isFetched := n.verifying != nil
 	n.snapshot, n.verifying = snapshot, nil
 	n.restartTransfers()
 	n.announceRevision(now, previous.Fleet)
-	// Only a poll shows whether the revision has cut this node off.
-	if slices.ContainsFunc(append(slices.Clone(n.listSources()), n.config.Self), func(id fleet.StationID) bool {
+	// A poll passes a copied file on to the sources, and shows whether the revision has cut this node off.
+	if !isFetched || slices.ContainsFunc(append(slices.Clone(n.listSources()), n.config.Self), func(id fleet.StationID) bool {
 		before := previous.Fleet.FindByID(id)
 		return before == nil || *before != *snapshot.Fleet.FindByID(id)
 	}) {
@@ -181,7 +182,7 @@ func (n *Node) announceRevision(now clock.Now, previous *fleet.Fleet) {
 		n.config.RPC.Cancel(call)
 	}
 	n.announcements = nil
-	self, before, after, isTold := n.config.Self, getTopology(previous), getTopology(n.snapshot.Fleet), map[fleet.StationID]bool{}
+	self, before, after, isTold := n.config.Self, getTopology(previous), getTopology(n.snapshot.Fleet), map[fleet.StationID]bool{n.config.Self: true}
 	announce := func(now clock.Now, peers []fleet.StationID, timeout time.Duration, isDirect bool) {
 		for _, peer := range peers {
 			if !isTold[peer] && n.snapshot.Fleet.FindByID(peer) != nil {

@@ -7,7 +7,7 @@ import (
 	"github.com/pelham-grid/gonogo/internal/planning/placement"
 )
 
-// topology says who tells whom of a revision: the centres tell each other and the relays, and the relays their members.
+// topology says who tells whom of a revision: the centres tell each other and the relays, and the relays their members and two other relays.
 type topology struct {
 	// sources has the nodes that each node polls.
 	sources map[fleet.StationID][]fleet.StationID
@@ -34,6 +34,7 @@ func buildTopology(f *fleet.Fleet) *topology {
 			t.sources[station.ID], dependents[source] = append(t.sources[station.ID], source), append(dependents[source], station.ID)
 		}
 	}
+	var relays []fleet.StationID
 	stations, isRelay := f.Stations(), map[*fleet.Station]bool{}
 	for index := range stations {
 		if cell := placement.Get(f).FindAreaCell(stations[index].ID); cell != nil {
@@ -44,7 +45,14 @@ func buildTopology(f *fleet.Fleet) *topology {
 			addSource(&stations[index], cell.Relay, t.dependents)
 			addSource(&stations[index], secondary, t.secondaryDependents)
 			isRelay[cell.Relay], isRelay[secondary] = true, true
+			relays = append(relays, cell.Relay.ID.GetProcess())
 		}
+	}
+	// In a de Bruijn graph any relay reaches all others in a logarithmic number of steps, so a revision needs no centre.
+	slices.Sort(relays)
+	relays = slices.Compact(relays)
+	for index, relay := range relays {
+		t.secondaryDependents[relay] = append(t.secondaryDependents[relay], relays[2*index%len(relays)], relays[(2*index+1)%len(relays)])
 	}
 	for index := range stations {
 		station := &stations[index]

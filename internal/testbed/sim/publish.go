@@ -51,18 +51,18 @@ func (s *Simulation) signFleet(f *fleet.Fleet) (*fleet.Fleet, error) {
 	return fleet.Sign(content.Bytes(), s.publishing.key, []fleet.Signer{s.publishing.key.DeriveSigner()})
 }
 
-// Publish schedules the handing of a revision with the given stations to the node with the index centre. A refusal ends the run.
-func (s *Simulation) Publish(at time.Duration, centre int, stations []fleet.Station) {
-	s.Call(at, centre, func(_ clock.Now, e Engine) {
-		if err := s.stations[centre].publishStations(stations); err != nil {
-			s.stations[centre].shard.err = err
+// Publish schedules the handing of a revision with the given stations to a node, usually a centre. A refusal ends the run.
+func (s *Simulation) Publish(at time.Duration, node int, stations []fleet.Station) {
+	s.Call(at, node, func(_ clock.Now, e Engine) {
+		if err := s.stations[node].publishStations(stations); err != nil {
+			s.stations[node].shard.err = err
 		}
 	})
 }
 
 func (st *station) publishStations(stations []fleet.Station) error {
 	if !st.isRunning() {
-		return errors.New("publish a revision: the centre is not running")
+		return errors.New("publish a revision: the node is not running")
 	}
 	next, err := st.getSnapshot().Fleet.Revise(stations)
 	if err != nil {

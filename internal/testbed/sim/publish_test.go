@@ -147,6 +147,17 @@ func TestRemovedRelayCannotWithholdARevision(t *testing.T) {
 	})
 }
 
+// The centre keeps the previous revision and answers every poll, as one in a thief's hands would.
+func TestRevisionFromAnyStationRemovesTheOnlyCentre(t *testing.T) {
+	runWithEachRelayKind(t, func(t *testing.T, config Config) {
+		r := startPublishingRun(t, config)
+		_, members := r.listPlainMembers()
+		r.rows, r.serial = r.rows[:len(r.rows)-1], r.serial+1
+		r.Publish(r.Now(), members[0], r.rows)
+		r.expectSpreadWithin(2 * time.Minute)
+	})
+}
+
 func TestDarkTowerCatchesUpOnItsReturn(t *testing.T) {
 	runWithEachRelayKind(t, func(t *testing.T, config Config) {
 		r := startPublishingRun(t, config)
