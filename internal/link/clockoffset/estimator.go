@@ -26,6 +26,9 @@ const (
 	driftDivisor = 10_000
 	// cacheTime keeps sorting off the path of each level.
 	cacheTime = 200 * time.Millisecond
+	// An invalid cache stays in use for refreshPause for each peersPerRefreshPause peers, which limits a wired relay's sorting
+	// to about 1% of a processor. Any other station has fewer peers.
+	refreshPause, peersPerRefreshPause = 2 * time.Millisecond, 256
 	// A sample counts as delayed if its interval is over delayedWidthRatio times as wide as the last one.
 	// That one stays in use for maxHoldTime, which covers a pause or a queue, and lets a slower path take over.
 	delayedWidthRatio = 2
@@ -81,15 +84,19 @@ type peerClock struct {
 	// undatedTime is what pausedTime has gained since the last AdoptPauses.
 	undatedTime time.Duration
 	pace        pace
+	// domain is that of a wired relay's peer. unconfirmedSince, unless zero, is since when it alone has shown a pause.
+	domain           int
+	unconfirmedSince time.Duration
 }
 
 // holdIfDelayed keeps the intervals of last if c agrees with them and is only less precise. A wide
-// interval would hide an error of the station's own clock.
+// interval would hide an error of the station's own clock. A peer that has found a pause of its own has widened
+// its reference because the last one was wrong.
 func (c *peerClock) holdIfDelayed(last *peerClock) {
 	drift := (c.sampledAt - last.sampledAt) / driftDivisor
 	own, reference := last.own.widen(drift), last.reference.widen(drift)
 	holdUntil := cmp.Or(last.holdUntil, c.sampledAt+maxHoldTime)
-	if c.hasQuorum == last.hasQuorum && c.own.getDistance(own) == 0 && c.reference.getDistance(reference) == 0 &&
+	if c.hasQuorum == last.hasQuorum && c.pausedTime-last.pausedTime <= minChange && c.own.getDistance(own) == 0 && c.reference.getDistance(reference) == 0 &&
 		c.reference.getWidth() > delayedWidthRatio*reference.getWidth() && c.sampledAt < holdUntil {
 		c.own, c.reference, c.holdUntil = own, reference, holdUntil
 	}
@@ -137,12 +144,17 @@ type Estimator struct {
 	changedAt, changedEpoch, changedPausedTime time.Duration
 	changedReference                           epochRange
 
+	// domains is nil except at a wired relay.
+	domains *domainState
+	// lastEpoch is the own clock at the last MakeSample. Until doubtedUntil, the monotonic clock may have jumped ahead.
+	lastEpoch, doubtedUntil time.Duration
+
 	// The fields below cache the samples in use, until validUntil.
-	validUntil       time.Duration
-	owns, references rangeSet
-	votes            []vote
-	isFresh          bool
-	hasQuorum        bool
+	refreshedAt, validUntil time.Duration
+	owns, references        rangeSet
+	votes                   []vote
+	isFresh                 bool
+	hasQuorum               bool
 }
 
 func (e *Estimator) findPeer(peer fleet.StationID) *peerClock {
@@ -157,7 +169,7 @@ func (e *Estimator) AddSample(now clock.Now, peer fleet.StationID, sample Sample
 	epoch := time.Duration(sample.UnixMillis)*time.Millisecond - now.Mono
 	own := epochRange{epoch, epoch + roundTrip}.widen(roundingSlack)
 	next := peerClock{
-		peer: peer, sampledAt: now.Mono, own: own, hasQuorum: sample.MinOffsetMillis < sample.MaxOffsetMillis,
+		peer: peer, domain: e.getDomain(peer), sampledAt: now.Mono, own: own, hasQuorum: sample.MinOffsetMillis < sample.MaxOffsetMillis,
 		reference: epochRange{
 			own.low - time.Duration(sample.MaxOffsetMillis)*time.Millisecond,
 			own.high - time.Duration(sample.MinOffsetMillis)*time.Millisecond,
@@ -175,13 +187,14 @@ func (e *Estimator) AddSample(now clock.Now, peer fleet.StationID, sample Sample
 			e.byPeer = map[fleet.StationID]*peerClock{}
 		}
 		e.byPeer[peer] = new(next)
-		e.peers, e.validUntil = append(e.peers, e.byPeer[peer]), 0
+		e.peers = append(e.peers, e.byPeer[peer])
+		e.invalidateCache()
 		return
 	}
 	next.holdIfDelayed(last)
 	if last.hasQuorum != next.hasQuorum || last.own.getDistance(next.own) != 0 || last.reference.getDistance(next.reference) != 0 ||
 		now.Mono-last.sampledAt > sampleLifetime/2 {
-		e.validUntil = 0
+		e.invalidateCache()
 	}
 	*last = next
 }
@@ -205,16 +218,34 @@ func (e *Estimator) sortNewestFirst() {
 	slices.SortStableFunc(e.peers, func(a, b *peerClock) int { return cmp.Compare(b.sampledAt, a.sampledAt) })
 }
 
+func (e *Estimator) invalidateCache() {
+	if pauseCount := time.Duration(len(e.peers) / peersPerRefreshPause); pauseCount > 0 {
+		e.validUntil = min(e.validUntil, e.refreshedAt+pauseCount*refreshPause)
+	} else {
+		e.validUntil = 0
+	}
+}
+
 // refreshCache uses every fresh sample, and as many old ones as a quorum needs. The monotonic clock
 // carries an old sample forward, so a step of the wall clock shows at once, even on an idle station.
 func (e *Estimator) refreshCache(now time.Duration) {
 	if now < e.validUntil {
 		return
 	}
-	e.validUntil, e.isFresh, e.hasQuorum = now+cacheTime, false, false
+	e.refreshedAt, e.validUntil, e.isFresh, e.hasQuorum = now, now+cacheTime, false, false
 	e.owns.reset()
 	e.references.reset()
 	e.votes = e.votes[:0]
+	if e.domains != nil && e.addDomainVotes(now) {
+		e.isFresh, e.hasQuorum = true, true
+	} else {
+		e.addPeerVotes(now)
+	}
+	e.owns.sort()
+	e.references.sort()
+}
+
+func (e *Estimator) addPeerVotes(now time.Duration) {
 	e.sortNewestFirst()
 	for index := range e.peers {
 		c := e.peers[index]
@@ -232,8 +263,6 @@ func (e *Estimator) refreshCache(now time.Duration) {
 		e.isFresh = e.isFresh || age < sampleLifetime
 		e.hasQuorum = e.hasQuorum || c.hasQuorum || index+1 >= quorumSize
 	}
-	e.owns.sort()
-	e.references.sort()
 }
 
 func (e *Estimator) expirePeers(firstIndex int) {
@@ -348,7 +377,16 @@ func (e *Estimator) MakeSample(now clock.Now) Sample {
 	epoch := getEpoch(now)
 	e.firstEpoch = cmp.Or(e.firstEpoch, epoch)
 	sample := Sample{UnixMillis: now.Wall.UnixMilli(), StepMillis: (epoch - e.firstEpoch).Milliseconds(), PausedMillis: (e.pausedTime + e.suspectedTime).Milliseconds()}
+	if e.lastEpoch-epoch > minChange {
+		e.doubtedUntil = now.Mono + sampleLifetime
+	}
+	e.lastEpoch = epoch
 	if reference, hasQuorum := e.getReference(now); hasQuorum {
+		// A step back of the wall clock looks like a jump of the monotonic clock, which would carry the earlier samples
+		// too far. Members would take that reference for a pause of theirs, and execute early.
+		if now.Mono < e.doubtedUntil {
+			reference.low = min(reference.low, epoch)
+		}
 		sample.MinOffsetMillis, sample.MaxOffsetMillis = (epoch-reference.high).Milliseconds()-1, (epoch-reference.low).Milliseconds()+1
 	}
 	return sample

@@ -35,9 +35,11 @@ func (e *Estimator) compareMonotonicClocks(last, next *peerClock, step time.Dura
 		next.comparedSince = last.comparedSince
 		limit = last.maxMonoLead + (next.sampledAt-last.sampledAt)/driftDivisor
 	} else if last != nil {
-		e.suspectedTime += max(next.own.low-last.own.high-(next.sampledAt-last.sampledAt)/driftDivisor, 0)
+		e.suspectedTime += e.confirmWallGain(next, next.own.low-last.own.high-(next.sampledAt-last.sampledAt)/driftDivisor)
 	}
-	if gain := minLead - limit - e.pausedTime; gain > 0 {
+	if gain, isDismissed := e.confirmMonotonicGain(last, next, minLead-limit-e.pausedTime); isDismissed {
+		limit = maxLead - e.pausedTime
+	} else if gain > 0 {
 		// Queued samples prove one pause in increments.
 		if e.pauseShownAt == 0 || next.sampledAt > e.pauseShownAt+maxIncrementGap {
 			e.earlierPauses = append(e.earlierPauses[max(len(e.earlierPauses)+1-maxEarlierPauseCount, 0):], e.getLatestPause())
@@ -47,7 +49,7 @@ func (e *Estimator) compareMonotonicClocks(last, next *peerClock, step time.Dura
 		e.addPause(gain)
 	}
 	// This peer has not shared the pause, so it dates it even if another has proven it first.
-	if last != nil && last.hasMaxMonoLead && last.ownPausedTime-e.pausedTimeBefore <= minDatingGain && minLead-limit-last.ownPausedTime > minDatingGain {
+	if last != nil && last.hasMaxMonoLead && next.unconfirmedSince == 0 && last.ownPausedTime-e.pausedTimeBefore <= minDatingGain && minLead-limit-last.ownPausedTime > minDatingGain {
 		e.latestPauseStart = max(e.latestPauseStart, last.sampledAt)
 	}
 	next.ownPausedTime = e.pausedTime
@@ -57,7 +59,8 @@ func (e *Estimator) compareMonotonicClocks(last, next *peerClock, step time.Dura
 // addPause widens the earlier samples, which would otherwise confirm a clock that the pause has left behind. It does
 // not shift them, because the peer that shows the pause may have a fast clock.
 func (e *Estimator) addPause(duration time.Duration) {
-	e.pausedTime, e.validUntil = e.pausedTime+duration, 0
+	e.pausedTime += duration
+	e.invalidateCache()
 	for index := range e.peers {
 		e.peers[index].own.high += duration
 		e.peers[index].reference.high += duration

@@ -16,6 +16,7 @@ import (
 	"github.com/pelham-grid/gonogo/internal/domain/fleet"
 	"github.com/pelham-grid/gonogo/internal/link/clockoffset"
 	"github.com/pelham-grid/gonogo/internal/link/mux"
+	"github.com/pelham-grid/gonogo/internal/link/transport"
 	"github.com/pelham-grid/gonogo/internal/overlay/network"
 	"github.com/pelham-grid/gonogo/internal/planning/placement"
 )
@@ -82,6 +83,7 @@ type Host struct {
 // New creates the cell nodes that the fleet assigns to the process. No Endpoint of config.Sessions may be in use.
 func New(now clock.Now, config Config) *Host {
 	config.Sessions.EnableCells()
+	config.Clocks.CountByDomain(config.Fleet)
 	h := &Host{sessions: config.Sessions, config: config, now: now, byID: map[fleet.StationID]*cell{}, bundles: map[fleet.StationID]*bundle{}}
 	h.addCells(listAssignedCells(config.Self, config.Fleet))
 	return h
@@ -148,6 +150,7 @@ func (h *Host) Receive(now clock.Now, from netip.AddrPort, payload []byte, hostD
 	defer h.mutex.Unlock()
 	h.advanceTime(now)
 	h.counters.DatagramsReceived++
+	h.counters.BytesReceived += uint64(len(payload) + transport.HeaderBytes)
 	for index := range deliveries {
 		h.post(&deliveries[index], hostDelay)
 	}

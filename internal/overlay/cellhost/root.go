@@ -87,6 +87,7 @@ func (h *Host) listCells() []*cell {
 // It returns the stations whose sessions were dropped.
 func (h *Host) SetFleet(now clock.Now, self *fleet.Station, f *fleet.Fleet, key fleet.PrivateKey) (rekeyed []fleet.StationID) {
 	assigned := listAssignedCells(self, f)
+	h.config.Clocks.CountByDomain(f)
 	h.exclusion.Lock()
 	defer h.exclusion.Unlock()
 	h.config.Self, h.config.Fleet, rekeyed = self, f, h.sessions.SetFleet(f, key)

@@ -14,8 +14,17 @@ func (n *Network) RequestAcks(now clock.Now, peers []fleet.StationID) {
 	}
 }
 
-// AnnouncePause sends an area relay's clock sample to its members.
+// AnnouncePause sends a relay's clock sample to its members. A cell node does so even if it does not serve, since what it
+// sent before it knew of the pause would dispute their clocks until the next keepalive.
 func (n *Network) AnnouncePause(now clock.Now) {
+	if n.config.Self.ID.IsCell() {
+		for _, l := range n.transport.ListLinks() {
+			if l.HasSession() && !l.Peer().RelayOnly {
+				l.Announce(now)
+			}
+		}
+		return
+	}
 	if n.cell == nil {
 		return
 	}

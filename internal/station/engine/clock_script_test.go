@@ -20,11 +20,11 @@ import (
 	"github.com/pelham-grid/gonogo/internal/testbed/sim"
 )
 
-// TestClockScripts runs the files of testdata/clocks. Each `run` starts a fleet of `stations` and `towers` with a
+// TestClockScripts runs the files of testdata/clocks. Each `run` starts a fleet of `stations`, `towers` and `wired` relays with a
 // threshold of 1, once for each combination of its arguments' values, and all must give the same output. A script has
 // one command a line, and names an argument as $name. runCommand lists the commands.
 //
-// Durations and indexes can be sums, as in $lead+3s. A list of stations is a sum of all, relays, others, tower0,
+// Durations and indexes can be sums, as in $lead+3s. A list of stations is a sum of all, relays, others, wired, tower0,
 // relay0, others0 and the names of orders, each with an optional [index] or [from:to], as in tower0[1:6]+others1[0]-relays.
 func TestClockScripts(t *testing.T) {
 	t.Parallel()
@@ -69,9 +69,10 @@ type clockScript struct {
 }
 
 func runClockScript(t *testing.T, text string, variables map[string]string) string {
-	f := startFleetFrom(t, fmt.Sprintf("stations: %s, towers: %s", variables["stations"], cmp.Or(variables["towers"], "1")), fixThreshold(1))
+	f := startFleetFrom(t, fmt.Sprintf("stations: %s, towers: %s, wired_relays: %s", variables["stations"], cmp.Or(variables["towers"], "1"), cmp.Or(variables["wired"], "0")), fixThreshold(1))
 	s := &clockScript{testFleet: f, variables: variables, groups: map[string][]int{"all": listIndexes(len(f.world.Stations))}, orders: map[string][]towerTrial{}}
 	s.groups["relays"], s.groups["others"] = f.splitByRole()
+	s.groups["wired"] = s.groups["all"][f.world.Scenario.Fleet.Stations:]
 	for index, tower := range f.world.Towers {
 		s.groups[fmt.Sprint("tower", index)] = tower.Stations
 		s.groups[fmt.Sprint("relay", index)] = s.parseStations(fmt.Sprintf("tower%d-others", index))

@@ -64,7 +64,7 @@ func (e *Engine) observeRecords(now clock.Now, batch *decision.Batch) {
 func (e *Engine) applyTimingOutput(now clock.Now) {
 	for output, found := e.timing.TakeOutput(); found; output, found = e.timing.TakeOutput() {
 		if output.HasNewPause {
-			e.network.AnnouncePause(now)
+			e.announcePause(now)
 		}
 		e.network.RequestAcks(now, output.Probes)
 		for _, timers := range output.Changed {

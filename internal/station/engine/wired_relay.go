@@ -17,9 +17,7 @@ type wiredRelay struct {
 	hasOwnWorkers bool
 	seed          uint64
 	receiveDelay  time.Duration
-	// announcedPause is the paused time that the cells' members have been told of.
-	announcedPause time.Duration
-	datagrams      []Datagram
+	datagrams     []Datagram
 }
 
 // GetCellHost returns the cells that the caller must run because of Config.HasCellWorkers, or nil. The caller passes
@@ -65,9 +63,11 @@ func (e *Engine) takeCellOutput(now clock.Now) {
 		e.handleInput(now)
 	}
 	e.handleInput(now)
-	if paused := e.clocks.GetPossiblePausedTime(); paused-w.announcedPause > e.settings.MaxClockError {
-		w.announcedPause = paused
-		w.host.AnnouncePause(now)
+}
+
+func (e *Engine) announcePause(now clock.Now) {
+	if e.network.AnnouncePause(now); e.wired.host != nil {
+		e.wired.host.AnnouncePause(now)
 	}
 }
 

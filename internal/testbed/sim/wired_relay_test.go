@@ -1,0 +1,111 @@
+package sim
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/pelham-grid/gonogo/internal/base/clock"
+	"github.com/pelham-grid/gonogo/internal/station/engine"
+	"github.com/pelham-grid/gonogo/internal/testbed/check"
+	"github.com/pelham-grid/gonogo/internal/testbed/report"
+	"github.com/pelham-grid/gonogo/internal/testbed/scenario"
+)
+
+const wiredStormScenario = `
+duration: 10s
+fleet: {stations: 48, towers: 6, tower_rate: 800kbit, wired_relays: 2}
+load: {rate: 8, group_size: {min: 4, max: 12}, rounds: 30, deadline: 16s}
+`
+
+// wiredStorm is a running simulation of wiredStormScenario.
+type wiredStorm struct {
+	*Simulation
+	t     *testing.T
+	world *scenario.World
+}
+
+func (s wiredStorm) getWiredRelay(rank int) int { return s.world.Scenario.Fleet.Stations + rank }
+
+func (s wiredStorm) stepClocks(offset time.Duration, stations ...int) {
+	s.ApplyFault(scenario.Fault{FaultSpec: scenario.FaultSpec{Kind: scenario.FaultClockSkew, For: time.Hour, Offset: offset}, Stations: stations})
+}
+
+// pauseMachines stops both clocks of stations, and corrects their wall clocks afterwards.
+func (s wiredStorm) pauseMachines(duration time.Duration, stations ...int) {
+	for _, station := range stations {
+		s.PauseMachine(station, duration)
+	}
+	s.Schedule(s.Now()+duration, func() { s.stepClocks(duration, stations...) })
+}
+
+// moveAnchor gives the stations that isSelected a fleet file in which the first tower's anchor belongs to the second tower.
+func (s wiredStorm) moveAnchor(isSelected func(station int) bool) {
+	rows := slices.Clone(s.GetFleet().Stations())
+	rows[slices.Min(s.world.Towers[0].Stations)].Tower = rows[s.world.Towers[1].Stations[0]].Tower
+	revised, err := s.GetFleet().Revise(rows)
+	require.NoError(s.t, err)
+	for station := range s.world.Stations {
+		if isSelected(station) {
+			s.Call(s.Now(), station, func(now clock.Now, e Engine) {
+				require.NoError(s.t, e.(*engine.Engine).SetFleet(now, revised, s.world.Stations[station].Key))
+			})
+		}
+	}
+}
+
+// runWiredStorm calls startFault 5 s into the load.
+func runWiredStorm(t *testing.T, startFault func(wiredStorm)) *report.Report {
+	t.Helper()
+	var err error
+	var collector check.Collector
+	s := wiredStorm{t: t, world: expandScenario(t, wiredStormScenario)}
+	s.Simulation, err = New(Config{World: s.world, Sink: collector.NewPart(t.Name()), Workers: 1})
+	require.NoError(t, err)
+	require.NoError(t, s.Start(t.Context()))
+	require.NoError(t, s.RunUntil(t.Context(), s.GetLoadStart()+5*time.Second))
+	startFault(s)
+	require.NoError(t, s.Run(t.Context()))
+	result, err := collector.Check(check.Options{})
+	require.NoError(t, err)
+	return report.New(result)
+}
+
+func TestWiredRelayFaultsCostNoAdmittedDecisionAndMistimeNone(t *testing.T) {
+	t.Parallel()
+	const offset, pause = 5 * time.Second, 3 * time.Second
+	for name, startFault := range map[string]func(wiredStorm){
+		"relay ahead":                    func(s wiredStorm) { s.stepClocks(offset, s.getWiredRelay(0)) },
+		"both relays behind":             func(s wiredStorm) { s.stepClocks(-offset, s.getWiredRelay(0), s.getWiredRelay(1)) },
+		"relay's clocks stop":            func(s wiredStorm) { s.pauseMachines(pause, s.getWiredRelay(0)) },
+		"tower ahead":                    func(s wiredStorm) { s.stepClocks(offset, s.world.Towers[0].Stations...) },
+		"tower's clocks stop":            func(s wiredStorm) { s.pauseMachines(pause, s.world.Towers[0].Stations...) },
+		"relay's clocks stop for longer": func(s wiredStorm) { s.pauseMachines(2*pause, s.getWiredRelay(0)) },
+		"relay drains": func(s wiredStorm) {
+			s.ApplyFault(scenario.Fault{FaultSpec: scenario.FaultSpec{Kind: scenario.FaultDrain, For: time.Second}, Stations: []int{s.getWiredRelay(0)}})
+		},
+		"only relays reload":           func(s wiredStorm) { s.moveAnchor(func(station int) bool { return station >= s.getWiredRelay(0) }) },
+		"only members reload":          func(s wiredStorm) { s.moveAnchor(func(station int) bool { return station < s.getWiredRelay(0) }) },
+		"every second station reloads": func(s wiredStorm) { s.moveAnchor(func(station int) bool { return station%2 == 0 }) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			r := runWiredStorm(t, startFault)
+			require.Empty(t, r.ViolationsByRule, "violations")
+			counts := r.GoCounts.Unaffected
+			require.Greater(t, counts.Eligible, 30, "unaffected decisions")
+			require.LessOrEqual(t, counts.Eligible-counts.Go, r.Busy+r.Infeasible, "unaffected decisions without GO, against the refused ones")
+			require.GreaterOrEqual(t, *r.GoRateUnaffected, 0.95, "GO rate of the unaffected decisions")
+		})
+	}
+}
+
+// The relay's own cutoffs pass early, which costs the decisions that were near them.
+func TestJumpOfWiredRelaysMonotonicClockMistimesNoSwitch(t *testing.T) {
+	t.Parallel()
+	r := runWiredStorm(t, func(s wiredStorm) { s.AdvanceOscillator(s.getWiredRelay(0), 3*time.Second) })
+	require.Empty(t, r.ViolationsByRule, "violations")
+	require.Greater(t, *r.GoRate, 0.7, "GO rate")
+}
