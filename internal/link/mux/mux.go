@@ -56,6 +56,8 @@ type peer struct {
 	// busiest has sent the most frames, and is nil if none has sent any. initiator asked for the last initiation.
 	busiest, initiator *stream
 	initiatedAt        time.Duration
+	// heardAt is when its last frame arrived.
+	heardAt time.Duration
 }
 
 // stream is the sending state of one link. Its Endpoint alone writes it, except during Mux.SetFleet.
@@ -176,6 +178,9 @@ func (m *Mux) Receive(now time.Duration, from netip.AddrPort, datagram []byte) [
 	}
 	switch {
 	case received.Kind == session.KindTransport:
+		if err == nil {
+			p.heardAt = now
+		}
 		m.splitPayload(p, delivery)
 	case received.Kind == session.KindResponse && p.initiator != nil:
 		m.addDelivery(p.initiator, delivery)
@@ -208,6 +213,14 @@ func (m *Mux) splitPayload(p *peer, datagram Delivery) {
 		datagram.Counter, datagram.Payload, datagram.Bytes, overhead = e.counter, e.frame, entryBytes+overhead, 0
 		m.addDelivery(m.ensureStream(p, e.anchors), datagram)
 	}
+}
+
+// HasHeardSince reports whether any node of station has sent a frame that arrived after since.
+func (m *Mux) HasHeardSince(station fleet.StationID, since time.Duration) bool {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	p := m.peers[station]
+	return p != nil && p.heardAt > max(since, 0)
 }
 
 // IsCloned is session.Manager.IsCloned.

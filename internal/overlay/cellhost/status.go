@@ -9,7 +9,7 @@ import (
 
 // Counters are those of the whole process, and only increase.
 type Counters struct {
-	DatagramsSent, BytesSent, DatagramsReceived uint64
+	DatagramsSent, BytesSent, DatagramsReceived, BytesReceived uint64
 	// FramesInMemory went to another node of this process, and FramesBundled to another wired relay.
 	FramesInMemory, FramesBundled uint64
 	// FramesDropped found the inbox of their node full.
@@ -29,8 +29,8 @@ func (h *Host) IsMeasured(now clock.Now) bool {
 	return isMeasured
 }
 
-// AddStatus extends the status of the root node to the whole process. It lists each other process once, by a reachable
-// link if there is one, and takes the highest busy share.
+// AddStatus extends the status of the root node to the whole process. It lists each other process once, and takes the
+// highest busy share.
 func (h *Host) AddStatus(now clock.Now, total *network.Status) Status {
 	var peers []transport.PeerStatus
 	indexes := map[fleet.StationID]int{}
@@ -39,7 +39,8 @@ func (h *Host) AddStatus(now clock.Now, total *network.Status) Status {
 			link.Station = link.Station.GetProcess()
 			if index, found := indexes[link.Station]; !found && link.Station != h.config.Self.ID {
 				indexes[link.Station], peers = len(peers), append(peers, link)
-			} else if found && link.Reachable && !peers[index].Reachable {
+			} else if found && link.Reachable != peers[index].Reachable && link.Reachable == h.sessions.HasHeardSince(link.Station, now.Mono-maxPeerSilence) {
+				// An idle link keeps its last state, so the links to one process can disagree.
 				peers[index] = link
 			}
 		}
@@ -56,5 +57,6 @@ func (h *Host) AddStatus(now clock.Now, total *network.Status) Status {
 	defer h.mutex.Unlock()
 	total.Peers, total.Counters.DatagramsReceived = peers, h.counters.DatagramsReceived
 	total.Counters.DatagramsSent, total.Counters.BytesSent = h.counters.DatagramsSent, h.counters.BytesSent
+	total.Counters.Uplinks[fleet.Primary] = transport.UplinkCounters{BytesSent: h.counters.BytesSent, BytesReceived: h.counters.BytesReceived}
 	return Status{CellCount: len(h.cells), Counters: h.counters}
 }
