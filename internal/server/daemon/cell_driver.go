@@ -19,13 +19,15 @@ import (
 const (
 	// cellTick is the period in which a wired relay reads its socket and runs its cells. A wake-up costs more than a datagram, and a
 	// relay gets tens of them in a tick. The wait adds about a hundredth to the time of a level.
-	cellTick = timerResolution
+	cellTick = time.Millisecond
 	// workerTimePerTick is the work in one tick for which one more worker is woken.
 	workerTimePerTick = cellTick / 2
-	// rootInterval is how soon the engine acts on the cells' clock samples and handshakes.
+	// rootInterval is how soon the engine acts on the cells' clock samples and handshakes, and an idle poller on the engine's frames.
 	rootInterval = 20 * time.Millisecond
-	// maxBatchesPerTick lets cells run during a flood of datagrams.
-	maxBatchesPerTick = 64
+	// maxDatagramsPerTick lets cells run during a flood of datagrams.
+	maxDatagramsPerTick = 2048
+	// pollerTimerSlack is the kernel's default.
+	pollerTimerSlack = 50 * time.Microsecond
 	// relayBufferBytes holds about 0.3 s of the datagrams of 500 stations in a storm, at the kernel's accounting.
 	relayBufferBytes = 4 << 20
 )
@@ -94,11 +96,10 @@ func (s *udpSocket) useDescriptor(use func(descriptor uintptr)) error {
 
 // run polls until the socket closes.
 func (d *cellDriver) run() error {
-	timer, err := newWakeTimer()
-	if err != nil {
-		return err
-	}
 	var workers sync.WaitGroup
+	defer workers.Wait()
+	defer close(d.wakeups)
+	defer close(d.rootWakeups)
 	for range cap(d.wakeups) {
 		workers.Go(func() {
 			w := d.newWorker()
@@ -112,29 +113,47 @@ func (d *cellDriver) run() error {
 			d.advanceRoot()
 		}
 	})
-	poller := d.newWorker()
-	var failure error
-	err = timer.raw.Read(func(uintptr) (isDone bool) {
-		now := d.readClock().Mono
-		timer.markExpired()
-		timer.setExpiry(now, now+1)
-		if failure = d.receiveDatagrams(); failure == nil {
-			d.wakeWorkers()
-			poller.runCells(now + cellTick)
-			d.wakeRoot(now)
+	// The slack belongs to the thread, which ends with this goroutine. A failure leaves that of TuneRuntime, which only adds delay.
+	runtime.LockOSThread()
+	_ = unix.Prctl(unix.PR_SET_TIMERSLACK, uintptr(pollerTimerSlack), 0, 0, 0)
+	for poller := d.newWorker(); ; {
+		startedAt := d.readClock().Mono
+		receivedCount, err := d.receiveDatagrams()
+		if err != nil {
+			return err
 		}
-		return failure != nil
-	})
-	close(d.wakeups)
-	close(d.rootWakeups)
-	workers.Wait()
-	return errors.Join(failure, err, timer.close())
+		d.wakeWorkers()
+		now := poller.runCells(startedAt + cellTick)
+		d.wakeRoot(now)
+		if wakeAt := min(d.host.GetWakeTime(), d.rootDueAt); receivedCount == 0 && wakeAt > startedAt+cellTick {
+			d.waitForDatagram(wakeAt - now)
+		} else {
+			waitOn(nil, startedAt+cellTick-now)
+		}
+	}
 }
 
-func (d *cellDriver) receiveDatagrams() (failure error) {
+// waitOn returns once one of descriptors is ready, or after timeout. An early return only costs a tick without work.
+func waitOn(descriptors []unix.PollFd, timeout time.Duration) {
+	if timeout > 0 {
+		limit := unix.NsecToTimespec(int64(timeout))
+		_, _ = unix.Ppoll(descriptors, &limit, nil)
+	}
+}
+
+// waitForDatagram spares an idle relay the ticks. receiveDatagrams reports a closed socket.
+func (d *cellDriver) waitForDatagram(timeout time.Duration) {
+	_ = d.socket.useDescriptor(func(descriptor uintptr) {
+		waitOn([]unix.PollFd{{Fd: int32(descriptor), Events: unix.POLLIN}}, timeout)
+	})
+}
+
+func (d *cellDriver) receiveDatagrams() (totalCount int, failure error) {
 	err := d.socket.useDescriptor(func(descriptor uintptr) {
-		for batchCount, count := 0, batchDatagrams; count == batchDatagrams && batchCount < maxBatchesPerTick; batchCount++ {
-			count, failure = d.socket.incoming.ReceiveBatch(int(descriptor))
+		for count := batchDatagrams; count == batchDatagrams && totalCount < maxDatagramsPerTick; totalCount += count {
+			if count, failure = d.socket.incoming.ReceiveBatch(int(descriptor)); count == 0 {
+				return
+			}
 			// The kernel's timestamps are on the system clock, which now may not follow. A step of it falsifies one batch.
 			now, systemTime := d.readClock(), time.Now()
 			for index := range count {
@@ -143,7 +162,7 @@ func (d *cellDriver) receiveDatagrams() (failure error) {
 			}
 		}
 	})
-	return errors.Join(failure, err)
+	return totalCount, errors.Join(failure, err)
 }
 
 func (d *cellDriver) wakeWorkers() {
@@ -175,10 +194,11 @@ func (d *cellDriver) newWorker() *cellWorker {
 	return &cellWorker{driver: d, worker: d.host.NewWorker()}
 }
 
-// runCells returns once no cell is ready, or at the monotonic time until.
-func (w *cellWorker) runCells(until time.Duration) {
+// runCells returns once no cell is ready, or at the monotonic time until. The result is the time of its return.
+func (w *cellWorker) runCells(until time.Duration) time.Duration {
 	d := w.driver
-	for now, hasRun := d.readClock(), true; hasRun; {
+	now := d.readClock()
+	for hasRun := true; hasRun; {
 		startedAt := now.Mono
 		hasRun = w.worker.RunCell(now)
 		now = d.readClock()
@@ -189,6 +209,7 @@ func (w *cellWorker) runCells(until time.Duration) {
 		}
 		d.busyNanoseconds.Add(int64(now.Mono - startedAt))
 	}
+	return now.Mono
 }
 
 func (w *cellWorker) sendDatagrams(now time.Duration) (hasSent bool) {
