@@ -18,10 +18,11 @@ import (
 	"github.com/pelham-grid/gonogo/internal/testbed/scenario"
 )
 
-// defaultLiveScenario is the fleet of fleet up and proxy. Its load is never run, and only has to fit the fleet.
+// defaultLiveScenario is the fleet of fleet up and proxy, which differ in their number of wired relays. Its load
+// is never run, and only has to fit the fleet.
 const defaultLiveScenario = `
 name: local
-fleet: {stations: 12, towers: 3}
+fleet: {stations: 12, towers: 3, wired_relays: %d}
 load: {rate: 1, group_size: {min: 2, max: 2}}
 `
 
@@ -38,9 +39,10 @@ func (f *liveFlags) addFlags(command *cobra.Command) {
 	command.Flags().Uint16Var(&f.port, "port", 0, "serve control calls on this `PORT` of 127.0.0.1 (default: a free one)")
 }
 
-// openTestbed uses the scenario that args names, if any, with at least minCentres control centres.
-func (f *liveFlags) openTestbed(command *cobra.Command, args []string, minCentres int) (*runner.Testbed, error) {
-	parsed, err := scenario.Parse([]byte(defaultLiveScenario), f.getOverrides(command)...)
+// openTestbed uses the scenario that args names, if any, with at least minCentres control centres. The default
+// scenario has wiredRelayCount wired relays.
+func (f *liveFlags) openTestbed(command *cobra.Command, args []string, minCentres, wiredRelayCount int) (*runner.Testbed, error) {
+	parsed, err := scenario.Parse(fmt.Appendf(nil, defaultLiveScenario, wiredRelayCount), f.getOverrides(command)...)
 	if len(args) > 0 {
 		parsed, err = scenario.ReadFile(args[0], f.getOverrides(command)...)
 	}
@@ -59,11 +61,11 @@ func newFleetUpCommand() *cobra.Command {
 		Short: "Start a local fleet to operate by hand, until Ctrl-C",
 		Long: `Up starts the proxy, a process and a controller for each station, and a control centre
 whose page has controls for faults. It uses the fleet and the network of SCENARIO, and neither
-its load nor its faults. Without SCENARIO the fleet has 12 stations, 3 towers and 20% loss.
-Each start has empty disks.`,
+its load nor its faults. Without SCENARIO the fleet has 12 stations, 3 towers, 2 wired
+relays and 20% loss. Each start has empty disks.`,
 		Args: cobra.MaximumNArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
-			testbed, err := flags.openTestbed(cmd, args, 1)
+			testbed, err := flags.openTestbed(cmd, args, 1, 2)
 			if err != nil {
 				return err
 			}
@@ -116,8 +118,8 @@ func printFleetGuide(out io.Writer, testbed *runner.Testbed, pageURL string, aut
 		names = append(names, member.Name)
 	}
 	centre := testbed.GetStations()[len(world.Stations)-world.Scenario.Fleet.Centres]
-	fmt.Fprintf(out, "%d stations on %d towers and the control centre %s are ready, with %.4g%% loss. Ctrl-C stops them.\n\nLive page: %s\n\nIn another terminal:\n\n",
-		world.Scenario.Fleet.Stations, len(world.Towers), centre.Name, 100*world.Scenario.Network.Loss, pageURL)
+	fmt.Fprintf(out, "%d stations on %d towers, %d wired relays and the control centre %s are ready, with %.4g%% loss. Ctrl-C stops them.\n\nLive page: %s\n\nIn another terminal:\n\n",
+		world.Scenario.Fleet.Stations, len(world.Towers), world.Scenario.Fleet.WiredRelays, centre.Name, 100*world.Scenario.Network.Loss, pageURL)
 	fmt.Fprintf(out, "  export %[1]s=%[2]s\n  export GONOGO_TOKEN_FILE=\"$%[1]s/%[3]s\"\n  export GONOGO_API=%[4]v  # the centre\n\n  # Propose. It prints the decision's ID.\n",
 		testbedVariable, quoteForShell(testbed.GetDirectory()), filepath.Base(testbed.GetTokenPath()), centre.APIAddress)
 	if autoVote {
@@ -141,6 +143,10 @@ func printFleetGuide(out io.Writer, testbed *runner.Testbed, pageURL string, aut
 	fmt.Fprintln(out, "  # Crash and restart a station.")
 	printCommand("fleet kill %s", last.Name)
 	printCommand("fleet restart %s", last.Name)
+	if spec := &world.Scenario.Fleet; spec.WiredRelays > 1 {
+		fmt.Fprintln(out, "  # Crash a wired relay. Another takes its towers over.")
+		printCommand("fleet kill %s", world.Stations[spec.Stations].Name)
+	}
 	fmt.Fprintf(out, "\nTo talk to any station, add --config \"$%s/stations/NAME/node.yaml\". Events follow.\n\n", testbedVariable)
 }
 

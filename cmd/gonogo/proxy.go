@@ -39,7 +39,7 @@ Without SCENARIO the fleet has 12 stations, 3 towers and 20% loss.
 The subcommands control the network of a running "gonogo proxy" or "gonogo fleet up".`,
 		Args: cobra.MaximumNArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
-			testbed, err := flags.openTestbed(cmd, args, 0)
+			testbed, err := flags.openTestbed(cmd, args, 0, 0)
 			if err != nil {
 				return err
 			}

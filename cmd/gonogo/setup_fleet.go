@@ -183,6 +183,9 @@ func newFleetCheckCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
+			if shortage := describeWiredRelayShortage(f); shortage != "" {
+				fmt.Fprintf(cmd.ErrOrStderr(), "warning: %s\n", shortage)
+			}
 			fmt.Fprintf(cmd.OutOrStdout(), "%s is valid: %s\n", args[0], summarizeFleet(f))
 			return nil
 		},

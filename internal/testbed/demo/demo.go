@@ -78,9 +78,9 @@ func NewNarrator(world *scenario.World, output io.Writer) *Narrator {
 		isKindNarrated[script.IsAllYes()] = true
 	}
 	spec := world.Scenario
-	fmt.Fprintf(output, "Starting %d stations, each a process with its own data directory, on links that lose %.0f%% of datagrams.\n"+
+	fmt.Fprintf(output, "Starting %d stations and %d wired relays, each a process with its own data directory, on links that lose %.0f%% of datagrams.\n"+
 		"Their controllers open %d decisions in %v; three are narrated. This takes about %v.\n\n",
-		len(world.Stations), 100*spec.Network.Loss, len(world.Decisions), spec.Duration,
+		spec.Fleet.Stations, spec.Fleet.WiredRelays, 100*spec.Network.Loss, len(world.Decisions), spec.Duration,
 		spec.Duration+spec.Loads[0].Deadline+decision.ExecuteWindow+scenario.FinalQueryDelay)
 	return n
 }

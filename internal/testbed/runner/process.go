@@ -33,16 +33,24 @@ type process struct {
 	takenCPUTime, takenRunQueueTime time.Duration
 }
 
-// spawnRequests feeds a few threads that never exit. The kernel sends the parent-death signal
+// A spawner returns the channel of a few threads that never exit. The kernel sends the parent-death signal
 // when the forking thread ends, and the Go runtime may end any other thread.
-var spawnRequests = sync.OnceValue(func() chan<- func() {
+type spawner func() chan<- func()
+
+var (
+	stationSpawner spawner = sync.OnceValue(func() chan<- func() { return startSpawnThreads(min(runtime.NumCPU(), 4), nodeNiceness) })
+	// A wired relay stands for a server with cores of its own, which hundreds of stations share.
+	wiredRelaySpawner spawner = sync.OnceValue(func() chan<- func() { return startSpawnThreads(1, 0) })
+)
+
+func startSpawnThreads(threadCount, niceness int) chan<- func() {
 	requests := make(chan func())
-	for range min(runtime.NumCPU(), 4) {
+	for range threadCount {
 		go func() {
 			runtime.LockOSThread()
 			// Linux keeps niceness per thread, and a child inherits it. The system call returns 20 - niceness.
 			if priority, err := syscall.Getpriority(syscall.PRIO_PROCESS, 0); err == nil {
-				_ = syscall.Setpriority(syscall.PRIO_PROCESS, 0, 20-priority+nodeNiceness)
+				_ = syscall.Setpriority(syscall.PRIO_PROCESS, 0, 20-priority+niceness)
 			}
 			for request := range requests {
 				request()
@@ -50,11 +58,11 @@ var spawnRequests = sync.OnceValue(func() chan<- func() {
 		}()
 	}
 	return requests
-})
+}
 
 // startProcess starts command with its output appended to logPath. The kernel kills the process
 // when the runner dies. Its own process group keeps the terminal's Ctrl-C from reaching it.
-func startProcess(command *exec.Cmd, logPath string) (*process, error) {
+func (getRequests spawner) startProcess(command *exec.Cmd, logPath string) (*process, error) {
 	logFile, err := os.OpenFile(logPath, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
 	if err != nil {
 		return nil, err
@@ -63,7 +71,7 @@ func startProcess(command *exec.Cmd, logPath string) (*process, error) {
 	command.Stdout, command.Stderr = logFile, logFile
 	command.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL, Setpgid: true}
 	started := make(chan error)
-	spawnRequests() <- func() { started <- command.Start() }
+	getRequests() <- func() { started <- command.Start() }
 	if err := <-started; err != nil {
 		return nil, fmt.Errorf("start %s: %w", command.Path, err)
 	}

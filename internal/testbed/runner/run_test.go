@@ -43,7 +43,7 @@ func TestMain(m *testing.M) {
 		err = errors.New("marker in the station's log")
 	case roleParent:
 		var child *process
-		if child, err = startProcess(exec.Command(os.Args[0], roleIdleChild), os.DevNull); err == nil {
+		if child, err = stationSpawner.startProcess(exec.Command(os.Args[0], roleIdleChild), os.DevNull); err == nil {
 			fmt.Println(child.command.Process.Pid)
 			<-child.exited
 		}

@@ -110,7 +110,11 @@ func (s *Station) startLocked() error {
 	}
 	t := s.testbed
 	arguments := slices.Concat(t.config.NodeCommand[1:], []string{s.GetConfigPath(), t.directory.join(faultTableName), strconv.Itoa(s.Index)})
-	started, err := startProcess(exec.Command(t.config.NodeCommand[0], arguments...), s.getPath(logName))
+	spawn := stationSpawner
+	if declared := &t.config.World.Stations[s.Index]; declared.IsWired() && !declared.IsCentre {
+		spawn = wiredRelaySpawner
+	}
+	started, err := spawn.startProcess(exec.Command(t.config.NodeCommand[0], arguments...), s.getPath(logName))
 	if err != nil {
 		return fmt.Errorf("station %s: %w", s.Name, err)
 	}
