@@ -54,7 +54,7 @@ func (b *Bundle) Add(e *Entry) (isAdded bool) {
 	switch {
 	case b.IsEmpty():
 		b.peer, b.generation, b.plaintext = e.stream.peer, e.generation, append(b.plaintext, e.encoded...)
-	case e.generation != b.generation || len(b.plaintext)+len(e.encoded)-1 > maxPlaintextBytes:
+	case e.generation != b.generation || len(b.plaintext)+len(e.encoded)-1 > maxBundleBytes:
 		return false
 	default:
 		b.plaintext = append(b.plaintext, e.encoded[1:]...)

@@ -23,7 +23,9 @@ const (
 // MaxOverhead is the most that a frame grows by: a prefix, two anchors, a counter below 2^56 and a length.
 const MaxOverhead = 1 + 4 + 4 + 8 + 2
 
-const maxPlaintextBytes = session.MaxDatagramBytes - session.Overhead
+// maxBundleBytes fills an IPv4 packet of 576 bytes, like the longest frame. A tunnel that dropped longer packets would cut
+// two wired relays apart only under load.
+const maxBundleBytes = 576 - 28 - session.Overhead
 
 // entry is one frame. Its anchors are from the view of the process that holds it.
 type entry struct {
@@ -65,7 +67,7 @@ func (r *payloadReader) readEntry() (e entry, entryBytes int, err error) {
 	case entriesPrefix:
 		e.anchors.Remote = fleet.StationID(r.ReadUvarint(uint64(fleet.MaxStationID)))
 		e.anchors.Local = fleet.StationID(r.ReadUvarint(uint64(fleet.MaxStationID)))
-		e.counter, e.frame = r.ReadUvarint(math.MaxInt64), r.ReadBytes(maxPlaintextBytes)
+		e.counter, e.frame = r.ReadUvarint(math.MaxInt64), r.ReadBytes(session.MaxDatagramBytes)
 	case offsetPrefix:
 		r.counter -= r.ReadUvarint(r.counter)
 		fallthrough
