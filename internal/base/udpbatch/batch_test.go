@@ -12,7 +12,7 @@ import (
 )
 
 // openSocket returns a socket that has every address of the loopback interface, and no other.
-func openSocket(t *testing.T, domain int) (descriptor int, port uint16) {
+func openSocket(t testing.TB, domain int) (descriptor int, port uint16) {
 	t.Helper()
 	descriptor, err := unix.Socket(domain, unix.SOCK_DGRAM|unix.SOCK_CLOEXEC, 0)
 	if domain == unix.AF_INET6 && err != nil {
@@ -97,4 +97,23 @@ func TestReceiverReportsDestinationTimeAndTruncation(t *testing.T) {
 	if datagram.Destination != destination || datagram.QueuedAt.IsZero() || datagram.ByteCount != 8 || string(datagram.Payload) != "over" {
 		t.Errorf("received %+v", datagram)
 	}
+}
+
+// BenchmarkLoopback is the kernel's part of a datagram, as the mean of sending and receiving one in full batches.
+func BenchmarkLoopback(b *testing.B) {
+	descriptor, port := openSocket(b, unix.AF_INET)
+	address, payload := netip.AddrPortFrom(netip.MustParseAddr("127.0.0.1"), port), make([]byte, 34)
+	sender, receiver := new(Sender), NewReceiver(len(payload))
+	for b.Loop() {
+		for !sender.IsFull() {
+			sender.AddDatagram(netip.Addr{}, address, payload)
+		}
+		require.Zero(b, sender.SendBatch(descriptor), "refused datagrams")
+		for remainingCount := Capacity; remainingCount > 0; {
+			count, err := receiver.ReceiveBatch(descriptor)
+			require.NoError(b, err)
+			remainingCount -= count
+		}
+	}
+	b.ReportMetric(float64(b.Elapsed())/float64(2*Capacity*b.N), "ns/datagram")
 }

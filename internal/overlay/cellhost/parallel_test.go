@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pelham-grid/gonogo/internal/base/clock"
+	"github.com/pelham-grid/gonogo/internal/domain/fleet"
 	"github.com/pelham-grid/gonogo/internal/overlay/cellhost"
 	"github.com/pelham-grid/gonogo/internal/station/engine"
 	"github.com/pelham-grid/gonogo/internal/testbed/scenario"
@@ -28,7 +29,7 @@ type parallelRelay struct {
 	tickCount int
 }
 
-func (r *parallelRelay) Receive(_ clock.Now, from netip.AddrPort, payload []byte) {
+func (r *parallelRelay) ReceiveOn(_ clock.Now, _ fleet.UplinkID, from netip.AddrPort, payload []byte) {
 	r.arrivals = append(r.arrivals, arrival{from, slices.Clone(payload)})
 }
 

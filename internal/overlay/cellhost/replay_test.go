@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pelham-grid/gonogo/internal/base/clock"
+	"github.com/pelham-grid/gonogo/internal/domain/fleet"
 	"github.com/pelham-grid/gonogo/internal/station/engine"
 	"github.com/pelham-grid/gonogo/internal/testbed/scenario"
 	"github.com/pelham-grid/gonogo/internal/testbed/sim"
@@ -66,7 +67,7 @@ func (r *recorder) startEngine() (*engine.Engine, error) {
 	return engine.New(r.startedAt, r.config)
 }
 
-func (r *recorder) Receive(_ clock.Now, from netip.AddrPort, payload []byte) {
+func (r *recorder) ReceiveOn(_ clock.Now, _ fleet.UplinkID, from netip.AddrPort, payload []byte) {
 	r.next.arrivals = append(r.next.arrivals, arrival{from, slices.Clone(payload)})
 }
 
