@@ -24,10 +24,10 @@ import (
 )
 
 const (
-	stationCount = 9
+	stationCount = 12
 	hopTime      = 20 * time.Millisecond
 	testDeadline = 20 * time.Second
-	// maxStepsPerInstant is far above what nine stations do at one instant, unless a timer loops.
+	// maxStepsPerInstant is far above what twelve stations do at one instant, unless a timer loops.
 	maxStepsPerInstant = 10_000
 )
 
@@ -197,6 +197,12 @@ func (c *cluster) start(id fleet.StationID) {
 			s.transport.EnsureLink(peer.ID).Announce(c.now)
 		}
 	}
+}
+
+// setSecondary also starts the keepalive by which the secondary relay watches its relay.
+func (c *cluster) setSecondary(relay, secondary fleet.StationID) {
+	c.secondaries[relay] = secondary
+	c.stations[secondary].transport.EnsureLink(relay).SetRole(c.now, transport.Role{Keepalive: 5 * hopTime})
 }
 
 // setIsolated cuts or restores every path of a station.

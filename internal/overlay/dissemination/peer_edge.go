@@ -111,8 +111,9 @@ func (r *relay) attachPeer(now clock.Now, in incoming) (isAccepted bool) {
 	e.accepted.Close()
 	e.accepted, e.received, e.awaitsAnswer = r.node.watchChannel(c, e), wire.Coverage{Served: e.getAssigned()}, e.awaitsAnswer || in.offer != nil
 	if in.offer != nil {
-		// The peer could not deliver these seals itself, and their relay may have got the offer without them.
-		for index := range r.peers {
+		// The peer could not deliver these seals itself, and their relay may have got the offer without them. A secondary
+		// relay gets all seals in any case.
+		for index := 0; !e.isPartner() && index < len(r.peers); index++ {
 			r.peers[index].heldSeals &^= in.offer.Sealed & r.peers[index].getAssigned()
 		}
 		e.heldSeals |= in.offer.Sealed
@@ -200,6 +201,10 @@ func (r *relay) getCoverage(now clock.Now, e *peerEdge) wire.Coverage {
 		return e.sent
 	}
 	coverage := wire.Coverage{Served: r.getCover(), Requested: e.requested & r.missing}
+	for index := 0; e.isPartner() && index < len(r.peers); index++ {
+		// A relay reports no levels to its secondary relay until that needs them, here to forward them.
+		coverage.Requested |= r.peers[index].received.Requested & e.received.Served & e.getAssigned()
+	}
 	requested := e.received.Requested &^ e.received.Served &^ coverage.Served
 	for index := 0; requested != 0 && index < len(r.peers); index++ {
 		// Passing on what is itself forwarded would let two relays each rely on the other.

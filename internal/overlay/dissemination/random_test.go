@@ -13,10 +13,10 @@ import (
 	"github.com/pelham-grid/gonogo/internal/link/scheduler"
 )
 
-var seedCount = flag.Uint64("seeds", 12, "seeds of each random test")
+var seedCount = flag.Uint64("seeds", 16, "seeds of each random test")
 
 // runSeeds calls run with a lossy cluster that reorders datagrams, and then checks for leaks. The
-// cluster itself checks each level that a member learns.
+// cluster itself checks each level that a member learns. With an odd seed, each relay has a secondary relay.
 func runSeeds(t *testing.T, run func(c *cluster)) {
 	for seed := range *seedCount {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
@@ -25,6 +25,9 @@ func runSeeds(t *testing.T, run func(c *cluster)) {
 			c.loss, c.jitter = 0.15, 2*hopTime
 			for _, s := range c.stations[1:] {
 				s.transport.SetLoss(scheduler.Loss{Probability: c.loss})
+			}
+			for relay := fleet.StationID(1); seed%2 == 1 && relay <= 3; relay++ {
+				c.setSecondary(relay, relay+9)
 			}
 			run(c)
 			c.requireEverythingFreed()
@@ -58,16 +61,18 @@ func TestOneFaultAtAnyTimeCostsNoDecision(t *testing.T) {
 			if second != 19 {
 				continue
 			}
-			switch relay := c.drawStation(3); c.random.IntN(4) {
+			relay, faultKind := c.drawStation(3), c.random.IntN(4)
+			switch faultKind {
 			case 0:
 				c.stations[relay] = nil
 			case 1:
 				c.start(relay)
 			case 2:
-				c.isCut[path{relay, c.drawStation(stationCount)}] = true
+				c.isCut[path{relay, c.drawStation(9)}] = true
 			default:
-				c.isCut[path{c.drawStation(stationCount), relay}] = true
+				c.isCut[path{c.drawStation(9), relay}] = true
 			}
+			c.Logf("fault kind %d at relay %d, cuts %v", faultKind, relay, c.isCut)
 		}
 		c.advance(testDeadline + 10*time.Second)
 		for number, trial := range trials {
@@ -96,12 +101,12 @@ func TestChangingFaultsNeverCreateAnUnclaimedLevel(t *testing.T) {
 			case 2:
 				c.stations[c.drawStation(3)].isFull = true
 			case 3:
-				c.setIsolated(c.drawStation(stationCount), true)
+				c.setIsolated(c.drawStation(9), true)
 			case 4, 5:
 				clear(c.isCut)
 			default:
 				for range 8 {
-					c.isCut[path{c.drawStation(3), c.drawStation(stationCount)}] = true
+					c.isCut[path{c.drawStation(3), c.drawStation(9)}] = true
 				}
 			}
 			trials = append(trials, c.openRandom())

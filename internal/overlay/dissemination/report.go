@@ -86,7 +86,7 @@ func (r *relay) getPeerValue(now clock.Now, e *peerEdge) wire.Value {
 	switch {
 	case e.isIdlePartner():
 		return r.getStandbyValue()
-	case r.isIdleSecondary() && e.sent.Forwarded == 0:
+	case r.isIdleSecondary() && (e.isPartner() || r.phase < phaseAllGo && e.sent.Forwarded == 0):
 		return wire.Value{}
 	case r.phase == phaseVetoed:
 		return r.veto
@@ -94,7 +94,7 @@ func (r *relay) getPeerValue(now clock.Now, e *peerEdge) wire.Value {
 		return r.getResultReport(now, e)
 	case r.phase == phaseAllGo:
 		return wire.Value{Kind: wire.KindAllGo}
-	case !e.isServing() && e.received.Forwarded|e.sent.Requested == 0:
+	case !e.isServing() && e.received.Forwarded|e.sent.Requested == 0 && !e.isPartner():
 		return wire.Value{} // An idle standby needs no levels.
 	}
 	return cmp.Or(r.getLevelReport(e, r.needsFullState(now)), r.getVoteReport(now, scope))

@@ -12,7 +12,7 @@ import (
 // to the tower without pacing it, and begin with a handshake for each member.
 //
 // One process often holds all relays of a route, so each relay hands the offer to its secondary relay at once. That one
-// stays idle: it is told only that all members have voted and that it is released, and watches only its own relay. Once
+// stays idle: it is told only that all members have voted and how the decision has ended, and watches only its own relay. Once
 // it serves a member it is a helper like any other, and learns the levels from the members' claims.
 
 // extendRoute appends the relays that have no members and that the offer does not list: the secondary relays, and the
@@ -73,19 +73,28 @@ func (r *relay) expectPeers(reportDueAt time.Duration, opensAll bool) {
 	}
 }
 
-// getStandbyValue returns what an idle secondary relay is told. With the votes, its invitations need no spec.
+// getStandbyValue returns what an idle secondary relay is told. With the votes, its invitations need no spec. It ends as
+// this relay does, and can then answer one that lacks some results.
 func (r *relay) getStandbyValue() wire.Value {
-	if r.voted == r.all {
+	switch {
+	case r.phase == phaseVetoed:
+		return r.veto
+	case r.switched|r.failed == r.all:
+		return wire.Value{Kind: wire.KindResults, Members: r.switched, Failed: r.failed}
+	case r.phase == phaseAllGo && r.offer.Spec.Test:
+		return wire.Value{Kind: wire.KindAllGo}
+	case r.voted == r.all:
 		return wire.Value{Kind: wire.KindVotes, Members: r.all}
+	default:
+		return wire.Value{}
 	}
-	return wire.Value{}
 }
 
-// releaseSecondary follows the end of everything that a takeover could save. A later request makes a new offer.
+// releaseSecondary keeps the secondary relay from resuming a decision that has run out of time. A later request makes a new offer.
 func (r *relay) releaseSecondary(now clock.Now) {
 	e := r.peers[r.selfIndex].partner
 	hasFailed := r.phase < phaseAllGo && (now.Mono >= r.getCloseAt() || r.isVotingOver && r.voted != r.all && !r.isResumed)
-	if e == nil || r.hasReleasedSecondary || !e.isSecondary() || e.isServing() || !hasFailed && !r.isComplete(now) {
+	if e == nil || r.hasReleasedSecondary || !e.isSecondary() || e.isServing() || !hasFailed {
 		return
 	}
 	r.hasReleasedSecondary = true

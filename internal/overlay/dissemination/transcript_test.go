@@ -32,6 +32,7 @@ var shouldRewrite = flag.Bool("rewrite", false, "replace the output in testdata 
 //	skip 1s                        runs without output
 //	status                         prints the route's answer and each member's state
 //	limit 1                        members claim no level above 1
+//	secondary 1 7                  makes station 7 the secondary relay of relay 1
 //	cut 1 3, learn-cut 1 3         drops datagrams both ways; learn-cut also waits until both ends suspect it
 //	isolate 34, reconnect 34       cuts or restores every path of stations 3 and 4
 //	stop 3, start 3, drain 3       act on a process
@@ -156,6 +157,8 @@ func (s *script) execute(command string, arguments []string) (output []string) {
 		return s.formatStatus()
 	case "limit":
 		s.levelLimit = s.parseLevel(arguments[0])
+	case "secondary":
+		s.setSecondary(parseStations(arguments[0])[0], parseStations(arguments[1])[0])
 	case "cut", "learn-cut":
 		ends := parseStations(arguments[0] + arguments[1])
 		s.isCut[path{ends[0], ends[1]}], s.isCut[path{ends[1], ends[0]}] = true, true
