@@ -20,8 +20,8 @@ type candidate struct {
 	// edgeCount is the number of directed links of field stations that a level crosses. lossyEdgeCount counts those with a
 	// wired relay half, since they have half the loss.
 	edgeCount, lossyEdgeCount float64
-	// isWired means that the route has no field relay.
-	isWired bool
+	// isWired means that the route has no field relay, and hasSecondaryRelays also that each relay has a secondary one.
+	isWired, hasSecondaryRelays bool
 
 	// roundTrip and hop bound the slowest member's and the slowest relay's. burst is what a level may wait on a full link.
 	roundTrip, hop, burst float64
@@ -116,6 +116,7 @@ func (c *candidate) countEdges() {
 		}
 	}
 	c.isWired = fieldCount == 0
+	c.hasSecondaryRelays = c.isWired && !slices.ContainsFunc(c.relays, func(a wire.Assignment) bool { return c.placement.FindAreaCell(a.Relay).SecondaryRelay == nil })
 	c.edgeCount = float64(2*len(c.memberIDs)) + fieldCount*(fieldCount-1+2*wiredCount)
 	c.lossyEdgeCount += fieldCount * (fieldCount - 1 + wiredCount)
 }

@@ -13,6 +13,8 @@ const (
 	spareTimeGo = 0.9995
 	// cutoffTargetGo is the probability with which the levels keep to their cutoffs without any slack for stalls.
 	cutoffTargetGo = 0.99
+	// With that slack they keep to them with stallFreeGo, at a step of at least minStepRatio level times.
+	stallFreeGo, minStepRatio = 0.999, 1.03
 	// A lossy plan is predicted again if the slowdown rises by minSlowdownRise during its opening call. A smaller rise may be noise.
 	minSlowdownRise = 1.15
 
@@ -29,8 +31,13 @@ const (
 	maxCloseMargin = 3.0
 	// failoverTime covers noticing that a relay is gone, and the takeover of its members.
 	failoverTime = 1.5
+	// A secondary relay notices the loss of a wired one within wiredDetectionTime.
+	wiredDetectionTime = 0.3
 	// A level schedule with time to spare gets spareSlack more, which lets it outlast outages of about 2 s.
 	spareSlack = 1.0
+	// Links that fade also fail for seconds, which the estimates leave out. Such a schedule gets a further fadeSlackRatio
+	// times the wait for a fade, and at most maxFadeSlack.
+	fadeSlackRatio, maxFadeSlack = 3.5, 2.8
 	// The share of a level's time that is waits for frames, fades or anomalies changes with the load and the weather. If that is
 	// all of it, the cutoffs allow for a mean that is off by volatileError, and levels that vary by volatileDeviation.
 	volatileError, volatileDeviation = 0.7, 6

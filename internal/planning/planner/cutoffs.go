@@ -21,8 +21,11 @@ func (s *schedule) solveCutoffs() (cutoffs prediction.Cutoffs, lossFreeSlack flo
 	cutoffs = future.GetTangent(s.rounds, findSmallest(1, maxDeviations, func(deviationCount float64) bool {
 		return future.PredictGo(s.rounds, future.GetTangent(s.rounds, deviationCount)) >= max(cutoffTargetGo, s.request.MinGo)
 	}))
-	stallTime := s.getStallTime()
-	cutoffs.Slack = max(cutoffs.Slack, stallTime+min(max(s.getBoundSpareTime()-2*stallTime, 0), spareSlack))
+	cutoffs.Slack = max(cutoffs.Slack, s.getStallSlack())
+	// Slack that no stall uses absorbs slow levels, so the step needs less margin.
+	cutoffs.Step = findSmallest(min(minStepRatio*future.Mean, cutoffs.Step), cutoffs.Step, func(step float64) bool {
+		return future.PredictGo(s.rounds, prediction.Cutoffs{Slack: cutoffs.Slack, Step: step, Last: math.Inf(1)}) >= max(stallFreeGo, s.request.MinGo)
+	})
 	// A loss-free run has no stall, so its bound may use up half of the slack.
 	cutoffs.Step = max(cutoffs.Step, s.period, min((promised.BoundSum(rounds)-cutoffs.Slack/2)/rounds, promised.BoundMean()))
 	lossFreeSlack = promised.GetBoundSlack(s.rounds, cutoffs.Step) + s.offerCreditTime
@@ -33,6 +36,14 @@ func (s *schedule) solveCutoffs() (cutoffs prediction.Cutoffs, lossFreeSlack flo
 		cutoffs.Slack *= 2
 	}
 	return cutoffs, lossFreeSlack
+}
+
+// getStallSlack returns the slack for a stall: one failover, more if the deadline has room, and all that costs no wait.
+// A member with level K+1 executes max_skew before the end of the settle period that follows its cutoff.
+func (s *schedule) getStallSlack() float64 {
+	stallTime := s.getStallTime()
+	extraTime := min(max(s.getBoundSpareTime()-2*stallTime, 0), spareSlack+min(fadeSlackRatio*s.getFadeWait(), maxFadeSlack))
+	return max(stallTime+extraTime, s.request.MaxSkew.Seconds()-(s.deadline-s.getSettleAt()))
 }
 
 // forecastLevelTime returns the expected level time, with the uncertainty of conditions that change while the decision runs.

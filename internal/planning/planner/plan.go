@@ -11,6 +11,7 @@ import (
 	"github.com/pelham-grid/gonogo/internal/link/scheduler"
 	"github.com/pelham-grid/gonogo/internal/link/wire"
 	"github.com/pelham-grid/gonogo/internal/planning/admission"
+	"github.com/pelham-grid/gonogo/internal/planning/prediction"
 )
 
 // buildOffer returns the offer without its times.
@@ -44,7 +45,7 @@ func (s *schedule) buildPlan() Plan {
 	if s.isWired {
 		plan.Topology = "wired"
 	}
-	spec, settleAt, rounds := &plan.Spec, s.getSettleAt(), float64(s.rounds)
+	spec, settleAt := &plan.Spec, s.getSettleAt()
 	spec.Deadline, spec.CloseAt, spec.SettleAt = toDuration(s.deadline), toDuration(s.getCloseAt()), toDuration(settleAt)
 	spec.CommitAt = s.getMinCommitAt()
 	spec.VoteBy = min(toDuration(s.getVoteBy()), spec.SettleAt)
@@ -65,13 +66,7 @@ func (s *schedule) buildPlan() Plan {
 	if plan.Pace.IsLossy && s.conditions.Fade == 0 {
 		plan.Start.forecast = forecast{expected, cutoffs, s.rounds, s.conditions.Slowdown, s.request.MinGo}
 	}
-	var meanCutoff float64
-	for threshold := 1.0; threshold <= rounds; threshold++ {
-		meanCutoff += min(cutoffs.Slack+(threshold+1)*cutoffs.Step, cutoffs.Last) / rounds
-	}
-	wait := startAt + meanCutoff + s.deadline - settleAt
-	plan.ExpectedWait = toDuration(wait)
-	plan.ExpectedExposure = toDuration(max(wait-startAt-(rounds+1)/2*max(expected.Mean, s.period), s.deadline-settleAt))
+	plan.ExpectedWait, plan.ExpectedExposure = s.predictWait(startAt, cutoffs)
 	for index, member := range s.memberIDs {
 		if member != s.planner.self.ID && s.conditions.GetAnomaly(member).IsUnreachable {
 			plan.Unreachable |= protocol.OnlyMember(index)
@@ -80,6 +75,17 @@ func (s *schedule) buildPlan() Plan {
 	plan.Pace.Quantize()
 	plan.ExpectedBytes = s.estimateBytes(&plan.Offer)
 	return plan
+}
+
+// predictWait returns the mean time from the decision's creation to its execution, and from level K to that.
+func (s *schedule) predictWait(startAt float64, cutoffs prediction.Cutoffs) (wait, exposure time.Duration) {
+	rounds, levelTime, settleTime := float64(s.rounds), max(s.getExpected(s.interval).Mean, s.period), s.deadline-s.getSettleAt()
+	var meanTime float64
+	for threshold := 1.0; threshold <= rounds; threshold++ {
+		latestAt := min(cutoffs.Slack+(threshold+1)*cutoffs.Step, cutoffs.Last) + settleTime
+		meanTime += min(max((threshold+1)*levelTime, latestAt-s.request.MaxSkew.Seconds()), latestAt) / rounds
+	}
+	return toDuration(startAt + meanTime), toDuration(max(meanTime-(rounds+1)/2*levelTime, min(levelTime, settleTime), settleTime-s.request.MaxSkew.Seconds()))
 }
 
 // estimateBytes returns the decision's offers, and its share of the frames of half its rounds.

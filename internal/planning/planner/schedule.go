@@ -194,7 +194,7 @@ func (s *schedule) solveFixed() {
 	getSpareTime := func() float64 { return max(s.getSettleAt()-s.boundStartAt()-s.getLevelsTime(), 0) }
 	s.offerTime += min(getSpareTime()/2, max(maxOfferTime-s.offerTime, 0))
 	if !s.request.IsEarliest || s.isCalm() {
-		s.period = s.choosePeriod((s.getSettleAt() - s.boundStartAt() - failoverTime) / float64(s.rounds+1))
+		s.period = s.choosePeriod((s.getSettleAt() - s.boundStartAt() - s.getFailoverTime()) / float64(s.rounds+1))
 	}
 	// The invitations may use all the time that the levels leave, which costs nothing unless they need it.
 	// Those of an urgent request keep their early due time, and so go first. Under loss a long queue looks

@@ -181,7 +181,16 @@ func (s *schedule) getStallTime() float64 {
 		// As in the settle period: the links must return, and then carry every stalled decision at once.
 		return 2*failoverTime + s.getFadeWait() + s.request.RideThrough.Seconds()
 	}
-	return failoverTime + s.getFadeWait()
+	return s.getFailoverTime() + s.getFadeWait()
+}
+
+// getFailoverTime returns the stall that the loss of a relay causes. A wired relay's secondary relay has the offer and
+// a session with each member, so it needs only to notice the loss and to invite them.
+func (c *candidate) getFailoverTime() float64 {
+	if !c.hasSecondaryRelays {
+		return failoverTime
+	}
+	return min(wiredDetectionTime+2*c.roundTrip, failoverTime)
 }
 
 // getFadeWait returns the time after which some member is still in a fade with fadeMissProbability.
