@@ -74,6 +74,7 @@ func (f Family) GenerateText(seed uint64, options Options) []byte {
 	d := &draft{random: rand.New(scenario.NewSource(seed, "family/"+f.stream, 0)), stationCount: options.StationCount}
 	// The fleet is drawn in any case, so that a seed gives the same later draws with any fleet of the user's.
 	f.steps[0](d)
+	d.drawWiredRelays(rand.New(scenario.NewSource(seed, "family/wired_relays", 0)))
 	if options.Fleet != nil {
 		d.fleet = *options.Fleet
 	}

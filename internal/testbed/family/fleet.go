@@ -2,6 +2,7 @@ package family
 
 import (
 	"cmp"
+	"math/rand/v2"
 	"time"
 
 	"github.com/pelham-grid/gonogo/internal/domain/fleet"
@@ -13,7 +14,9 @@ const (
 	regionalStationCount = 400
 	// longRunStationCount keeps a scenario of several minutes as quick.
 	longRunStationCount = 200
-	kbit, mbit          = fleet.Kbit, fleet.Mbit
+	// wiredShare of the fleets have wired relays, and firstWiredShare get them with their links.
+	wiredShare, firstWiredShare = 0.5, 0.15
+	kbit, mbit                  = fleet.Kbit, fleet.Mbit
 )
 
 // technology is the range of one kind of link.
@@ -57,8 +60,16 @@ func (d *draft) drawLinks(technologies []technology) {
 	}
 	d.fleet.Links[0].Share = float64(remainingPercent) / 100
 	d.fleet.Queue = d.drawDuration(60*time.Millisecond, time.Second)
-	if d.drawChance(0.15) {
+	if d.drawChance(firstWiredShare) {
 		d.fleet.WiredRelays = 1 + d.random.IntN(3)
+	}
+}
+
+// drawWiredRelays raises the share of fleets with wired relays from firstWiredShare to wiredShare. It has a random stream
+// of its own, so the seeds that the journal and the tests name keep their links and load.
+func (d *draft) drawWiredRelays(random *rand.Rand) {
+	if d.fleet.WiredRelays == 0 && random.Float64() < (wiredShare-firstWiredShare)/(1-firstWiredShare) {
+		d.fleet.WiredRelays = 1 + random.IntN(4)
 	}
 }
 
