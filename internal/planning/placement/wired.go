@@ -3,7 +3,6 @@ package placement
 import (
 	"cmp"
 	"slices"
-	"time"
 
 	"github.com/pelham-grid/gonogo/internal/domain/fleet"
 	"github.com/pelham-grid/gonogo/internal/link/scheduler"
@@ -49,7 +48,7 @@ func (l *layout) addWiredSite(s *site, cellCount int, wiredRelays ...*fleet.Stat
 		}
 		link := process.Link
 		link.Rate = max(link.Rate/fleet.BitRate(cellCount), 1)
-		if s.isFieldRelayFaster(link) {
+		if s.isFieldRelayFaster(link, len(l.sites)) {
 			continue
 		}
 		node := l.fleet.FindByID(fleet.NewCellID(process.ID, s.anchor.ID))
@@ -64,13 +63,16 @@ func (l *layout) addWiredSite(s *site, cellCount int, wiredRelays ...*fleet.Stat
 }
 
 // isFieldRelayFaster compares the nominal times of a level, which crosses the slowest member's link twice and the links of
-// relays four times.
-func (s *site) isFieldRelayFaster(wiredLink fleet.Link) bool {
+// relays four times. A station that is alone on its tower is its own relay, and its link is crossed only twice.
+func (s *site) isFieldRelayFaster(wiredLink fleet.Link, siteCount int) bool {
 	slowest := slices.MaxFunc(s.members, func(a, b *fleet.Station) int { return cmp.Compare(a.Link.Delay, b.Link.Delay) })
-	getLevelTime := func(relayLink fleet.Link) time.Duration {
-		return 2*(slowest.Link.Delay+slowest.Link.GetSendTime(scheduler.FrameBytes)) + 4*getTurnTime(relayLink)
-	}
+	memberTime := 2 * (slowest.Link.Delay + slowest.Link.GetSendTime(scheduler.FrameBytes))
 	return !slices.ContainsFunc(s.fieldCells, func(cell *Cell) bool {
-		return cell.Relay.Link.Metered || float64(getLevelTime(cell.Relay.Link)) >= maxFieldTimeRatio*float64(getLevelTime(wiredLink))
+		fieldTime := memberTime + 4*getTurnTime(cell.Relay.Link)
+		if len(s.members) == 1 {
+			fieldTime = memberTime + slowest.Link.GetSendTime(min(siteCount, typicalLinkCount)*scheduler.FrameBytes)
+		}
+		return cell.Relay.Link.Metered || float64(fieldTime) >= maxFieldTimeRatio*float64(memberTime+4*getTurnTime(wiredLink))
 	})
 }
+
