@@ -28,7 +28,7 @@ const (
 	KindSwitched
 	// KindVoted says that its members have a YES on disk.
 	KindVoted
-	// KindAccepted confirms a reservation. To the initiator it also says that Failed are unreachable.
+	// KindAccepted confirms a reservation. It also says that Failed are unreachable.
 	KindAccepted
 	// KindState is a protocol.State, with Members as the seen set.
 	KindState

@@ -224,7 +224,7 @@ func (r *relay) answerInitiator(now clock.Now) {
 	if !r.initiator.IsOpen() || r.initiator.GetSent().Kind != wire.KindNone {
 		return
 	}
-	answer := wire.Value{Kind: wire.KindAccepted, Failed: r.unreachable}
+	answer := wire.Value{Kind: wire.KindAccepted, Failed: r.unreachable | r.getSilentMembers(now)}
 	for index := range r.peers {
 		switch e := &r.peers[index]; {
 		case index == r.selfIndex || r.route[index].Members == 0 || r.phase == phaseVetoed:
@@ -233,12 +233,22 @@ func (r *relay) answerInitiator(now clock.Now) {
 			return
 		case !e.isHeard && (e.isUsable() || !r.pacer.IsLossy && !r.isConfirmed && e.link.IsReachable()):
 			answer = wire.Value{}
+		case answer.Kind != wire.KindNone:
+			answer.Failed |= e.silentMembers
 		}
 	}
 	if answer.Kind != wire.KindNone {
 		r.isConfirmed = true
 		r.initiator.Set(now, answer, r.getAnswerDemand())
 	}
+}
+
+// getSilentMembers returns the assigned members that an answer to the offer names as unreachable.
+func (r *relay) getSilentMembers(now clock.Now) protocol.MemberSet {
+	if r.node.transport.IsCellSilent(now.Mono) {
+		return r.getAssigned()
+	}
+	return r.served &^ r.reachable
 }
 
 func (r *relay) getAnswerDemand() scheduler.Demand {

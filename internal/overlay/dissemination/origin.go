@@ -6,6 +6,7 @@ import (
 
 	"github.com/pelham-grid/gonogo/internal/base/clock"
 	"github.com/pelham-grid/gonogo/internal/domain/fleet"
+	"github.com/pelham-grid/gonogo/internal/domain/protocol"
 	"github.com/pelham-grid/gonogo/internal/link/transport"
 	"github.com/pelham-grid/gonogo/internal/link/wire"
 )
@@ -108,9 +109,18 @@ func (o *origin) runTimer(now clock.Now) {
 		o.answer(wire.Value{Kind: wire.KindRefused})
 		o.close()
 	default:
-		o.answer(wire.Value{Kind: wire.KindAccepted})
+		o.answer(wire.Value{Kind: wire.KindAccepted, Failed: o.getSilentMembers(now)})
 		o.node.timers.Set(&o.timer, o.getEndAt())
 	}
+}
+
+// getSilentMembers returns all other members if the relay has sent nothing for the whole wait, and else none.
+func (o *origin) getSilentMembers(now clock.Now) protocol.MemberSet {
+	if o.link.GetSilence(now.Mono) < now.Mono-o.pacer.createdAt-o.pacer.RoundTrip {
+		return 0
+	}
+	index, _ := o.offer.Spec.FindMember(o.node.self)
+	return protocol.AllMembers(len(o.offer.Spec.Members)) &^ protocol.OnlyMember(index)
 }
 
 func (o *origin) getEndAt() time.Duration { return o.pacer.executeAt + confirmationTime }

@@ -38,6 +38,8 @@ type peerEdge struct {
 	// awaitsAnswer means that the peer has brought an offer.
 	awaitsAnswer bool
 	isRefused    bool
+	// silentMembers is those that its answer to this relay's offer has named as unreachable.
+	silentMembers protocol.MemberSet
 	// offerState is about this relay's offer to the peer.
 	offerState offerState
 	// heldSeals are those that the peer is taken to have from others, and sentSeals those in opened.
@@ -147,6 +149,8 @@ func (e *peerEdge) takeValue(now clock.Now, c *transport.Channel) (isNew bool) {
 	case value.Kind == wire.KindReleased:
 		e.relay.takeRelease(now)
 		return true
+	case value.Kind == wire.KindAccepted:
+		e.silentMembers = value.Failed & scope
 	case c == e.accepted:
 		scope = getScope(e.received)
 	}

@@ -67,7 +67,7 @@ func (r *relay) publishToPeers(now clock.Now) {
 		owesAnswer := e.awaitsAnswer && e.getChannel().GetSent().Kind == wire.KindNone
 		switch value := r.getPeerValue(now, e); {
 		case value.Kind == wire.KindNone && owesAnswer:
-			r.publishToPeer(now, e, wire.Value{Kind: wire.KindAccepted}, r.getAnswerDemand())
+			r.publishToPeer(now, e, wire.Value{Kind: wire.KindAccepted, Failed: r.getSilentMembers(now)}, r.getAnswerDemand())
 		case value.Kind == wire.KindVoted && owesAnswer:
 			r.publishToPeer(now, e, value, r.getAnswerDemand())
 		case value.Kind == wire.KindVoted:
