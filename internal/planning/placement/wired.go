@@ -75,4 +75,3 @@ func (s *site) isFieldRelayFaster(wiredLink fleet.Link, siteCount int) bool {
 		return cell.Relay.Link.Metered || float64(fieldTime) >= maxFieldTimeRatio*float64(memberTime+4*getTurnTime(wiredLink))
 	})
 }
-
