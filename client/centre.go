@@ -34,14 +34,16 @@ const (
 	AlarmNoController AlarmType = "no_controller"
 	// AlarmFleetMismatch means that the station's fleet file differs from the centre's.
 	AlarmFleetMismatch AlarmType = "fleet_mismatch"
+	// AlarmDeviceUnreadable means that the station's controller cannot read a device.
+	AlarmDeviceUnreadable AlarmType = "device_unreadable"
 )
 
 // StationAlarmTypes lists the alarms about a station, most severe first.
-var StationAlarmTypes = []AlarmType{AlarmSilent, AlarmNotReady, AlarmNoController, AlarmFleetMismatch}
+var StationAlarmTypes = []AlarmType{AlarmSilent, AlarmNotReady, AlarmNoController, AlarmFleetMismatch, AlarmDeviceUnreadable}
 
 // Alarm is an open or past alarm at a control centre.
 type Alarm struct {
-	Type     AlarmType `json:"type" enum:"split,failed,missed,unconfirmed,unsaved,uncertain,conflicting_result,conflicting_resolution,time_unverified,silent,not_ready,no_controller,fleet_mismatch"`
+	Type     AlarmType `json:"type" enum:"split,failed,missed,unconfirmed,unsaved,uncertain,conflicting_result,conflicting_resolution,time_unverified,silent,not_ready,no_controller,fleet_mismatch,device_unreadable"`
 	Stations []string  `json:"stations" doc:"The stations to check."`
 	Number   int       `json:"number,omitempty" doc:"Counts a decision's alarms at this centre, from 1. A cause that spreads to another member is a new alarm."`
 	Detail   string    `json:"detail,omitempty" doc:"For a station: what is known of the cause."`
@@ -117,9 +119,10 @@ type StationState struct {
 	NotReadyReason string    `json:"not_ready_reason,omitempty"`
 	Draining       bool      `json:"draining,omitempty"`
 	Controller     bool      `json:"controller" doc:"Whether a controller is connected."`
+	DeviceFault    string    `json:"device_fault,omitempty" doc:"Which devices the controller cannot read, and why."`
 	Stale          bool      `json:"stale,omitempty" doc:"The centre has stored no report since its start or for 30 s, or cannot store any. ready and controller are then unknown, and false."`
 
-	Alarms []AlarmType `json:"alarms,omitempty" enum:"silent,not_ready,no_controller,fleet_mismatch"`
+	Alarms []AlarmType `json:"alarms,omitempty" enum:"silent,not_ready,no_controller,fleet_mismatch,device_unreadable"`
 }
 
 // Fleet is every station, as a control centre sees it.

@@ -136,18 +136,19 @@ type Decision struct {
 	CreatedAt time.Time `json:"created_at"`
 	Outcome   Outcome   `json:"outcome" enum:"pending,go,no_go,abstained,unsaved,recovering,unknown,expired"`
 
-	Reason       Reason       `json:"reason,omitempty" enum:"threshold_reached,vetoed,cancelled,refused,duplicate,cloned,no_local_vote,votes_missing,unreachable,below_threshold,no_controller,restarted,clock_offset,risk_above_ceiling,unsupported,draining,overloaded,recovered_from_group,disk_lost" doc:"Why this station has its outcome."`
-	HeldUpBy     []string     `json:"held_up_by,omitempty" doc:"The member that vetoed or cancelled, or those that the last level was waiting for."`
-	Note         string       `json:"note,omitempty" doc:"The reason that the member in held_up_by gave."`
-	MissingVotes []string     `json:"missing_votes,omitempty" doc:"While pending: the members whose yes has not reached this station."`
-	Unreachable  []string     `json:"unreachable,omitempty" doc:"While pending: the members that are known to be unreachable."`
-	Group        Group        `json:"group,omitempty" enum:"all_go,all_no_go,uncertain,split" doc:"What this station knows of all members' outcomes."`
-	Execution    Execution    `json:"execution,omitempty" enum:"scheduled,due,executed,missed,unknown" doc:"Whether this station's controller was handed execute."`
-	MissedBy     []string     `json:"missed_by,omitempty" doc:"Members known to have saved GO with no controller taking execute."`
-	Confirmation Confirmation `json:"confirmation,omitempty" enum:"pending,completed,failed,unconfirmed" doc:"After GO: what this station knows of all members' results."`
-	FailedBy     []string     `json:"failed_by,omitempty" doc:"Members known not to have switched."`
-	Unreported   []string     `json:"unreported,omitempty" doc:"Once failed or unconfirmed: the members with no known result."`
-	Resolution   *Resolution  `json:"resolution,omitempty" doc:"Set once an operator has closed the incident at a control centre."`
+	Reason        Reason         `json:"reason,omitempty" enum:"threshold_reached,vetoed,cancelled,refused,duplicate,cloned,no_local_vote,votes_missing,unreachable,below_threshold,no_controller,restarted,clock_offset,risk_above_ceiling,unsupported,draining,overloaded,recovered_from_group,disk_lost" doc:"Why this station has its outcome."`
+	HeldUpBy      []string       `json:"held_up_by,omitempty" doc:"The member that vetoed or cancelled, or those that the last level was waiting for."`
+	Note          string         `json:"note,omitempty" doc:"The reason that the member in held_up_by gave."`
+	MissingVotes  []string       `json:"missing_votes,omitempty" doc:"While pending: the members whose yes has not reached this station."`
+	Unreachable   []string       `json:"unreachable,omitempty" doc:"While pending: the members that are known to be unreachable."`
+	Group         Group          `json:"group,omitempty" enum:"all_go,all_no_go,uncertain,split" doc:"What this station knows of all members' outcomes."`
+	Execution     Execution      `json:"execution,omitempty" enum:"scheduled,due,executed,missed,unknown" doc:"Whether this station's controller was handed execute."`
+	MissedBy      []string       `json:"missed_by,omitempty" doc:"Members known to have saved GO with no controller taking execute."`
+	Confirmation  Confirmation   `json:"confirmation,omitempty" enum:"pending,completed,failed,unconfirmed" doc:"After GO: what this station knows of all members' results."`
+	FailedBy      []string       `json:"failed_by,omitempty" doc:"Members known not to have switched."`
+	FailureCauses []FailureCause `json:"failure_causes,omitempty" doc:"At a centre: what their controllers say, while this is the last failure of the action there."`
+	Unreported    []string       `json:"unreported,omitempty" doc:"Once failed or unconfirmed: the members with no known result."`
+	Resolution    *Resolution    `json:"resolution,omitempty" doc:"Set once an operator has closed the incident at a control centre."`
 
 	TimeUnverifiedBy    []string `json:"time_unverified_by,omitempty" doc:"Members that have executed, and cannot show that they did so inside the window."`
 	ConflictingResultBy []string `json:"conflicting_result_by,omitempty" doc:"The members that refused a result which contradicts their saved result or outcome, or that had GO when they learned that another attempt had switched. A station lists only itself."`

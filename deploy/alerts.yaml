@@ -141,6 +141,11 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "No controller is connected to {{ $labels.station }}, so every decision with it ends in NO-GO."
+      - alert: GonogoDeviceUnreadable
+        expr: gonogo_centre_station_alarm{alarm="device_unreadable"} == 1
+        labels: {severity: warning}
+        annotations:
+          summary: 'The controller of {{ $labels.station }} cannot read a device. "gonogo alarms" names it.'
       - alert: GonogoFleetMismatch
         expr: gonogo_centre_stations_with_alarm{alarm="fleet_mismatch"} > 0
         for: 15m

@@ -47,7 +47,7 @@ func newAlarmsCommand() *cobra.Command {
 }
 
 // printRows writes each row as a line of JSON, or else table.
-func printRows[T client.StationState | client.Alarm](session *stationSession, rows []T, table string) error {
+func printRows[T client.StationState | client.Alarm | client.CatalogueEntry](session *stationSession, rows []T, table string) error {
 	if !session.useJSON {
 		return session.print(nil, table)
 	}

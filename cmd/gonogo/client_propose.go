@@ -32,7 +32,6 @@ func addPlanFlags(command *cobra.Command) func() (client.PlanRequest, error) {
 	cancelTime := flags.Duration("cancel-time", 0, "least time in which members can cancel (default: all but the last minute with --execute-at and no risk, else 0s)")
 	flags.StringVar((*string)(&request.Priority), "priority", "", "`priority` in overload: normal or urgent (default normal)")
 	minGo := flags.Float64("min-go", decision.DefaultMinGo, "lowest acceptable predicted GO probability")
-	command.MarkFlagsOneRequired("members", "member")
 	command.MarkFlagsMutuallyExclusive("rounds", "max-risk")
 	command.MarkFlagsMutuallyExclusive("deadline", "execute-at")
 	return func() (_ client.PlanRequest, err error) {
@@ -91,9 +90,11 @@ func splitNames(list string) (names []string, _ error) {
 
 func newProposeCommand() *cobra.Command {
 	command := &cobra.Command{
-		Use:   "propose ACTION --members NAMES",
+		Use:   "propose ACTION [--members NAMES]",
 		Short: "Open a decision and wait for its outcome",
 		Long: `Open a decision and wait for its outcome.
+
+Without --members the group is the one that the controllers give the action: see gonogo actions.
 
 Every member's controller votes, this station's too. The planner chooses whichever of risk and
 deadline is not given. If people vote, allow for that with --vote-time, such as --vote-time 2m.
@@ -138,6 +139,11 @@ GO comes before the equipment switches. For a step that depends on this one, use
 		if flags.Changed("after-cancellation") && request.RetryOf == "" {
 			return newClientUsageError("--after-cancellation needs --retry-of")
 		}
+		if len(request.Members) == 0 {
+			if err := station.fillGroup(ctx, &request); err != nil {
+				return err
+			}
+		}
 		if *noWait {
 			return station.openWithoutWaiting(ctx, request)
 		}
@@ -181,6 +187,7 @@ func newPlanCommand() *cobra.Command {
 		Args:  cobra.NoArgs,
 	}
 	readPlanRequest := addPlanFlags(command)
+	command.MarkFlagsOneRequired("members", "member")
 	return newClientCommand(command, func(ctx context.Context, station *stationSession, _ []string) error {
 		station.isAdmissionRequest = true
 		request, err := readPlanRequest()

@@ -18,7 +18,7 @@ func addCommands(root *cobra.Command) {
 	}
 	addGroup("Make decisions", newProposeCommand(), newVoteCommand(), newCancelCommand(), newResultCommand(), newGetCommand(), newPlanCommand(), newEventsCommand())
 	addGroup("Read past decisions", newListCommand(), newInspectCommand(), newExportCommand())
-	addGroup("Watch the fleet at a control centre", newStationsCommand(), newAlarmsCommand(), newAcknowledgeCommand(), newResolveCommand())
+	addGroup("Watch the fleet at a control centre", newStationsCommand(), newActionsCommand(), newEquipmentCommand(), newAlarmsCommand(), newAcknowledgeCommand(), newResolveCommand())
 	addGroup("Set up and run stations", newKeygenCommand(), newFleetCommand(), newNodeCommand(), newTokenCommand(), newStatusCommand(), newDrainCommand())
 	addGroup("Test a fleet", newTestbedCommands()...)
 	root.AddCommand(newVersionCommand())

@@ -12,6 +12,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/pelham-grid/gonogo/internal/base/clock"
+	"github.com/pelham-grid/gonogo/internal/centre/catalogue"
 	"github.com/pelham-grid/gonogo/internal/centre/database"
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
 	"github.com/pelham-grid/gonogo/internal/domain/fleet"
@@ -67,6 +68,7 @@ type Centre struct {
 	otherReports       chan ReceivedReport
 	requests           chan rpc.Event
 	contacts           contactLog
+	catalogue          catalogue.Catalogue
 	startedAt          time.Time
 	reportCount        atomic.Uint64
 	droppedReportCount atomic.Uint64
@@ -124,6 +126,9 @@ func (c *Centre) Run(ctx context.Context) {
 			continue
 		}
 		c.reportCount.Add(uint64(len(reports)))
+		for index, report := range reports {
+			acknowledgements[index].NeedsEquipment = c.catalogue.ApplyUpdate(report.From, report.Equipment)
+		}
 		c.UseRPC(func(now clock.Now, endpoint *rpc.Endpoint) {
 			SendAcknowledgements(now, endpoint, reports, acknowledgements)
 		})

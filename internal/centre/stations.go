@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/pelham-grid/gonogo/client"
+	"github.com/pelham-grid/gonogo/internal/centre/catalogue"
 	"github.com/pelham-grid/gonogo/internal/centre/database"
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
 	"github.com/pelham-grid/gonogo/internal/domain/fleet"
@@ -19,6 +20,14 @@ const (
 	// stationAlarmInterval is half the interval at which a station polls its health.
 	stationAlarmInterval = 500 * time.Millisecond
 )
+
+// GetCatalogue returns what the controllers have reported of their equipment since the centre's start.
+func (c *Centre) GetCatalogue() *catalogue.Catalogue { return &c.catalogue }
+
+// HasController reports whether a current report of station shows a controller.
+func (c *Centre) HasController(station fleet.StationID) bool {
+	return c.contacts.hasRecentContact(station) && c.db.ListStations()[station].Health.HasController
+}
 
 // DescribeFleet returns the state of every station and wired relay, in order of ID.
 func (c *Centre) DescribeFleet() client.Fleet { return c.describeFleet(c.GetFleet()) }
@@ -47,6 +56,9 @@ func (c *Centre) describeFleet(stations *fleet.Fleet) client.Fleet {
 		if c.contacts.isSilent(station.ID) {
 			state.Alarms = []client.AlarmType{client.AlarmSilent}
 		} else if hasReported {
+			if state.Controller {
+				state.DeviceFault = c.catalogue.DescribeFaults(station.ID)
+			}
 			state.Alarms = listHealthAlarms(&state, result.FleetRevision)
 		}
 		if state.Stale = isFaulty || !c.contacts.hasRecentContact(station.ID); state.Stale {
@@ -66,6 +78,9 @@ func listHealthAlarms(state *client.StationState, revision string) (alarms []cli
 	}
 	if state.FleetRevision != revision {
 		alarms = append(alarms, client.AlarmFleetMismatch)
+	}
+	if state.DeviceFault != "" {
+		alarms = append(alarms, client.AlarmDeviceUnreadable)
 	}
 	return alarms
 }
@@ -99,6 +114,8 @@ func describeCause(alarm client.AlarmType, station *client.StationState) string 
 		return station.NotReadyReason
 	case alarm == client.AlarmFleetMismatch:
 		return "it has revision " + station.FleetRevision
+	case alarm == client.AlarmDeviceUnreadable:
+		return station.DeviceFault
 	default:
 		return ""
 	}

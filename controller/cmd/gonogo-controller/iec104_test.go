@@ -3,9 +3,12 @@ package main
 import (
 	"os"
 	"os/exec"
+	"slices"
 	"strings"
 	"testing"
+	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/pelham-grid/gonogo/client"
@@ -72,4 +75,28 @@ func TestIEC104OrderOperatesEachDeviceOnce(t *testing.T) {
 	output, err := g[0].runCheck()
 	require.NoError(t, err, output)
 	require.Contains(t, output, "equipment Q1: open\nequipment Q8: closed\nequipment line14: dead\n")
+}
+
+func TestCentreShowsTheCatalogueAFailureCauseAndADeadOutstation(t *testing.T) {
+	t.Parallel()
+	g := startStations(t, 2, "fleet.centres=1")
+	centre, outstations := g.startCentre(), g.connectOutstations()
+	runCommand := func(node *station, arguments ...string) string {
+		output, _ := newCommand(gonogoPath, slices.Concat(arguments, []string{"--api", node.address, "--token-file", node.tokenFile})...).CombinedOutput()
+		return string(output)
+	}
+	waitForOutput := func(expected string, arguments ...string) {
+		t.Helper()
+		require.EventuallyWithT(t, func(t *assert.CollectT) { assert.Regexp(t, expected, runCommand(centre, arguments...)) }, waitTimeout, 200*time.Millisecond)
+	}
+	waitForOutput(`close tie 14 +s0000, s0001[ -]*\n`, "actions", "tie")
+	require.Contains(t, runCommand(centre, "propose", "close tie 15"), "no controller has reported the action")
+	require.Contains(t, runCommand(g[0], "propose", "Close tie 14", "--vote-time", "3s", "--rounds", "10", "--wait-for-confirmation"), "completed")
+	waitForOutput(`Q1 +closed +good(?s).*line14 +live`, "equipment", "s0001")
+
+	writeText(t, outstations[1].faultPath, "stuck")
+	runCommand(centre, "propose", "open tie 14", "--vote-time", "3s", "--rounds", "10", "--no-wait")
+	waitForOutput("s0001: Q1: the position is closed, expected open", "alarms")
+	outstations[0].kill()
+	waitForOutput(`device_unreadable +s0000 .*connection refused`, "alarms")
 }

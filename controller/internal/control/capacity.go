@@ -259,6 +259,18 @@ func (s *operationSchedule) hasWindowNear(stationTime time.Time, address string,
 	return false
 }
 
+// mayStartSoon reports whether an unfinished operation on address can start, or have started, within windowClearance of stationTime.
+func (s *operationSchedule) mayStartSoon(stationTime time.Time, address string) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, planned := range s.operations {
+		if planned.earliestStart.Sub(stationTime) < windowClearance && stationTime.Sub(planned.latestStart) < windowClearance && planned.loads[address].busyTime > 0 {
+			return true
+		}
+	}
+	return false
+}
+
 // hasCommitNear reports whether a decision on address reaches its commit_at within leadTime after stationTime.
 func (s *operationSchedule) hasCommitNear(stationTime time.Time, address string, leadTime time.Duration) bool {
 	s.mutex.Lock()

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
 	"maps"
 	"slices"
@@ -139,7 +140,17 @@ func (c *controller) operateEquipment(ctx context.Context, pending operation, ex
 		logger.Error("ALARM", "type", "a command with no response may have been executed after the window")
 		c.file.updateOperation(pending.DecisionID, func(o *operation) { o.IsLate = true })
 	}
-	return err
+	if err == nil {
+		return nil
+	}
+	// Why no command took effect says more than the position.
+	causes := []error{checkErr}
+	for _, device := range devices {
+		if device.commandErr != nil && !device.isInPosition {
+			causes = append(causes, fmt.Errorf("%s: %w", device.name, device.commandErr))
+		}
+	}
+	return errors.Join(append(causes, err)...)
 }
 
 // checkOperation saves the operation's record, and then reads the equipment.

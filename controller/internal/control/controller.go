@@ -103,7 +103,11 @@ func Run(ctx context.Context, station *client.Client, settings *config.Config, l
 	}
 	c.tasks.Go(func() error { return c.superviseHolders(ctx) })
 	c.tasks.Go(func() error { return c.handleEvents(ctx, saved.Stream) })
-	c.rehearseAllDevices(ctx)
+	c.tasks.Go(func() error {
+		c.publishCatalogue(ctx)
+		return nil
+	})
+	c.watchDevices(ctx)
 	logger.Info("started", "equipment", c.switchgear.listNames(), "interlocks", saved.Interlocks)
 	err = c.tasks.Wait()
 	saveCtx, cancel := context.WithTimeout(context.WithoutCancel(ctx), superviseInterval)

@@ -66,6 +66,7 @@ func (c *controller) finishOperation(ctx context.Context, pending operation, eve
 		default:
 			logger.Error("ALARM", "type", "not switched", "error", failure)
 			result = client.ResultFailed
+			c.recordFailure(pending, failure)
 		}
 		// Saved before it is sent, so that a restart cannot report a different one.
 		c.file.updateOperation(pending.DecisionID, func(o *operation) { o.Result = result })

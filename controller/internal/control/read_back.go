@@ -154,6 +154,7 @@ func (c *controller) readDevice(ctx context.Context, device *deviceOperation, is
 		device.logger.Warn("cannot read the position", "error", err)
 		return deviceReading{isUnknown: true}
 	}
+	c.switchgear.states.recordReading(device.name, state, false)
 	if (state.Position == device.target || state.Position == "") && time.Now().Before(device.unprovenAfter) {
 		device.unprovenAfter = time.Time{}
 	}

@@ -38,13 +38,13 @@ func (s *switchgear) rehearseDevice(ctx context.Context, priority equipment.Prio
 	return err
 }
 
-// rehearseAllDevices spares the first votes their rehearsals. Any device may be dead and hold a gateway's bus,
+// watchDevices spares the first votes their rehearsals, and then keeps the catalogue current. Any device may be dead and hold a gateway's bus,
 // so it sends nothing while a vote, the last checks or a window need the connection.
-func (c *controller) rehearseAllDevices(ctx context.Context) {
+func (c *controller) watchDevices(ctx context.Context) {
 	priority := equipment.Priority{DueAt: time.Now().Add(time.Hour), ShouldDefer: func(address string, _ time.Duration) bool {
 		now := c.estimateStationTime()
 		return c.needsFirstReview.Load() || c.unansweredCount.Load() > 0 || c.shutdownHoldCount.Load() > 0 ||
-			c.schedule.hasWindowNear(now, address, windowClearance) || c.schedule.hasCommitNear(now, address, maxCheckAge+superviseInterval)
+			c.schedule.mayStartSoon(now, address) || c.schedule.hasCommitNear(now, address, maxCheckAge+superviseInterval)
 	}}
 	namesByAddress := map[string][]string{}
 	for _, name := range c.switchgear.listNames() {
@@ -59,6 +59,7 @@ func (c *controller) rehearseAllDevices(ctx context.Context) {
 				}
 			}
 			c.storeCommandHistory()
+			c.pollDevices(ctx, priority, names)
 			return nil
 		})
 	}

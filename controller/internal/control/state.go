@@ -37,6 +37,8 @@ type state struct {
 	WriteTimes timing.WriteTimes `json:"write_times,omitempty"`
 	// CommandFailures is by the scope of a command.
 	CommandFailures map[string]commandFailure `json:"command_failures,omitempty"`
+	// Failures has the last failed result of each action, by its normalized text. The map is replaced, and never edited.
+	Failures map[string]client.Failure `json:"failures,omitempty"`
 	// ReadTimes has timing.Device.GetReadTime by the name of each reserved device, since a vote after a restart may precede its next read.
 	ReadTimes map[string]time.Duration `json:"read_times_ns,omitempty"`
 }
@@ -124,6 +126,12 @@ func (f *stateFile) getReadTimes() map[string]time.Duration {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	return f.state.ReadTimes
+}
+
+func (f *stateFile) getFailures() map[string]client.Failure {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	return f.state.Failures
 }
 
 func (f *stateFile) hasOperation(decisionID string) bool {

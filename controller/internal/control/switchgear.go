@@ -29,6 +29,7 @@ type switchgear struct {
 	actions     map[string]config.Action
 	lockoutPath string
 	failures    commandFailures
+	states      deviceStates
 	// pulsingNames holds the devices whose last pulse has not been ended.
 	pulsingNames sync.Map
 	// commandingOperations maps a device's name to its *deviceOperation, from just before the command until the end of its pulse is due.
@@ -166,7 +167,7 @@ func (s *switchgear) checkAction(ctx context.Context, priority equipment.Priorit
 	var reads sync.WaitGroup
 	for index, name := range names {
 		reads.Go(func() {
-			states[index], readErrors[index] = s.devices[name].ReadState(ctx, priority, action.Set[name] != "")
+			states[index], readErrors[index] = s.readState(ctx, name, priority, action.Set[name] != "")
 			// One error decides a check before the window, and each further dead device would cost a timeout.
 			if readErrors[index] != nil && priority.Urgency == equipment.UrgencyBackground {
 				cancel(fmt.Errorf("%s: %w", name, readErrors[index]))

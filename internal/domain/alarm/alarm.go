@@ -21,6 +21,7 @@ const (
 	NotReady
 	NoController
 	FleetMismatch
+	DeviceUnreadable
 	typeCount
 
 	// DecisionTypeCount is above each type of alarm about a decision, and is the first about a station.
@@ -114,6 +115,11 @@ var definitions = [typeCount]Definition{
 		Code: "fleet_mismatch", Label: "Fleet file", Severity: Warning,
 		Cause:  "Its fleet file differs from the centre’s",
 		Advice: "Copy the current fleet file to whichever is behind, and reload it.",
+	},
+	DeviceUnreadable: {
+		Code: "device_unreadable", Label: "Device unreadable", Severity: Warning,
+		Cause:  "Actions on the device end in NO-GO",
+		Advice: "Check the device, its RTU or gateway, and their network. The alarm ends within a minute of the repair.",
 	},
 }
 

@@ -21,7 +21,7 @@ type alarmHistoryInput struct {
 	Since     string              `query:"since" doc:"Earliest onset, inclusive (RFC 3339)."`
 	Until     string              `query:"until" doc:"Latest onset, exclusive (RFC 3339)."`
 	About     client.AlarmSubject `query:"about" enum:"decision,station"`
-	Type      client.AlarmType    `query:"type" enum:"split,failed,missed,unconfirmed,unsaved,uncertain,conflicting_result,conflicting_resolution,time_unverified,silent,not_ready,no_controller,fleet_mismatch"`
+	Type      client.AlarmType    `query:"type" enum:"split,failed,missed,unconfirmed,unsaved,uncertain,conflicting_result,conflicting_resolution,time_unverified,silent,not_ready,no_controller,fleet_mismatch,device_unreadable"`
 	Member    string              `query:"member" doc:"A station's name. Selects its own alarms, and those of its decisions."`
 	Limit     int                 `query:"limit" default:"100" minimum:"1" maximum:"1000"`
 	PageToken string              `query:"page_token" doc:"next_page_token of the previous page."`
@@ -39,7 +39,7 @@ type acknowledgeInput struct {
 func (s *server) convertDecisionAlarm(occurrence centre.DecisionAlarm) client.Alarm {
 	names := s.getGroupNames(&occurrence.View.Spec)
 	return client.Alarm{
-		Type: client.AlarmType(occurrence.Type.String()), Number: occurrence.Number, Decision: new(names.convertView(&occurrence.View)),
+		Type: client.AlarmType(occurrence.Type.String()), Number: occurrence.Number, Decision: new(s.convertView(&occurrence.View)),
 		Stations: append([]string{}, names.formatStations(occurrence.View.Spec.ListMembers(occurrence.Members))...),
 		RaisedAt: occurrence.RaisedAt, EndedAt: occurrence.EndedAt, AcknowledgedAt: occurrence.AcknowledgedAt, AcknowledgedBy: occurrence.AcknowledgedBy,
 	}

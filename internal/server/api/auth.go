@@ -21,6 +21,7 @@ var scopeByOperation = map[string]access.Scope{
 	"list": access.ScopeObserve, "get": access.ScopeObserve, "action": access.ScopeObserve, "inspect": access.ScopeObserve, "plan": access.ScopeObserve,
 	"export": access.ScopeObserve, "events": access.ScopeObserve, "status": access.ScopeObserve, "token": access.ScopeObserve, "clock": access.ScopeObserve,
 	"stations": access.ScopeObserve, "alarms": access.ScopeObserve, "alarm-history": access.ScopeObserve, "decision-alarms": access.ScopeObserve, "get-by-key": access.ScopeObserve,
+	"equipment": access.ScopeObserve, "catalogue": access.ScopeObserve, "report-equipment": access.ScopeControl,
 	"open": access.ScopeOperate, cancelOperation: access.ScopeOperate, "acknowledge": access.ScopeOperate, "resolve": access.ScopeOperate,
 	"vote": access.ScopeControl, "result": access.ScopeControl, "heartbeat": access.ScopeControl,
 	"drain": access.ScopeAdminister,

@@ -32,6 +32,7 @@ func (s *server) addPage(next http.Handler) http.Handler {
 }
 
 func (s *server) registerCentreOperations(router huma.API) {
+	s.registerEquipmentOperations(router)
 	registerAtCentre(s, router, s.listStations, huma.Operation{
 		OperationID: "stations", Method: http.MethodGet, Path: "/v1/stations", Summary: "At a centre: get the state of every station",
 	})

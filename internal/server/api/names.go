@@ -56,7 +56,7 @@ func (s *server) getGroupNames(spec *decision.Spec) stationNames {
 }
 
 func (s *server) convertView(view *decision.View) client.Decision {
-	return s.getGroupNames(&view.Spec).convertView(view)
+	return s.addFailureCauses(s.getGroupNames(&view.Spec).convertView(view), view)
 }
 
 // formatStation returns "#ID" for a station that no fleet file has named.

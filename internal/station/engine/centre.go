@@ -18,6 +18,8 @@ type centreState struct {
 	// station is nil at a centre, and while the fleet has none.
 	station *feed.Station
 	version string
+	// equipment is the argument of the last SetEquipment.
+	equipment []feed.Item
 	// hostFault is the argument of the last SetHostFault.
 	hostFault error
 	// findSpec and loadActionState are nil at a station.
@@ -29,6 +31,16 @@ type centreState struct {
 
 // SetHostFault tells the centres why the station is not ready, for a cause outside the engine. nil ends it.
 func (e *Engine) SetHostFault(fault error) { e.centre.hostFault = fault }
+
+// SetEquipment takes the whole of the controller's report, which is not nil, and sends the centres its changes.
+func (e *Engine) SetEquipment(now clock.Now, items []feed.Item) {
+	if e.centre.equipment = items; e.centre.station != nil {
+		e.centre.station.SetEquipment(now, items)
+	}
+}
+
+// GetEquipment returns nil before the first SetEquipment. The caller must not modify the result.
+func (e *Engine) GetEquipment() []feed.Item { return e.centre.equipment }
 
 // centreHost is the Engine as feed.Host.
 type centreHost struct{ *Engine }
@@ -97,6 +109,9 @@ func (e *Engine) updateCentres(now clock.Now) {
 			// A source of its own keeps the feed from changing any other random draw.
 			Random: rand.New(rand.NewPCG(uint64(e.self.ID), uint64(now.Wall.UnixNano()))),
 		}, centreHost{e}, e.fleet)
+		if c.equipment != nil {
+			c.station.SetEquipment(now, c.equipment)
+		}
 	}
 }
 

@@ -56,8 +56,10 @@ type Report struct {
 	// When that ends, a report follows at once.
 	IsBehind bool
 	// Name is the station's in the fleet file of Health.Revision. It is set after Acknowledgement.NeedsName.
-	Name    string
-	Entries []*Entry
+	Name string
+	// Equipment may be nil.
+	Equipment *EquipmentUpdate
+	Entries   []*Entry
 }
 
 // Encode returns the body of the request.
@@ -74,12 +76,16 @@ func (r *Report) codeFields(c *codec.Coder) {
 	codeUint32(c, &r.Sequence)
 	codec.Unsigned(c, &r.Receipt, math.MaxUint64)
 	c.Time(&r.ResumeFrom)
-	hasName, hasExtension := r.Name != "", false
+	hasName, hasExtension := r.Name != "", r.Equipment != nil
 	if c.Flags(&hasName, &r.IsBehind, &hasExtension); hasName {
 		c.Text(&r.Name, fleet.MaxNameBytes)
 	}
 	r.HasTexts = CodeHealth(c, &r.Health, r.HasTexts)
-	skipExtension(c, hasExtension)
+	if hasExtension {
+		c.Delimited(func(c *codec.Coder) {
+			codec.Optional(c, &r.Equipment, func(update *EquipmentUpdate) { update.codeFields(c) })
+		})
+	}
 	var entries entryCoder
 	for _, entry := range r.Entries {
 		entries.codeEntry(c, entry)
@@ -113,6 +119,8 @@ type Acknowledgement struct {
 	IsThrottling bool
 	// NeedsName asks for Report.Name, while the station has a fleet file that the centre has not had.
 	NeedsName bool
+	// NeedsEquipment asks for all items again, since the centre lacks those that precede the next Report.Equipment.
+	NeedsEquipment bool
 }
 
 // earlierMask keeps Acknowledgement.Earlier in one byte.
@@ -142,7 +150,7 @@ func DecodeAcknowledgement(body []byte, sequence uint32) (*Acknowledgement, erro
 func (a *Acknowledgement) codeFields(c *codec.Coder) {
 	codec.Unsigned(c, &a.Earlier, earlierMask)
 	codec.Unsigned(c, &a.Receipt, math.MaxUint64)
-	if c.Flags(&a.MustResume, &a.IsThrottling, &a.NeedsName); a.MustResume {
+	if c.Flags(&a.MustResume, &a.IsThrottling, &a.NeedsName, &a.NeedsEquipment); a.MustResume {
 		c.Time(&a.ResumeFrom)
 		c.Time(&a.ReportedAt)
 	}

@@ -47,6 +47,9 @@ type sender struct {
 	// acknowledged one that had the texts.
 	sentHealth, deliveredHealth Health
 
+	// equipmentVersion is the last change of the equipment that the centre has.
+	equipmentVersion uint32
+
 	lastSentAt, acknowledgedAt, heartbeatAt, scanAt time.Duration
 	// partialsPaidAt is when the whole burst of partial reports is available again.
 	partialsPaidAt time.Duration
@@ -123,6 +126,7 @@ func (s *sender) receiveAcknowledgement(now clock.Now, report *sentReport, ackno
 		report.isRepeated = false
 		return // The centre has checked an outdated receipt. The end of the call requeues the entries.
 	}
+	s.acknowledgeEquipment(acknowledgement)
 	s.endReports(func(other *sentReport) bool { return acknowledgement.covers(other.Sequence) }, s.removeEntries)
 	for _, other := range s.sent {
 		if int32(report.Sequence-other.Sequence) > 0 {
@@ -212,8 +216,8 @@ func (s *sender) getSendAt(now clock.Now) time.Duration {
 	const burstTime = partialBurst * partialInterval
 	sendAt := clock.Never
 	switch {
-	case s.isThrottled && !s.isReportDue:
-	case s.isReportDue || s.countQueuedBytes(priorityBacklog) >= fullReportBytes:
+	case s.isThrottled && !s.isReportDue && !s.hasPromptEquipment():
+	case s.isReportDue || s.hasPromptEquipment() || s.countQueuedBytes(priorityBacklog) >= fullReportBytes:
 		sendAt = now.Mono
 	case s.queuedBytes[priorityPrompt] > 0:
 		sendAt = s.partialsPaidAt - burstTime + partialInterval
@@ -248,6 +252,9 @@ func (s *sender) sendReport(now clock.Now) {
 	s.isCatchingUp = report.IsBehind
 	if s.isNameRequested {
 		report.Name, s.isNameRequested = station.fleet.FindByID(station.config.Self).Name, false
+	}
+	if s.canSendEquipment() {
+		report.Equipment = station.equipment.buildUpdate(s.equipmentVersion)
 	}
 	c := codec.Coder{Output: report.Encode()}
 	var entries entryCoder

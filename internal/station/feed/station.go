@@ -61,6 +61,7 @@ type Station struct {
 	calls   callQueues
 
 	unfinished  map[decision.ID]*unfinished
+	equipment   equipmentTable
 	health      Health
 	healthTimer clock.Timer
 	// isHealthStale means that health is from before the current fleet, or has never been read.

@@ -2,7 +2,7 @@ import { sendRequest } from "./api.js";
 import { askConfirmation } from "./dialog.js";
 import { describe, describeButton, getElement, render, showMessage } from "./dom.js";
 import { describeAdvice, describeAlarmBadge, describeFacts } from "./elements.js";
-import { formatNames, formatTime, getAlarmText, listEntered } from "./format.js";
+import { formatFailureCauses, formatNames, formatTime, getAlarmText, listEntered } from "./format.js";
 import { describeResolveButton } from "./resolve.js";
 import { changeDecision, fetchAlarmsOf, showDecision, showStation } from "./selection.js";
 import { hasScope, renderers, renderPage, state } from "./state.js";
@@ -63,6 +63,7 @@ function describeAlarm(alarm) {
       describeAlarmBadge(type),
       describe("strong", null, formatNames(stations)),
       describe("span", { class: "hint line" }, getAlarmText(type).cause + detail),
+      type === "failed" && describe("span", { class: "hint line" }, formatFailureCauses(decision)),
       unknownNames && describe("span", { class: "advice error line" }, `Position unknown at ${unknownNames}`),
       describeAdvice(type),
     ], () => (decision ? showDecision(decision) : showStation(station.name)), { class: "entry" }),

@@ -1,5 +1,6 @@
 import { countAlarms, fetchAlarms, installAlarms } from "./alarms.js";
 import { getToken, sendRequest, setToken } from "./api.js";
+import { installCatalogue, refreshEquipment } from "./catalogue.js";
 import { installLists, refreshLists } from "./decisions.js";
 import { installDetail } from "./detail.js";
 import { installEscapeKey } from "./dialog.js";
@@ -87,7 +88,7 @@ async function refreshFleet() {
   if (!usedToken || isObsolete()) return;
   try {
     const [token, fleet, alarms, fault] = await Promise.all([
-      sendRequest("v1/token", undefined, "scopes"), fetchFleet(), fetchAlarms(), fetchCentreFault(), refreshLists(), refreshHistory(),
+      sendRequest("v1/token", undefined, "scopes"), fetchFleet(), fetchAlarms(), fetchCentreFault(), refreshLists(), refreshHistory(), refreshEquipment(),
     ]);
     if (isObsolete()) return;
     Object.assign(state, { token, fleet, alarms });
@@ -139,7 +140,7 @@ onhashchange = () => {
   if (token && token !== getToken()) changeToken(token);
 };
 renderers.push(renderHeader);
-for (const install of [installEscapeKey, installAlarms, installHistory, installStations, installDetail, installOpening, installRequests, installLists, installExtension]) install();
+for (const install of [installEscapeKey, installAlarms, installHistory, installStations, installDetail, installOpening, installCatalogue, installRequests, installLists, installExtension]) install();
 startPolling(fleetIntervalMs, refreshFleet);
 startPolling(ageIntervalMs, renderAge);
 startPolling(decisionIntervalMs, () => state.token && refreshDecisions());

@@ -74,6 +74,8 @@ const causeByReason = {
   draining: "Shutdown in progress at",
 };
 
+export const formatFailureCauses = (decision) => formatNames((decision.failure_causes ?? []).map(({ station, cause }) => `${station}: ${cause}`), 2);
+
 // formatCause says why a decision did not end well, or returns the empty string.
 export function formatCause(decision) {
   const causes = [
@@ -86,7 +88,7 @@ export function formatCause(decision) {
     ["Found switched at", listEntered(decision, "switched")],
   ].map(([text, names]) => names?.length && `${text} ${formatNames(names)}`);
   const lateCancellation = decision.outcome === "no_go" && decision.reason !== "cancelled" && decision.cancelled_by && `Cancelled by ${decision.cancelled_by}`;
-  return [...causes, formatOutcomeCause(decision), lateCancellation].filter(Boolean).join(" · ");
+  return [...causes, formatFailureCauses(decision), formatOutcomeCause(decision), lateCancellation].filter(Boolean).join(" · ");
 }
 
 function formatOutcomeCause(decision) {

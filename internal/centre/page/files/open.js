@@ -1,3 +1,4 @@
+import { completeGroup, fetchWarnings } from "./catalogue.js";
 import { askConfirmation } from "./dialog.js";
 import { describe, describeButton, getElement, handleSubmit, render, showMessage } from "./dom.js";
 import { describeBadges, describeFacts } from "./elements.js";
@@ -78,6 +79,8 @@ function describeCancelFact(terms) {
 function describePlan(terms) {
   const { body: request, plan } = terms;
   const obstacles = request.members.map((name) => findObstacle(name, request, plan)).filter(Boolean);
+  // The action may not need the device.
+  const faults = request.members.map((name) => state.stationsByName.get(name)).filter((station) => station?.device_fault).map(({ name, device_fault }) => `${name} cannot read ${device_fault}`);
   const [verb, isEarliest] = [request.test ? "Ends" : "Executes", request.execution === "earliest"];
   return describeFacts([
     ["Action", request.action],
@@ -90,6 +93,7 @@ function describePlan(terms) {
     ["Priority", request.priority === "urgent" && "urgent"],
     ["Split risk", `${formatRisk(plan.split_bound)} (${plan.rounds} rounds)`],
     ["Exposure", !request.test && `about ${formatDuration(plan.expected_exposure)}, in which the others switch even if a station fails`],
+    ["Warnings", terms.warnings.length + faults.length > 0 && [...terms.warnings, ...faults].map((text) => describe("span", { class: "error line" }, text))],
     ["Chance of GO", obstacles.length
       ? describe("span", { class: "error" }, `NO-GO unless this changes in time: ${formatNames(obstacles, Infinity)}`)
       : `${Math.min(Math.floor(plan.predicted_go * 1000 + 1e-6) / 10, 99.9)}% if every controller votes YES`],
@@ -154,6 +158,8 @@ async function reviewRequest() {
   const action = getElement("action").value.trim();
   if (!addMembers()) return;
   if (!action) return showMessage("Enter the action.", true);
+  await completeGroup();
+  if (action !== getElement("action").value.trim()) return;
   if (state.group.size < 2) return showMessage("Add at least 2 stations to the group.", true);
   if (isPlanning || getElement("confirmation").open) return;
   const form = { ...readPlanRequest(), action, test: getElement("test").checked, retry_of: state.retriedDecision?.id };
@@ -162,9 +168,9 @@ async function reviewRequest() {
   isPlanning = true;
   showMessage("Asking the group for its plan…");
   try {
-    const [terms, cancellations] = await Promise.all([planTerms(form), form.retry_of ? fetchCancellations(form.retry_of) : []]);
+    const [terms, cancellations, warnings] = await Promise.all([planTerms(form), form.retry_of ? fetchCancellations(form.retry_of) : [], fetchWarnings(form)]);
     showMessage("");
-    askOpening(form, terms, cancellations);
+    askOpening(form, { ...terms, warnings }, cancellations);
   } catch (error) {
     showMessage(error.message, true);
   } finally {

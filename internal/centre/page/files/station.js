@@ -1,3 +1,4 @@
+import { describeEquipment } from "./catalogue.js";
 import { filterByStation } from "./decisions.js";
 import { describe, describeButton, getElement, handleSubmit, render, revealElement, showMessage } from "./dom.js";
 import { describeAlarmBadge, describeFacts } from "./elements.js";
@@ -28,7 +29,8 @@ function renderStation() {
     describe("p", { class: "row" },
       canOperate() && !station.relay_only && describeButton(state.group.has(station.name) ? "Remove from group" : "Add to group", () => toggleMember(station.name), { id: "toggle-member" }),
       !station.relay_only && describeButton("Its decisions", () => filterByStation(station.name), { id: "station-decisions" }),
-      hooks.describeStationActions(station))));
+      hooks.describeStationActions(station)),
+    describeEquipment(station.name)));
 }
 
 export function installStations() {

@@ -64,6 +64,9 @@ func formatAlarmSubject(alarm *client.Alarm) (id, number, detail string) {
 	if alarm.Type != client.AlarmUnconfirmed {
 		detail += formatUnknownPositions(d)
 	}
+	if alarm.Type == client.AlarmFailed && len(d.FailureCauses) > 0 {
+		detail += "; " + formatFailureCauses(d)
+	}
 	if d.Resolution != nil {
 		detail += fmt.Sprintf("; resolved by %s: %s", d.Resolution.ResolvedBy, d.Resolution.Note)
 		for _, other := range d.Resolution.Others {

@@ -37,6 +37,7 @@ func listFields(d client.Decision) table {
 	fields.addField("time unverified", formatNames(d.TimeUnverifiedBy))
 	fields.addField("confirmation", annotatePosition(string(d.Confirmation), &d, ""))
 	fields.addField("failed at", formatNames(d.FailedBy))
+	fields.addField("cause", formatFailureCauses(&d))
 	fields.addField("no result from", formatNames(d.Unreported))
 	fields.addField("conflicting result", formatNames(d.ConflictingResultBy))
 	fields.addField("acknowledged by", d.AcknowledgedBy)

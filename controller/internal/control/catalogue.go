@@ -1,0 +1,196 @@
+package control
+
+import (
+	"context"
+	"maps"
+	"reflect"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/pelham-grid/gonogo/client"
+	"github.com/pelham-grid/gonogo/controller/internal/config"
+	"github.com/pelham-grid/gonogo/controller/internal/equipment"
+)
+
+const (
+	// pollInterval is the age at which a device's last reading is renewed.
+	pollInterval = 10 * time.Second
+	// faultyPollInterval replaces it for a device that cannot be read, since each request to one may hold a gateway's bus.
+	faultyPollInterval = 30 * time.Second
+	// pollAttempts keeps one lost request from raising an alarm.
+	pollAttempts = 2
+	// catalogueInterval is how soon the station learns of a change.
+	catalogueInterval = 250 * time.Millisecond
+	// catalogueRepeatInterval covers a station whose fleet file has changed.
+	catalogueRepeatInterval = 30 * time.Second
+)
+
+// deviceStates holds what the last readings have shown. It is safe for concurrent use.
+type deviceStates struct {
+	mutex  sync.Mutex
+	states map[string]client.DeviceState
+	// pollTimes has when each device is next read for the catalogue alone.
+	pollTimes map[string]time.Time
+}
+
+func (d *deviceStates) updateState(name string, pollDelay time.Duration, edit func(*client.DeviceState)) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	if d.states == nil {
+		d.states, d.pollTimes = map[string]client.DeviceState{}, map[string]time.Time{}
+	}
+	state := d.states[name]
+	edit(&state)
+	if d.states[name] = state; pollDelay > 0 {
+		d.pollTimes[name] = time.Now().Add(pollDelay)
+	}
+}
+
+func (d *deviceStates) getState(name string) (state client.DeviceState, isPollDue bool) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	state = d.states[name]
+	state.Name = name
+	return state, !time.Now().Before(d.pollTimes[name])
+}
+
+// readState is equipment.Driver.ReadState, and records a success for the catalogue.
+func (s *switchgear) readState(ctx context.Context, name string, priority equipment.Priority, includesReady bool) (equipment.State, error) {
+	state, err := s.devices[name].ReadState(ctx, priority, includesReady)
+	if err == nil {
+		s.states.recordReading(name, state, includesReady)
+	}
+	return state, err
+}
+
+func (d *deviceStates) recordReading(name string, state equipment.State, includesReady bool) {
+	if !includesReady {
+		d.updateState(name, 0, func(recorded *client.DeviceState) { recorded.Position, recorded.Fault = state.Position, "" })
+		return
+	}
+	d.updateState(name, pollInterval, func(recorded *client.DeviceState) {
+		// A cause with a measured value would be a change at every reading.
+		if recorded.Position, recorded.Fault = state.Position, ""; state.NotReady == nil {
+			recorded.NotReady = ""
+		} else if !hasSamePoint(recorded.NotReady, state.NotReady.Error()) {
+			recorded.NotReady = state.NotReady.Error()
+		}
+	})
+}
+
+// hasSamePoint reports whether two causes of the form "POINT is VALUE" differ at most in a numeric value.
+func hasSamePoint(a, b string) bool {
+	const numberCharacters = "0123456789.e+-"
+	return strings.TrimRight(a, numberCharacters) == strings.TrimRight(b, numberCharacters)
+}
+
+// pollDevices reads each of the named devices whose last reading is old, until ctx ends.
+func (c *controller) pollDevices(ctx context.Context, priority equipment.Priority, names []string) {
+	for {
+		for _, name := range names {
+			if state, isDue := c.switchgear.states.getState(name); isDue {
+				c.pollDevice(ctx, priority, state)
+			}
+		}
+		if sleep(ctx, superviseInterval) != nil {
+			return
+		}
+	}
+}
+
+func (c *controller) pollDevice(ctx context.Context, priority equipment.Priority, last client.DeviceState) {
+	priority.DueAt = time.Now().Add(time.Hour)
+	var err error
+	for range pollAttempts {
+		if _, err = c.switchgear.readState(ctx, last.Name, priority, true); err == nil || ctx.Err() != nil {
+			return
+		} else if last.Fault != "" {
+			break
+		}
+	}
+	if last.Fault == "" {
+		c.logger.Warn("cannot read a device", "equipment", last.Name, "error", err)
+	}
+	c.switchgear.states.updateState(last.Name, faultyPollInterval, func(state *client.DeviceState) {
+		// The text of a network error changes with each connection, so the first one stays.
+		if state.Fault == "" {
+			*state = client.DeviceState{Fault: err.Error()}
+		}
+	})
+}
+
+// recordFailure also drops the failures of the actions that the configuration no longer has.
+func (c *controller) recordFailure(failed operation, cause error) {
+	c.file.update(func(s *state) {
+		failures := map[string]client.Failure{}
+		maps.Copy(failures, s.Failures)
+		failures[config.NormalizeAction(failed.Action)] = client.Failure{Decision: failed.DecisionID, Cause: strings.ReplaceAll(cause.Error(), "\n", "; ")}
+		maps.DeleteFunc(failures, func(text string, _ client.Failure) bool { return len(listEquipment(c.switchgear.actions[text])) == 0 })
+		s.Failures = failures
+	})
+}
+
+// describeAction returns the station's part, such as "sets Q1 closed; requires Q8 open".
+func describeAction(action config.Action) string {
+	var clauses []string
+	addClause := func(verb string, positions map[string]string) {
+		var parts []string
+		for _, name := range slices.Sorted(maps.Keys(positions)) {
+			parts = append(parts, name+" "+positions[name])
+		}
+		if len(parts) > 0 {
+			clauses = append(clauses, verb+" "+strings.Join(parts, ", "))
+		}
+	}
+	addClause("sets", action.Set)
+	addClause("requires", action.Require)
+	return strings.Join(clauses, "; ")
+}
+
+// buildEquipmentReport returns an empty report for a controller that accepts every action.
+func (c *controller) buildEquipmentReport() (report client.EquipmentReport) {
+	if c.switchgear.actions == nil {
+		return report
+	}
+	for _, name := range c.switchgear.listNames() {
+		state, _ := c.switchgear.states.getState(name)
+		report.Devices = append(report.Devices, state)
+	}
+	failures := c.file.getFailures()
+	for _, text := range slices.Sorted(maps.Keys(c.switchgear.actions)) {
+		action := c.switchgear.actions[text]
+		template := client.ActionTemplate{Action: text, Members: action.Members.Names, Description: describeAction(action)}
+		if failure, hasFailed := failures[text]; hasFailed {
+			template.LastFailure = &failure
+		}
+		report.Actions = append(report.Actions, template)
+	}
+	return report
+}
+
+// publishCatalogue sends the station each change of the equipment, until ctx ends. Nothing else depends on it.
+func (c *controller) publishCatalogue(ctx context.Context) {
+	var sent client.EquipmentReport
+	var sentAt time.Time
+	for isFailing := false; sleep(ctx, catalogueInterval) == nil; {
+		report, disconnectedAt := c.buildEquipmentReport(), c.disconnectedAt.Load()
+		// A station that has restarted has lost the report.
+		if reflect.DeepEqual(report, sent) && time.Since(sentAt) < catalogueRepeatInterval && (disconnectedAt == nil || disconnectedAt.Before(sentAt)) {
+			continue
+		}
+		startedAt := time.Now()
+		callCtx, cancel := context.WithTimeout(ctx, superviseTimeout)
+		err := c.station.ReportEquipment(callCtx, report)
+		cancel()
+		if err != nil && !isFailing && ctx.Err() == nil {
+			c.logger.Warn("cannot report the equipment to the station", "error", err)
+		}
+		// A refusal would only be repeated.
+		if code := client.GetErrorCode(err); err == nil || code == client.CodeInvalid || code == client.CodeNotFound {
+			sent, sentAt = report, startedAt
+		}
+		isFailing = err != nil
+	}
+}

@@ -1,0 +1,180 @@
+// Package catalogue holds the actions and devices that controllers have reported, and finds where the members of an action disagree.
+// It is in memory only: stations send everything again to a centre that lacks it.
+package catalogue
+
+import (
+	"maps"
+	"slices"
+	"strings"
+	"sync"
+
+	"golang.org/x/text/unicode/norm"
+
+	"github.com/pelham-grid/gonogo/client"
+	"github.com/pelham-grid/gonogo/internal/domain/decision"
+	"github.com/pelham-grid/gonogo/internal/domain/fleet"
+	"github.com/pelham-grid/gonogo/internal/station/feed"
+)
+
+// maxItemCount is that of the largest client.EquipmentReport.
+const maxItemCount = 2500
+
+// NormalizeAction makes texts equal that gonogo-controller takes for one action.
+func NormalizeAction(text string) string {
+	return norm.NFC.String(strings.Join(strings.Fields(strings.ToLower(text)), " "))
+}
+
+type itemSet map[feed.ItemKey]feed.Item
+
+// stationRecord is one station's part of a Catalogue.
+type stationRecord struct {
+	// shown is nil until a whole set has arrived.
+	shown itemSet
+	// faults describes the devices of shown that cannot be read.
+	faults string
+	// changes has what has arrived since shown was updated. With isReplacement it takes the place of shown.
+	changes       itemSet
+	isReplacement bool
+	// process is 0 while the station has to start again.
+	process, base, version uint32
+}
+
+// Catalogue is safe for concurrent use. The zero value is empty.
+type Catalogue struct {
+	// isLocal means that it has only the node's own station.
+	isLocal  bool
+	mutex    sync.RWMutex
+	stations map[fleet.StationID]*stationRecord
+	// holders has the stations that show each action.
+	holders map[string][]fleet.StationID
+}
+
+// ApplyUpdate takes feed.Report.Equipment, which may be nil, and returns feed.Acknowledgement.NeedsEquipment.
+// Readers see no change until the update with IsLast, so that a partly sent set causes no warning.
+func (c *Catalogue) ApplyUpdate(station fleet.StationID, update *feed.EquipmentUpdate) (needsEquipment bool) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	record := c.stations[station]
+	if update == nil {
+		return record == nil || record.process == 0
+	}
+	if c.stations == nil {
+		c.stations, c.holders = map[fleet.StationID]*stationRecord{}, map[string][]fleet.StationID{}
+	}
+	if record == nil {
+		record = &stationRecord{}
+		c.stations[station] = record
+	}
+	if update.Process != record.process || update.Base > record.base {
+		record.process, record.base, record.version, record.changes, record.isReplacement = update.Process, update.Base, 0, nil, true
+	}
+	switch {
+	case update.Base < record.base || update.To <= record.version:
+		return false
+	case update.From > record.version:
+		record.process = 0
+		return true
+	}
+	if record.version = update.To; record.changes == nil {
+		record.changes = itemSet{}
+	}
+	for _, item := range update.Items {
+		if len(record.changes) < maxItemCount {
+			record.changes[item.ItemKey] = item
+		}
+	}
+	if update.IsLast {
+		c.showChanges(station, record)
+	}
+	return false
+}
+
+func (c *Catalogue) showChanges(station fleet.StationID, record *stationRecord) {
+	if record.isReplacement {
+		for key := range record.shown {
+			if key.Kind != feed.ItemAction {
+				continue
+			}
+			if c.holders[key.Name] = slices.DeleteFunc(c.holders[key.Name], func(id fleet.StationID) bool { return id == station }); len(c.holders[key.Name]) == 0 {
+				delete(c.holders, key.Name)
+			}
+		}
+		record.shown = itemSet{}
+	}
+	for key, item := range record.changes {
+		_, isKnown := record.shown[key]
+		if !isKnown && len(record.shown) >= maxItemCount {
+			continue
+		}
+		if record.shown[key] = item; !isKnown && key.Kind == feed.ItemAction {
+			c.holders[key.Name] = append(c.holders[key.Name], station)
+		}
+	}
+	record.changes, record.isReplacement, record.faults = nil, false, describeFaults(record.shown)
+}
+
+// listItems returns those of one kind, in order of name.
+func (s itemSet) listItems(kind feed.ItemKind) []feed.Item {
+	items := slices.DeleteFunc(slices.Collect(maps.Values(s)), func(item feed.Item) bool { return item.Kind != kind })
+	slices.SortFunc(items, func(a, b feed.Item) int { return strings.Compare(a.Name, b.Name) })
+	return items
+}
+
+// describeFaults names the devices that cannot be read, with the cause of the first.
+func describeFaults(items itemSet) string {
+	faulty := slices.DeleteFunc(items.listItems(feed.ItemDevice), func(device feed.Item) bool { return device.Fault == "" })
+	if len(faulty) == 0 {
+		return ""
+	}
+	description := faulty[0].Name + ": " + faulty[0].Fault
+	if len(faulty) > 1 {
+		description += "; also " + joinSome(faulty[1:], func(device feed.Item) string { return feed.TruncateText(device.Name, fleet.MaxNameBytes/2) })
+	}
+	return description
+}
+
+// getItems requires the mutex.
+func (c *Catalogue) getItems(station fleet.StationID) itemSet {
+	if record := c.stations[station]; record != nil {
+		return record.shown
+	}
+	return nil
+}
+
+// DescribeFaults returns the empty string if the station has reported no device that cannot be read.
+func (c *Catalogue) DescribeFaults(station fleet.StationID) string {
+	c.mutex.RLock()
+	defer c.mutex.RUnlock()
+	if record := c.stations[station]; record != nil {
+		return record.faults
+	}
+	return ""
+}
+
+// FindFailureCause returns the empty string unless spec is the last failure of its action at station.
+func (c *Catalogue) FindFailureCause(station fleet.StationID, spec *decision.Spec) string {
+	c.mutex.RLock()
+	defer c.mutex.RUnlock()
+	if failure := c.getItems(station)[feed.ItemKey{Kind: feed.ItemFailure, Name: NormalizeAction(spec.Action)}]; failure.Decision == spec.ID {
+		return failure.Text
+	}
+	return ""
+}
+
+// GetReport returns what station has reported, if it has.
+func (c *Catalogue) GetReport(stations *fleet.Fleet, station fleet.StationID) (report client.EquipmentReport, isFound bool) {
+	c.mutex.RLock()
+	defer c.mutex.RUnlock()
+	items := c.getItems(station)
+	for _, device := range items.listItems(feed.ItemDevice) {
+		report.Devices = append(report.Devices, client.DeviceState{Name: device.Name, Position: device.Position, NotReady: device.NotReady, Fault: device.Fault})
+	}
+	for _, action := range items.listItems(feed.ItemAction) {
+		template := client.ActionTemplate{Action: action.Name, Members: listMemberNames(stations, &action), Description: action.Text}
+		if failure, hasFailed := items[feed.ItemKey{Kind: feed.ItemFailure, Name: action.Name}]; hasFailed {
+			template.LastFailure = &client.Failure{Decision: failure.Decision.String(), Cause: failure.Text}
+		}
+		report.Actions = append(report.Actions, template)
+	}
+	return report, items != nil
+}

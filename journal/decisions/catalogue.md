@@ -1,0 +1,28 @@
+# The catalogue of actions and devices
+
+**Problem.** An operator had to type each action's group, a dead RTU showed as a ready station, and the cause of `failed` was only in the controller's log.
+
+## Delivery
+
+A station makes about 550 decisions an hour, and each changes a position. The monthly bytes are a target, so a change must not cost a datagram.
+
+| Option | Verdict |
+|---|---|
+| A digest in the station's health, and the centre fetches on a mismatch | A change of health is an urgent report. With the fetch that is two more exchanges for each position and centre |
+| A control message of its own | One more exchange, unless it happens to share a packet |
+| **Numbered changes in the next report** | Chosen. A position costs about 28 bytes and no report (simulated). Only a fault, a failure or a new action sends one at once |
+
+Removing an item starts a new base, and everything is sent again. That happens only after an edit of the controller's file, and saves tombstones.
+The first plan relied on the receipt series to notice a restarted centre. A flag in the acknowledgement also covers a gap from any other cause, so it is the only mechanism.
+
+The centre keeps the catalogue in memory. Storing it would keep the actions of silent stations across a restart, but the other members of each action supply its group.
+It shows a set only once it is whole, or every start would raise warnings about missing actions.
+
+The cause of a failure belongs to the action and not to the decision's record. That needs no change of the stored formats, and the interlock keeps an action from failing again before its incident is resolved. Older causes are only in the controller's log.
+
+## Polling
+
+The controller read devices only for decisions, since [a dead unit holds a serial bus](../bugs/controller/dead-unit-holds-serial-bus.md). An alarm needs a read. So it polls each 10 s, a dead device each 30 s,
+and never near a vote, a last check or any time at which an operation can start. A proposal that arrives during the poll of a dead unit can still wait for the gateway's timeout.
+
+**Tests.** `TestCentresConvergeOnTheEquipmentDespiteLossAndRestarts`, `TestOnlyChangesOfEquipmentAreSentAndOnlyAFaultAddsAReport`, `TestCentreShowsTheCatalogueAFailureCauseAndADeadOutstation`.
