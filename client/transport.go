@@ -34,6 +34,8 @@ type call struct {
 	header       http.Header
 	body         any
 	wait         time.Duration
+	// transferTime is allowed for a long body, beyond responseTimeout.
+	transferTime time.Duration
 	// operation, unless empty, lets the call use an upgraded event connection. decisionID is then the one in path.
 	operation, decisionID string
 }
@@ -65,7 +67,7 @@ func (c *Client) doJSON(ctx context.Context, request call, response any) (uncert
 }
 
 func (c *Client) attemptJSON(ctx context.Context, request call, response any) error {
-	ctx, cancel := context.WithTimeout(ctx, responseTimeout+request.wait)
+	ctx, cancel := context.WithTimeout(ctx, responseTimeout+request.wait+request.transferTime)
 	defer cancel()
 	if request.wait > 0 {
 		ctx, cancel = c.watchStation(ctx)
@@ -84,8 +86,8 @@ func (c *Client) attemptJSON(ctx context.Context, request call, response any) er
 
 // send returns a successful response.
 func (c *Client) send(ctx context.Context, request call) (*http.Response, error) {
-	var payload []byte
-	if request.body != nil {
+	payload, isCSV := request.body.(csvBody)
+	if request.body != nil && !isCSV {
 		var err error
 		if payload, err = json.Marshal(request.body); err != nil {
 			return nil, &Error{Code: CodeInvalid, Message: err.Error()}
@@ -100,7 +102,9 @@ func (c *Client) send(ctx context.Context, request call) (*http.Response, error)
 		return nil, &Error{Code: CodeInvalid, Message: err.Error()}
 	}
 	maps.Copy(httpRequest.Header, request.header)
-	if payload != nil {
+	if isCSV {
+		httpRequest.Header.Set("Content-Type", "text/csv")
+	} else if payload != nil {
 		httpRequest.Header.Set("Content-Type", "application/json")
 	}
 	if c.hasInterlocks.Load() {

@@ -40,6 +40,16 @@ data_directory: /var/lib/gonogo
 # equipment, and use the same value at every station.
 #confirm_timeout: 10s
 
+# With signers, the node takes signed fleet files from the network, and refuses unsigned ones.
+#publishing:
+#  # From "gonogo keygen --signing".
+#  signers: [<64 hexadecimal digits>, <64 hexadecimal digits>]
+#  # The node starts with no fleet file of a lower serial number.
+#  min_serial: 12
+#  # A node with no usable fleet file fetches one from this relay or centre.
+#  relay_address: 192.0.2.10:7400
+#  relay_key: <64 hexadecimal digits>
+
 api:
   # Any address but loopback needs both TLS files.
   listen_address: 127.0.0.1:7480

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/pelham-grid/gonogo/client"
-	"github.com/pelham-grid/gonogo/internal/domain/fleet"
 	"github.com/pelham-grid/gonogo/internal/server/daemon"
 )
 
@@ -51,7 +50,7 @@ func checkReloadable(ctx context.Context, configPath string) error {
 	if err != nil {
 		return err
 	}
-	stations, err := fleet.Load(config.FleetFile)
+	stations, err := daemon.LoadFleet(&config)
 	if err != nil {
 		return err
 	}

@@ -7,7 +7,7 @@ func newFleetCommand() *cobra.Command {
 		Use:   "fleet",
 		Short: "Work with a fleet and its fleet file",
 	}
-	command.AddCommand(newFleetBuildCommand(), newFleetCheckCommand())
+	command.AddCommand(newFleetBuildCommand(), newFleetCheckCommand(), newFleetSignCommand(), newFleetPublishCommand(), newFleetGetCommand())
 	command.AddCommand(newLocalFleetCommands()...)
 	return command
 }

@@ -93,6 +93,9 @@ func buildFleetFile(cmd *cobra.Command, listPath string, options fleetBuildOptio
 		printFleetChanges(cmd.OutOrStdout(), previous, built)
 	}
 	fmt.Fprintf(cmd.OutOrStdout(), "wrote %s: %s\n", outputPath, summarizeFleet(built))
+	if built.ListSigners() != nil && built.GetSignedFile() == nil {
+		fmt.Fprintf(cmd.ErrOrStderr(), "%s is not signed yet; run gonogo fleet sign\n", outputPath)
+	}
 	return nil
 }
 

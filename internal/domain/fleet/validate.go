@@ -17,8 +17,11 @@ const (
 
 const defaultTowerRate = 4 * Mbit
 
+// DefaultLinkDelay is that of a radio link.
+const DefaultLinkDelay = 45 * time.Millisecond
+
 // defaultRadioLink is slow, because overestimating capacity causes congestion.
-var defaultRadioLink = Link{Class: "default", Rate: 256 * Kbit, Delay: 45 * time.Millisecond}
+var defaultRadioLink = Link{Class: "default", Rate: 256 * Kbit, Delay: DefaultLinkDelay}
 
 func getDefaultLink(s *Station) Link {
 	if s.RelayOnly || s.IsCentre && s.Tower.Name == "" {

@@ -53,3 +53,11 @@ func buildTopology(f *fleet.Fleet) *topology {
 	}
 	return t
 }
+
+// ListSources returns the nodes that station polls.
+func (s *Snapshot) ListSources(station fleet.StationID) (sources []*fleet.Station) {
+	for _, id := range getTopology(s.Fleet).sources[station] {
+		sources = append(sources, s.Fleet.FindByID(id))
+	}
+	return sources
+}

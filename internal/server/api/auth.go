@@ -24,7 +24,7 @@ var scopeByOperation = map[string]access.Scope{
 	"equipment": access.ScopeObserve, "catalogue": access.ScopeObserve, "report-equipment": access.ScopeControl,
 	"open": access.ScopeOperate, cancelOperation: access.ScopeOperate, "acknowledge": access.ScopeOperate, "resolve": access.ScopeOperate,
 	"vote": access.ScopeControl, "result": access.ScopeControl, "heartbeat": access.ScopeControl,
-	"drain": access.ScopeAdminister,
+	"drain": access.ScopeAdminister, "publish": access.ScopeAdminister, "fleet": access.ScopeObserve,
 }
 
 // caller is the sender of an authenticated request.

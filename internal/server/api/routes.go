@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"net/http"
@@ -42,6 +43,7 @@ func (s *server) newRouter() http.Handler {
 	router.UseMiddleware(s.requireUnambiguousQuery)
 	s.registerOperations(router)
 	s.registerCentreOperations(router)
+	s.registerFleetOperations(router)
 	router.OpenAPI().AddOperation(&huma.Operation{
 		OperationID: "metrics", Method: http.MethodGet, Path: "/metrics", Summary: "Get the node's metrics",
 		Security:  []map[string][]string{{"token": {string(access.ScopeObserve)}}},
@@ -151,7 +153,7 @@ func (s *server) registerOperations(router huma.API) {
 
 // register adds an operation with the body limit, security requirement and error mapping that all share.
 func register[I, O any](s *server, router huma.API, handler func(context.Context, *I) (*O, error), operation huma.Operation) {
-	operation.MaxBodyBytes = maxBodyBytes
+	operation.MaxBodyBytes = cmp.Or(operation.MaxBodyBytes, maxBodyBytes)
 	scope, isPublic := scopeByOperation[operation.OperationID], publicPaths[operation.Path]
 	if isPublic != (scope == "") {
 		panic("operation " + operation.OperationID + " must be in either publicPaths or scopeByOperation")

@@ -9,6 +9,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/pelham-grid/gonogo/internal/base/durable"
 	"github.com/pelham-grid/gonogo/internal/domain/fleet"
 )
 
@@ -18,6 +19,11 @@ const fleetCopyRetryInterval = 5 * time.Second
 // getAcceptedFleetFile returns the path of the node's copy of the newest fleet that it has applied.
 func (c *Config) getAcceptedFleetFile() string {
 	return filepath.Join(c.DataDirectory, "accepted-fleet.csv")
+}
+
+// getFleetHistoryFile returns the path of the changes that have led to the accepted fleet.
+func (c *Config) getFleetHistoryFile() string {
+	return filepath.Join(c.DataDirectory, "accepted-fleet.history")
 }
 
 // loadFleet returns the newer of the fleet file and accepted, which may be nil. If it returns accepted with an error,
@@ -43,8 +49,8 @@ func loadFleet(config *Config, accepted *fleet.Fleet) (*fleet.Fleet, error) {
 // fleetCopy keeps the fleet in use on disk, so that no restart with an older file restores a removed station or a replaced key.
 // It is safe for concurrent use.
 type fleetCopy struct {
-	path   string
-	logger *slog.Logger
+	path, historyPath string
+	logger            *slog.Logger
 
 	mutex sync.Mutex
 	// saved is the file's content, or nil.
@@ -58,34 +64,40 @@ func openFleetCopy(config *Config, logger *slog.Logger) *fleetCopy {
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		logger.Error("cannot check whether the fleet file is older than the accepted one", "error", err)
 	}
-	return &fleetCopy{path: config.getAcceptedFleetFile(), logger: logger, saved: saved}
+	return &fleetCopy{path: config.getAcceptedFleetFile(), historyPath: config.getFleetHistoryFile(), logger: logger, saved: saved}
 }
 
-// save waits for the disk if getFleet returns a fleet that the file does not hold.
-func (c *fleetCopy) save(getFleet func() *fleet.Fleet) {
+// save waits for the disk if getMember returns a fleet that the file does not hold. It logs a failure, which retrySaves repairs.
+func (c *fleetCopy) save(getMember func() *membership) error {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	current := getFleet()
-	if c.saved == nil || c.saved != current && !c.saved.Equal(current) {
-		if err := fleet.Save(c.path, current); err != nil {
+	member := getMember()
+	if c.saved == nil || c.saved != member.fleet && !c.saved.Equal(member.fleet) {
+		var err error
+		if member.snapshot != nil {
+			// After a crash between the two writes, the node fetches the revision again, which gives a new history.
+			err = durable.ReplaceFile(c.historyPath, member.snapshot.EncodeHistory(), 0o644)
+		}
+		if err = errors.Join(err, fleet.Save(c.path, member.fleet)); err != nil {
 			if !c.hasFailed {
 				c.logger.Warn("until the accepted fleet is saved, a restart would accept an older fleet file", "error", err)
 			}
 			c.hasFailed = true
-			return
+			return err
 		}
 	}
-	c.saved, c.hasFailed = current, false
+	c.saved, c.hasFailed = member.fleet, false
+	return nil
 }
 
 // retrySaves returns when ctx ends.
-func (c *fleetCopy) retrySaves(ctx context.Context, getFleet func() *fleet.Fleet) {
+func (c *fleetCopy) retrySaves(ctx context.Context, getMember func() *membership) {
 	for ticks := time.Tick(fleetCopyRetryInterval); ; {
 		select {
 		case <-ctx.Done():
 			return
 		case <-ticks:
-			c.save(getFleet)
+			_ = c.save(getMember)
 		}
 	}
 }

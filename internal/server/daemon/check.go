@@ -10,7 +10,6 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/pelham-grid/gonogo/internal/domain/fleet"
 	"github.com/pelham-grid/gonogo/internal/storage/store"
 )
 
@@ -25,12 +24,14 @@ func CheckConfig(path string) (summary string, err error) {
 	if err := config.validate(); err != nil {
 		return "", file.locateErrors(err)
 	}
-	accepted, _ := fleet.Load(config.getAcceptedFleetFile()) // A start also carries on without it.
-	member, memberErr := loadMembership(config, accepted)
+	member, memberErr := checkMembership(config)
 	directoryErr := checkWritableDirectory(config.DataDirectory)
 	if memberErr == nil {
 		memberErr = errors.Join(checkListenFamily(config, member), checkBackupInterface(config, member.self))
 		directoryErr = cmp.Or(directoryErr, store.CheckDirectory(config.DataDirectory, member.self.ID))
+	}
+	if errors.Is(memberErr, errFetchDue) {
+		summary, memberErr = memberErr.Error(), nil
 	}
 	if directoryErr != nil {
 		directoryErr = newFieldError("data_directory", "%s: %w", config.DataDirectory, directoryErr)
@@ -43,6 +44,9 @@ func CheckConfig(path string) (summary string, err error) {
 	}
 	if err := errors.Join(memberErr, directoryErr, tokenErr, namedTokensErr, certificateErr); err != nil {
 		return "", file.locateErrors(err)
+	}
+	if summary != "" {
+		return summary, nil
 	}
 	return fmt.Sprintf("station %s (ID %d) of %d, UDP on %s, API on %s",
 		member.self.Name, member.self.ID, len(member.fleet.Stations()), member.getUDPAddress(config), config.API.ListenAddress), nil

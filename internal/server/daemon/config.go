@@ -50,6 +50,8 @@ type Config struct {
 	// ConfirmTimeout is the time from the end of the execution window to the unconfirmed alarm.
 	ConfirmTimeout time.Duration `yaml:"confirm_timeout"`
 
+	Publishing PublishingConfig `yaml:"publishing,omitempty"`
+
 	API APIConfig `yaml:"api"`
 	Log LogConfig `yaml:"log"`
 }
@@ -136,7 +138,7 @@ func (c *Config) validate() error {
 	const addressSyntax = "%q is not an IP address and port, such as 127.0.0.1:7480"
 
 	require(c.Station != "", "station", "is required")
-	require(c.FleetFile != "", "fleet_file", "is required")
+	require(c.FleetFile != "" || c.Publishing.RelayAddress != "", "fleet_file", "is required")
 	require(c.KeyFile != "", "key_file", "is required")
 	require(c.DataDirectory != "", "data_directory", "is required")
 	_, err := netip.ParseAddrPort(c.ListenAddress)
@@ -170,5 +172,5 @@ func (c *Config) validate() error {
 	var level slog.Level
 	require(level.UnmarshalText([]byte(c.Log.Level)) == nil, "log.level", "%q is not debug, info, warn or error", c.Log.Level)
 	require(c.Log.Format == "text" || c.Log.Format == "json", "log.format", "%q is not text or json", c.Log.Format)
-	return errors.Join(problems...)
+	return errors.Join(append(problems, c.Publishing.validate())...)
 }

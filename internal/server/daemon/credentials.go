@@ -11,6 +11,7 @@ import (
 
 	"github.com/pelham-grid/gonogo/internal/base/durable"
 	"github.com/pelham-grid/gonogo/internal/domain/fleet"
+	"github.com/pelham-grid/gonogo/internal/overlay/fleetsync"
 	"github.com/pelham-grid/gonogo/internal/server/access"
 )
 
@@ -24,6 +25,8 @@ type membership struct {
 	fleet *fleet.Fleet
 	self  *fleet.Station
 	key   fleet.PrivateKey
+	// snapshot is that of fleet, or nil without publishing.
+	snapshot *fleetsync.Snapshot
 }
 
 // loadMembership fails if the fleet file is older than accepted, which may be nil.
@@ -49,19 +52,27 @@ func loadStartMembership(config *Config, accepted *fleet.Fleet) (member membersh
 
 func findMembership(config *Config, stations *fleet.Fleet) (membership, error) {
 	key, err := fleet.LoadPrivateKey(config.KeyFile)
-	self := stations.FindByName(config.Station)
-	if self == nil {
-		var hint string
-		public := key.DerivePublicKey()
-		if index := slices.IndexFunc(stations.Stations(), func(s fleet.Station) bool { return s.PublicKey == public }); err == nil && index >= 0 {
-			hint = fmt.Sprintf("; key_file belongs to another name, so write station: %q", stations.Stations()[index].Name)
-		}
-		return membership{}, newFieldError("station", "%q is not in the fleet file %s%s", config.Station, config.FleetFile, hint)
-	}
-	if err != nil {
+	if err != nil && stations.FindByName(config.Station) != nil {
 		return membership{}, &fieldError{field: "key_file", cause: err}
 	}
-	if public := key.DerivePublicKey(); public != self.PublicKey {
+	return matchMembership(config, stations, key)
+}
+
+// matchMembership uses no disk.
+func matchMembership(config *Config, stations *fleet.Fleet, key fleet.PrivateKey) (membership, error) {
+	self, public := stations.FindByName(config.Station), key.DerivePublicKey()
+	if self == nil {
+		var hint string
+		if index := slices.IndexFunc(stations.Stations(), func(s fleet.Station) bool { return s.PublicKey == public }); index >= 0 {
+			hint = fmt.Sprintf("; key_file belongs to another name, so write station: %q", stations.Stations()[index].Name)
+		}
+		source := config.FleetFile
+		if config.Publishing.isEnabled() {
+			source = fmt.Sprint("with serial number ", stations.GetSerial())
+		}
+		return membership{}, newFieldError("station", "%q is not in the fleet file %s%s", config.Station, source, hint)
+	}
+	if public != self.PublicKey {
 		return membership{}, newFieldError("key_file", "%s has the public key %s, but the fleet file lists %s for station %s",
 			config.KeyFile, public, self.PublicKey, self.Name)
 	}

@@ -10,6 +10,7 @@ import (
 	"os"
 	"runtime/debug"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -44,6 +45,8 @@ type daemon struct {
 	// history is nil at a station.
 	history   *database.Database
 	fleetCopy *fleetCopy
+	// member is what the engine runs with.
+	member atomic.Pointer[membership]
 	// isReloadDue means that SIGHUP arrived during the start, or that the start refused the fleet file, which a reload reports.
 	isReloadDue bool
 }
@@ -80,11 +83,14 @@ func (d *daemon) readWallClock() time.Time { return d.options.Clock().Wall }
 
 func (d *daemon) openComponents(ctx context.Context, logs *logQueue) error {
 	d.fleetCopy = openFleetCopy(&d.config, d.logger)
-	member, isFileRefused, err := loadStartMembership(&d.config, d.fleetCopy.saved)
+	member, err := d.obtainMembership(ctx)
 	if err != nil {
 		return err
 	}
-	d.self, d.isReloadDue = member.self.ID, isFileRefused
+	d.self = member.self.ID
+	if d.member.Store(&member); member.snapshot != nil {
+		d.driver.publisher = newPublisher(d)
+	}
 	d.driver.fleet.Store(member.fleet)
 	recovered, err := d.openStore(ctx)
 	if err != nil {
@@ -93,7 +99,7 @@ func (d *daemon) openComponents(ctx context.Context, logs *logQueue) error {
 	recovered.HistoryGap = new(d.driver.store.GetRecoveredGap())
 	d.driver.store.SetFleet(member.fleet)
 	d.driver.store.SaveNames()
-	d.fleetCopy.save(d.driver.GetFleet)
+	_ = d.fleetCopy.save(d.member.Load) // It is retried.
 	if member.self.IsCentre {
 		if err := d.openCentre(ctx, &recovered); err != nil {
 			return err
@@ -119,7 +125,7 @@ func (d *daemon) openComponents(ctx context.Context, logs *logQueue) error {
 	}
 	d.driver.unsavedAlarms = newUnsavedAlarmFile(&d.config, d.logger)
 	d.driver.engine, err = engine.New(d.options.Clock(), engine.Config{
-		Settings: d.config.getSettings(), Self: d.self, Key: member.key, Fleet: member.fleet,
+		Settings: d.config.getSettings(), Self: d.self, Key: member.key, Fleet: member.fleet, Snapshot: member.snapshot,
 		Random: rand.Reader, ThresholdRandom: rand.Reader, Recovered: recovered, ClockID: readClockID(d.logger), Version: getVersion(),
 		UnsavedAlarms: d.driver.unsavedAlarms.loadAlarms(),
 	})

@@ -46,6 +46,8 @@ type driver struct {
 	unsavedAlarms unsavedAlarmFile
 	// centre is nil at a station.
 	centre *centre.Centre
+	// publisher is nil without publishing.
+	publisher *publisher
 	// batches has room for the engine's one outstanding batch.
 	batches chan *decision.Batch
 	// reads has room for its one outstanding read.
@@ -114,6 +116,9 @@ func (d *driver) callEngineAheadOfQueue(input func(now clock.Now) error) error {
 	}
 	if output.Read != nil {
 		d.reads <- output.Read
+	}
+	if output.FleetUpdate != nil {
+		d.publisher.queueUpdate(output.FleetUpdate)
 	}
 	if output.RetryCalls {
 		close(d.retry)

@@ -60,7 +60,10 @@ func (d *daemon) startReloader(ctx context.Context, workers *sync.WaitGroup) *re
 		addStep(d.driver.certificate.replaceServed, addStep(saveCertificateCopy, nil)),
 		addStep(d.reloadMembership, addStep(d.saveFleet, nil)),
 	}
-	workers.Go(func() { d.fleetCopy.retrySaves(ctx, d.driver.GetFleet) })
+	workers.Go(func() { d.fleetCopy.retrySaves(ctx, d.member.Load) })
+	if d.driver.publisher != nil {
+		d.driver.publisher.startWorkers(ctx, workers)
+	}
 	if listener := d.options.ReloadListener; listener != nil {
 		workers.Go(func() { r.serveReloads(ctx, listener, workers) })
 	}
@@ -140,12 +143,19 @@ func (r *reloader) completeStep(step *reloadStep, err error) {
 	r.completion = nil
 }
 
-// reloadMembership replaces the fleet, the key and the UDP address together.
 func (d *daemon) reloadMembership() error {
+	if d.driver.publisher != nil {
+		return d.driver.publisher.reloadFiles()
+	}
 	member, err := loadMembership(&d.config, d.driver.GetFleet())
 	if err != nil {
 		return err
 	}
+	return d.applyMembership(member)
+}
+
+// applyMembership replaces the fleet, the key and the UDP address together.
+func (d *daemon) applyMembership(member membership) (err error) {
 	if member.self.ID != d.self {
 		return newFieldError("fleet_file", "the ID of station %s changed from %d to %d", d.config.Station, d.self, member.self.ID)
 	}
@@ -159,6 +169,7 @@ func (d *daemon) reloadMembership() error {
 		err = d.setMembershipAndRebind(member)
 	}
 	if err == nil {
+		d.member.Store(&member)
 		d.driver.socket.setSourceAddress(member.self.Address.Addr())
 	}
 	return err
@@ -181,7 +192,7 @@ func (d *daemon) setMembershipAndRebind(member membership) error {
 }
 
 func (d *daemon) saveFleet() error {
-	d.fleetCopy.save(d.driver.GetFleet)
+	_ = d.fleetCopy.save(d.member.Load) // The revision is in use all the same.
 	d.driver.store.SaveNames()
 	return d.saveCentreNames()
 }
