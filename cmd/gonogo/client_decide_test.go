@@ -163,6 +163,21 @@ func TestProposeAndPlanPassTheirOptions(t *testing.T) {
 	}
 }
 
+func TestMaxSkewIsPassedAndShown(t *testing.T) {
+	station := startScriptedStation(t)
+	for _, command := range []string{"propose a --no-wait", "plan"} {
+		requireCommand(t, 0, "", strings.Fields(command+" -m east --execution earliest --max-skew 1.5s")...)
+		station.Update(func(script *apitest.Script) {
+			require.Equal(t, 1500*time.Millisecond, script.Requests[len(script.Requests)-1].MaxSkew, command)
+		})
+	}
+	view := apitest.NewView(time.Date(2030, 1, 2, 3, 0, 0, 0, time.UTC), 1, decision.StatusGo)
+	view.Spec.CutoffSpan, view.Lead, view.Skew = time.Second, 5*time.Second, time.Second
+	view.Spec.SetMaxSkew(2 * time.Second)
+	station.Store(view)
+	requireCommand(t, 0, "max skew 2s execute at 2030-01-02T03:00:14.000Z execute not after 2030-01-02T03:00:16.000Z", "get", view.Spec.ID.String())
+}
+
 func TestEarliestExecutionShowsTheLatestTimeUntilGo(t *testing.T) {
 	station := startScriptedStation(t)
 	createdAt := time.Date(2030, 1, 2, 3, 0, 0, 0, time.UTC)

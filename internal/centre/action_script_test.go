@@ -282,6 +282,8 @@ func (r *scriptRun) buildRequest(command scriptCommand) (request decision.Reques
 			request.CancelTime = new(r.parseDuration(value))
 		case "ride-through":
 			request.RideThrough = r.parseDuration(value)
+		case "max-skew":
+			request.Timing, request.MaxSkew = decision.TimingEarliest, r.parseDuration(value)
 		case "after":
 			for name := range strings.SplitSeq(value, ",") {
 				request.AfterCancellations = append(request.AfterCancellations, r.calls[name].cancellation.ID)

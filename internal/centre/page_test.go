@@ -233,12 +233,14 @@ func TestPageReviewsTheTypedRequest(t *testing.T) {
 	page.WaitUntil(`!document.getElementById("message").textContent`)
 
 	browsertest.Evaluate[string](page, `document.getElementById("cancel-time").value = 20; document.getElementById("priority").value = "urgent"`)
+	browsertest.Evaluate[string](page, `document.getElementById("max-skew").value = "1.5"`)
 	page.TypeText("#action", "open 7\r")
-	for _, text := range []string{"Expected wait62.5 s", "about 0.9 s", "99.7% if"} {
+	for _, text := range []string{"Expected wait62.5 s", "about 0.9 s", "99.7% if", "up to 1.5 s apart"} {
 		page.WaitForText("#confirmation", text)
 	}
 	request := (<-calls).Request
 	require.Equal(t, []any{decision.TimingEarliest, 20 * time.Second, decision.PriorityUrgent}, []any{request.Timing, *request.CancelTime, request.Priority}, "request")
+	require.Equal(t, 1500*time.Millisecond, request.MaxSkew)
 	page.RunSteps(chromedp.KeyEvent(kb.Escape))
 	page.WaitUntil(`!document.getElementById("confirmation").open`)
 

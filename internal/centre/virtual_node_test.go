@@ -167,7 +167,9 @@ func (n *virtualNode) writeBatch(batch *decision.Batch) {
 func (n *virtualNode) handleEvent(event *decision.Event) {
 	id := event.View.Spec.ID
 	if event.Type == decision.EventProposed {
-		n.startCall(func(now clock.Now) error { return n.engine.CastVote(now, id, decision.Ballot{Vote: n.vote}) })
+		n.startCall(func(now clock.Now) error {
+			return n.engine.CastVote(now, id, decision.Ballot{Vote: n.vote, MaxSkew: decision.MaxSkewLimit})
+		})
 	}
 	if event.Type == decision.EventExecute {
 		n.fleet.executed[id], n.executedIDs = execution{event.View.Spec, time.Now()}, append(n.executedIDs, id)

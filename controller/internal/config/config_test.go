@@ -73,6 +73,7 @@ func TestErrorsNameTheCause(t *testing.T) {
 		{"  open tie 14:", "  close tie 14:", `"close tie 14" already defined`},
 		{"  open tie 14:", "  Close tie 14:", "only in letter case"},
 		{"set: {Q1: open}", "", "actions.open tie 14: needs set or require"},
+		{"set: {Q1: open}", "max_skew: 3s\n    set: {Q1: open}", "open tie 14.max_skew: 3s is outside the range 0s to 2s"},
 		{"set: {Q1: open}", "set: {Q2: open}", `no equipment is named "Q2"`},
 		{"require: {Q8: open}", "require: {Q8: }", `Q8 has the positions ["closed" "open"], and not ""`},
 		{"command: {coil: 0, value: 1, pulse: 200ms}", "", `position "open" of Q1 has no command`},

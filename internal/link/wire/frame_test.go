@@ -55,6 +55,7 @@ func (g generator) drawEntry() Entry {
 	if v.Kind.hasLevel() {
 		v.Level = protocol.Level(g.drawNumber(maxLevel))
 	}
+	v.IsAllGo = v.Kind.IsResult() && g.drawBool()
 	switch v.Kind {
 	case KindLevel:
 		e.Slot, e.Parity = int(g.drawNumber(MaxSlots))+NoSlot, g.drawBool()

@@ -15,8 +15,12 @@ import (
 func TestInvalidRequestNamesItsField(t *testing.T) {
 	f := startFleet(t, 3, nil)
 	for field, requests := range map[string][]decision.Request{
-		"action":      {{Action: " \t\r\n"}, {Action: "\u00a0\u3000"}, {Action: "\ufeff\u200b\x00"}},
-		"execution":   {{Action: "a", Timing: "soon"}},
+		"action":    {{Action: " \t\r\n"}, {Action: "\u00a0\u3000"}, {Action: "\ufeff\u200b\x00"}},
+		"execution": {{Action: "a", Timing: "soon"}},
+		"max_skew": {
+			{Action: "a", MaxSkew: time.Second}, {Action: "a", Timing: decision.TimingEarliest, MaxSkew: -1},
+			{Action: "a", Timing: decision.TimingEarliest, MaxSkew: decision.MaxSkewLimit + 1},
+		},
 		"priority":    {{Action: "a", Priority: "high"}},
 		"min_go":      {{Action: "a", MinGo: new(90.0)}, {Action: "a", MinGo: new(-0.1)}, {Action: "a", MinGo: new(math.NaN())}},
 		"cancel_time": {{Action: "a", CancelTime: new(-time.Second)}, {Action: "a", CancelTime: new(2 * time.Hour)}},

@@ -129,7 +129,7 @@ func reportResult(ctx context.Context, station *runner.Station, id string, resul
 // castVote waits for a proposal that is still in transit.
 func castVote(ctx context.Context, station *runner.Station, id string, vote client.Vote) error {
 	for timeout := time.Now().Add(proposalTimeout); ; time.Sleep(proposalPollInterval) {
-		_, err := station.Client.Vote(ctx, id, vote)
+		_, err := station.Client.CastVote(ctx, id, client.VoteRequest{Vote: vote, MaxSkew: client.Duration(client.MaxSkewLimit)})
 		if client.GetErrorCode(err) != client.CodeNotFound || time.Now().After(timeout) {
 			return describeFailure(station, "vote", err)
 		}

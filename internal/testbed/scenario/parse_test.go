@@ -106,6 +106,7 @@ func TestErrorsNameKeyAndLine(t *testing.T) {
 		"\ufeff---\n":                                  "the scenario is empty",
 		"null":                                         "the scenario is empty",
 		"load: {vote_time: 0s}":                        "load.vote_time",
+		"load: {execution: fixed, max_skew: 1s}":       `load.max_skew: 1s requires the execution earliest`,
 		"load: {execution: soon}":                      `load.execution: "soon" is not one of [earliest fixed]`,
 		"load: [{}, {min_go: 90}]":                     `load.1.min_go: "90" is not a number from 0 to 1`,
 		"duration: 60":                                 "is not a duration with a unit",
