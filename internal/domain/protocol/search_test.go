@@ -8,7 +8,7 @@ import (
 	"github.com/pelham-grid/gonogo/internal/domain/protocol"
 )
 
-var largeSearch = flag.Bool("large", false, "also search the model sizes that take about 5 minutes and 7 GB")
+var largeSearch = flag.Bool("large", false, "also search the model sizes that take about 12 minutes and 7 GB")
 
 // position is the adversary's knowledge: for each draw 1..R, the index plus one of the world that
 // the draw has led to, or zero if the adversary's observations exclude the draw.

@@ -221,7 +221,7 @@ func (g *groupCheck) summarize() Decision {
 	summary.Undetermined = !summary.Split && (goCount+noGoCount < memberCount || g.request == nil) &&
 		g.findMember((*memberCheck).withheldConsent) == nil
 
-	if _, lastResult := g.findTimeRange(func(m *memberCheck) time.Duration { return m.resultAt }); lastResult < g.executeAt && g.countMembers(func(m *memberCheck) bool { return m.firstGroup == groupAllGo }) == memberCount {
+	if _, lastResult := g.findTimeRange(func(m *memberCheck) time.Duration { return m.resultAt }); lastResult < g.boundExecuteAt() && g.countMembers(func(m *memberCheck) bool { return m.firstGroup == groupAllGo }) == memberCount {
 		summary.ReleaseLatency = max(lastResult-g.startedAt, 0)
 	}
 	return summary

@@ -138,12 +138,15 @@ func (m *memberCheck) getEarliestClose() time.Duration {
 
 // getResultDeadline returns the time, on its own clock, by which the member must have a result.
 func (m *memberCheck) getResultDeadline() time.Duration {
-	g := m.group
 	if m.outcome == outcomeGo {
-		// If every member executed early, no answer shows the time by which it had to.
-		return g.deadline - max(g.firstLead-g.state.getMaxSkew(), 0)
+		return m.group.boundExecuteAt()
 	}
-	return g.deadline
+	return m.group.deadline
+}
+
+// boundExecuteAt returns the latest time at which a member's window can have opened. If all executed early, no answer shows it.
+func (g *groupCheck) boundExecuteAt() time.Duration {
+	return g.deadline - max(g.firstLead-g.state.getMaxSkew(), 0)
 }
 
 // setWindow takes the window that the member's first execute stated, or else the group's last one.
