@@ -122,7 +122,15 @@ type StationState struct {
 	DeviceFault    string    `json:"device_fault,omitempty" doc:"Which devices the controller cannot read, and why."`
 	Stale          bool      `json:"stale,omitempty" doc:"The centre has stored no report since its start or for 30 s, or cannot store any. ready and controller are then unknown, and false."`
 
+	MonthBytes *LinkBytes `json:"month_bytes,omitempty" doc:"Sent and received in this calendar month (UTC), with IP and UDP headers, as of a few minutes ago. Absent until the station has reported it to this process of the centre."`
+
 	Alarms []AlarmType `json:"alarms,omitempty" enum:"silent,not_ready,no_controller,fleet_mismatch,device_unreadable"`
+}
+
+// LinkBytes has a count of bytes for each link of a station.
+type LinkBytes struct {
+	Primary uint64 `json:"primary"`
+	Backup  uint64 `json:"backup"`
 }
 
 // Fleet is every station, as a control centre sees it.

@@ -12,7 +12,7 @@ import (
 )
 
 func newStationsCommand() *cobra.Command {
-	command := &cobra.Command{Use: "stations", Short: "List every station's last contact, version, fleet revision and controller", Args: cobra.NoArgs}
+	command := &cobra.Command{Use: "stations", Short: "List every station's last contact, version, fleet revision, controller and megabytes this month", Args: cobra.NoArgs}
 	return newClientCommand(command, func(ctx context.Context, centre *stationSession, _ []string) error {
 		fleet, err := centre.ListStations(ctx)
 		if err != nil {

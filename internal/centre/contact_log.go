@@ -18,6 +18,9 @@ const (
 
 // contactLog times silence on the monotonic clock, and never counts the centre's own downtime or pauses.
 type contactLog struct {
+	// traffic has the last *feed.Traffic of each fleet.StationID.
+	traffic sync.Map
+
 	mutex sync.Mutex
 	// runningTime is the time from the start until readAt, less the pauses.
 	runningTime time.Duration

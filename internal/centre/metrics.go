@@ -7,6 +7,7 @@ import (
 
 	"github.com/pelham-grid/gonogo/client"
 	"github.com/pelham-grid/gonogo/internal/domain/alarm"
+	"github.com/pelham-grid/gonogo/internal/domain/fleet"
 )
 
 func newDescription(name, help string, labels ...string) *prometheus.Desc {
@@ -20,6 +21,7 @@ var (
 	stationAlarmsMetric  = newDescription("stations_with_alarm", "Stations that have the alarm.", "alarm")
 	decisionAlarmsMetric = newDescription("decisions_with_alarm", "Decisions that have the alarm open.", "alarm")
 	controllerMetric     = newDescription("station_controller_connected", "1 if the station last reported a controller.", "station")
+	monthBytesMetric     = newDescription("station_month_bytes", "Bytes that the station has sent and received in this calendar month (UTC).", "station", "link")
 	reportsMetric        = newDescription("reports_total", "Reports stored.")
 	droppedReportsMetric = newDescription("reports_dropped_total", "Reports that were not stored in time. Stations repeat them.")
 	diskMetric           = newDescription("disk_bytes", "Size of the fleet's history.")
@@ -45,6 +47,12 @@ func (c *Centre) Collect(out chan<- prometheus.Metric) {
 		sendGauge(stationInfoMetric, 1, station.Name, station.Tower, station.Version, station.FleetRevision)
 		sendGauge(lastContactMetric, contactSeconds, station.Name)
 		sendGauge(controllerMetric, controllerCount, station.Name)
+		if counts := station.MonthBytes; counts != nil {
+			sendGauge(monthBytesMetric, float64(counts.Primary), station.Name, fleet.Primary.String())
+			if counts.Backup > 0 {
+				sendGauge(monthBytesMetric, float64(counts.Backup), station.Name, fleet.Backup.String())
+			}
+		}
 	}
 	for _, alarmType := range client.StationAlarmTypes {
 		var count float64

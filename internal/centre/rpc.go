@@ -24,6 +24,9 @@ func (c *Centre) queueReport(event *rpc.Event) {
 		return
 	}
 	c.contacts.recordContact(report.From)
+	if report.Traffic != nil {
+		c.contacts.traffic.Store(report.From, report.Traffic)
+	}
 	queue := c.otherReports
 	if report.hasAlarm() || len(report.Entries) == 0 {
 		queue = c.alarmReports

@@ -19,6 +19,8 @@ const (
 	silenceTimeout = 2 * feed.HeartbeatInterval
 	// stationAlarmInterval is half the interval at which a station polls its health.
 	stationAlarmInterval = 500 * time.Millisecond
+	// spreadTimeout is the time that a published revision gets, so that it does not raise an alarm about every station.
+	spreadTimeout = time.Minute
 )
 
 // GetCatalogue returns what the controllers have reported of their equipment since the centre's start.
@@ -38,6 +40,7 @@ func (c *Centre) describeFleet(stations *fleet.Fleet) client.Fleet {
 		Centre: self.Name, CanOperate: self.CanOperate, FleetRevision: stations.GetRevision().String(),
 		Time: decision.TruncateTime(c.config.ReadClock()), Stations: []client.StationState{},
 	}
+	month, isSpreading, savedAlarms := feed.GetMonth(result.Time), c.isSpreading(stations), c.db.GetStationAlarms()
 	for index := range stations.Stations() {
 		station := &stations.Stations()[index]
 		if station.IsCentre {
@@ -47,6 +50,7 @@ func (c *Centre) describeFleet(stations *fleet.Fleet) client.Fleet {
 		if station.HasLocation {
 			state.Location = &client.Location{X: station.Location.X, Y: station.Location.Y}
 		}
+		state.MonthBytes = c.describeTraffic(station.ID, month)
 		last, hasReported := stored[station.ID]
 		if health := &last.Health; hasReported {
 			state.LastContact, state.Version, state.FleetRevision = last.LastContact, health.Version, health.Revision.String()
@@ -59,7 +63,8 @@ func (c *Centre) describeFleet(stations *fleet.Fleet) client.Fleet {
 			if state.Controller {
 				state.DeviceFault = c.catalogue.DescribeFaults(station.ID)
 			}
-			state.Alarms = listHealthAlarms(&state, result.FleetRevision)
+			_, hasMismatchAlarm := savedAlarms[database.StationAlarmKey{Station: station.ID, Type: client.AlarmFleetMismatch}]
+			state.Alarms = listHealthAlarms(&state, state.FleetRevision != result.FleetRevision && (hasMismatchAlarm || !isSpreading))
 		}
 		if state.Stale = isFaulty || !c.contacts.hasRecentContact(station.ID); state.Stale {
 			state.Ready, state.Controller = false, false
@@ -69,14 +74,22 @@ func (c *Centre) describeFleet(stations *fleet.Fleet) client.Fleet {
 	return result
 }
 
-func listHealthAlarms(state *client.StationState, revision string) (alarms []client.AlarmType) {
+type firstSeenKey struct{ centre *Centre }
+
+// isSpreading reports whether stations is signed, and has been the centre's for less than spreadTimeout.
+func (c *Centre) isSpreading(stations *fleet.Fleet) bool {
+	firstSeenAt := stations.Memoize(firstSeenKey{c}, func() any { return time.Now() }).(time.Time)
+	return stations.GetSignedFile() != nil && time.Since(firstSeenAt) < spreadTimeout
+}
+
+func listHealthAlarms(state *client.StationState, hasFleetMismatch bool) (alarms []client.AlarmType) {
 	if !state.Ready && !state.Draining {
 		alarms = append(alarms, client.AlarmNotReady)
 	}
 	if !state.Controller && !state.RelayOnly {
 		alarms = append(alarms, client.AlarmNoController)
 	}
-	if state.FleetRevision != revision {
+	if hasFleetMismatch {
 		alarms = append(alarms, client.AlarmFleetMismatch)
 	}
 	if state.DeviceFault != "" {

@@ -114,7 +114,7 @@ var definitions = [typeCount]Definition{
 	FleetMismatch: {
 		Code: "fleet_mismatch", Label: "Fleet file", Severity: Warning,
 		Cause:  "Its fleet file differs from the centre’s",
-		Advice: "Copy the current fleet file to whichever is behind, and reload it.",
+		Advice: "Copy the current fleet file to whichever is behind, and reload it. With publishing, read the station’s log.",
 	},
 	DeviceUnreadable: {
 		Code: "device_unreadable", Label: "Device unreadable", Severity: Warning,

@@ -16,6 +16,7 @@ import (
 	"github.com/pelham-grid/gonogo/internal/domain/fleet"
 	"github.com/pelham-grid/gonogo/internal/link/clockoffset"
 	"github.com/pelham-grid/gonogo/internal/link/session"
+	"github.com/pelham-grid/gonogo/internal/link/transport"
 	"github.com/pelham-grid/gonogo/internal/overlay/fleetsync"
 	"github.com/pelham-grid/gonogo/internal/overlay/network"
 	"github.com/pelham-grid/gonogo/internal/overlay/rpc"
@@ -46,6 +47,8 @@ type bootstrap struct {
 	key        fleet.PrivateKey
 	connection *net.UDPConn
 	buffer     [session.MaxDatagramBytes]byte
+	// wireBytes have been sent and received.
+	wireBytes uint64
 }
 
 // obtainMembership returns the node's fleet and key at its start, and sets isReloadDue if fleet_file is refused.
@@ -77,6 +80,7 @@ func (d *daemon) obtainMembership(ctx context.Context) (member membership, err e
 		<-done
 		return membership{}, errStoppedWhileFetching
 	}
+	d.bootstrapBytes = b.wireBytes
 	return member, err
 }
 
@@ -112,7 +116,14 @@ func (b *bootstrap) readDatagram(ctx context.Context, timeout time.Duration) (pa
 	if errors.Is(err, os.ErrDeadlineExceeded) {
 		return nil, from, nil
 	}
+	b.wireBytes += uint64(length + transport.HeaderBytes)
 	return b.buffer[:max(length, 0)], netip.AddrPortFrom(from.Addr().Unmap(), from.Port()), err
+}
+
+func (b *bootstrap) sendDatagram(payload []byte, to netip.AddrPort) error {
+	b.wireBytes += uint64(len(payload) + transport.HeaderBytes)
+	_, err := b.connection.WriteToUDPAddrPort(payload, to)
+	return err
 }
 
 // queryIdentity asks the relays in turn until one answers, and returns a fleet of that relay and this node.
@@ -123,7 +134,7 @@ func (b *bootstrap) queryIdentity(ctx context.Context, relays []*fleet.Station) 
 		if err != nil {
 			return nil, session.Identity{}, &fieldError{field: "publishing.relay_key", cause: err}
 		}
-		_, sendErr := b.connection.WriteToUDPAddrPort(query.Datagram, relay.Address)
+		sendErr := b.sendDatagram(query.Datagram, relay.Address)
 		if attempt == 2*len(relays) || time.Since(loggedAt) > bootstrapLogInterval {
 			loggedAt = time.Now()
 			b.logger.Warn("no relay answers; check its address and key, and that a revision with this node's public key has been published",
@@ -188,7 +199,7 @@ func (b *bootstrap) fetchRevision(ctx context.Context, provisional *fleet.Fleet,
 		}
 		datagrams, wakeAt := layers.Transmit(now)
 		for _, datagram := range datagrams {
-			_, _ = b.connection.WriteToUDPAddrPort(datagram.Payload, datagram.Address) // A failure equals a loss.
+			_ = b.sendDatagram(datagram.Payload, datagram.Address) // A failure equals a loss.
 		}
 		payload, from, err := b.readDatagram(ctx, min(wakeAt, output.WakeAt)-now.Mono)
 		if now = b.readClock(); err != nil {

@@ -46,7 +46,10 @@ type daemon struct {
 	history   *database.Database
 	fleetCopy *fleetCopy
 	// member is what the engine runs with.
-	member atomic.Pointer[membership]
+	member  atomic.Pointer[membership]
+	traffic trafficMeter
+	// bootstrapBytes were sent and received before the engine started.
+	bootstrapBytes uint64
 	// isReloadDue means that SIGHUP arrived during the start, or that the start refused the fleet file, which a reload reports.
 	isReloadDue bool
 }
@@ -190,6 +193,7 @@ func (d *daemon) waitUnlessStopped(ctx context.Context, done <-chan struct{}) bo
 func (d *daemon) serveUntilStopped(ctx context.Context) error {
 	var workers sync.WaitGroup
 	failures := make(chan error, 3)
+	stopTrafficMeter := d.startTrafficMeter(&workers)
 	workers.Go(func() { failures <- fmt.Errorf("receive datagrams: %w", d.driver.runReceiver(d.driver.socket)) })
 	workers.Go(func() { failures <- fmt.Errorf("wait for the timer: %w", d.driver.runTimer()) })
 	workers.Go(func() { failures <- fmt.Errorf("serve the API: %w", d.server.Serve(d.server.listener)) })
@@ -228,6 +232,7 @@ func (d *daemon) serveUntilStopped(ctx context.Context) error {
 		_ = d.server.Close() // It can fail only on the listener, which Shutdown has closed.
 	}
 	stopCentre()
+	stopTrafficMeter()
 	d.driver.stop()
 	stopBackup()
 	err = errors.Join(err, d.closeSockets())

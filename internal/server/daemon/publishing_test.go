@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pelham-grid/gonogo/client"
+	"github.com/pelham-grid/gonogo/internal/base/testutil"
 	"github.com/pelham-grid/gonogo/internal/domain/fleet"
 )
 
@@ -127,6 +128,12 @@ func TestRestartWithANewKeyOrNameFetchesItsRevision(t *testing.T) {
 	second := signRevision(t, first, stations, testSigningKey)
 	centre.publishFleet(t, second)
 	renamed.waitForMetric(t, `gonogo_fleet_revisions_refused_total{reason="unusable"} [1-9]`)
+	testutil.WaitUntil(t, "the lagging station has reported, and has no alarm for it yet", func() bool {
+		listing, err := centre.ListStations(t.Context())
+		require.NoError(t, err)
+		require.NotContains(t, listing.Stations[1].Alarms, client.AlarmFleetMismatch)
+		return listing.Stations[1].FleetRevision == first.GetRevision().String()
+	})
 	for index, station := range []*testStation{rekeyed, renamed} {
 		station.stop(t)
 		startStation(t, configs[index+1]).waitForSerial(t, second)

@@ -39,6 +39,13 @@ func (e *Engine) SetEquipment(now clock.Now, items []feed.Item) {
 	}
 }
 
+// SetTraffic takes the node's count of bytes for the centres. Call it again now and then.
+func (e *Engine) SetTraffic(traffic feed.Traffic) {
+	if e.centre.station != nil {
+		e.centre.station.SetTraffic(traffic)
+	}
+}
+
 // GetEquipment returns nil before the first SetEquipment. The caller must not modify the result.
 func (e *Engine) GetEquipment() []feed.Item { return e.centre.equipment }
 

@@ -76,19 +76,20 @@ func TestReportsAndAcknowledgementsSurviveEncoding(t *testing.T) {
 }
 
 func TestReportSkipsTheFieldsOfALaterRelease(t *testing.T) {
-	const flagsIndex, reportFlag, entryFlag, hasNoEquipment = 6, 1 << 2, 1 << 4, 0
+	const flagsIndex, reportFlag, entryFlag, isAbsent = 6, 1 << 2, 1 << 4, 0
 	expected := &Report{Entries: []*Entry{{ID: testID}}}
 	header, extension := (&Report{}).Encode(), []byte{2, 0xff, 0xff}
 	entry := expected.Encode()[len(header):]
 	header[flagsIndex] |= reportFlag
 	entry[0] |= entryFlag
-	decoded, err := DecodeReport(slices.Concat(header, []byte{3, hasNoEquipment, 0xff, 0xff}, entry, extension))
+	decoded, err := DecodeReport(slices.Concat(header, []byte{4, isAbsent, isAbsent, 0xff, 0xff}, entry, extension))
 	require.NoError(t, err)
 	require.Equal(t, expected, decoded)
 }
 
 func FuzzDecodeReportAndAcknowledgement(f *testing.F) {
 	f.Add(newSampleReport().Encode())
+	f.Add((&Report{Traffic: &Traffic{Month: 202701}}).Encode())
 	f.Add((&Report{Equipment: &EquipmentUpdate{To: 3, Items: []Item{{ItemKey: ItemKey{ItemDevice, "Q1"}}, {ItemKey: ItemKey{ItemAction, "a"}}, {ItemKey: ItemKey{ItemFailure, "a"}}}}}).Encode())
 	f.Add((&Acknowledgement{MustResume: true, ResumeFrom: testTime}).Encode())
 	f.Fuzz(func(t *testing.T, encoded []byte) {

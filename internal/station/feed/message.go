@@ -57,8 +57,9 @@ type Report struct {
 	IsBehind bool
 	// Name is the station's in the fleet file of Health.Revision. It is set after Acknowledgement.NeedsName.
 	Name string
-	// Equipment may be nil.
+	// Equipment and Traffic may be nil.
 	Equipment *EquipmentUpdate
+	Traffic   *Traffic
 	Entries   []*Entry
 }
 
@@ -76,7 +77,7 @@ func (r *Report) codeFields(c *codec.Coder) {
 	codeUint32(c, &r.Sequence)
 	codec.Unsigned(c, &r.Receipt, math.MaxUint64)
 	c.Time(&r.ResumeFrom)
-	hasName, hasExtension := r.Name != "", r.Equipment != nil
+	hasName, hasExtension := r.Name != "", r.Equipment != nil || r.Traffic != nil
 	if c.Flags(&hasName, &r.IsBehind, &hasExtension); hasName {
 		c.Text(&r.Name, fleet.MaxNameBytes)
 	}
@@ -84,6 +85,7 @@ func (r *Report) codeFields(c *codec.Coder) {
 	if hasExtension {
 		c.Delimited(func(c *codec.Coder) {
 			codec.Optional(c, &r.Equipment, func(update *EquipmentUpdate) { update.codeFields(c) })
+			codec.Optional(c, &r.Traffic, func(traffic *Traffic) { traffic.codeFields(c) })
 		})
 	}
 	var entries entryCoder

@@ -50,7 +50,7 @@ type sender struct {
 	// equipmentVersion is the last change of the equipment that the centre has.
 	equipmentVersion uint32
 
-	lastSentAt, acknowledgedAt, heartbeatAt, scanAt time.Duration
+	lastSentAt, acknowledgedAt, heartbeatAt, scanAt, trafficDueAt time.Duration
 	// partialsPaidAt is when the whole burst of partial reports is available again.
 	partialsPaidAt time.Duration
 	arrivalBytes   clock.Rate
@@ -146,7 +146,11 @@ func (s *sender) receiveAcknowledgement(now clock.Now, report *sentReport, ackno
 	if report.HasTexts {
 		s.deliveredHealth = report.Health
 	}
+	if report.Traffic != nil {
+		s.trafficDueAt = now.Mono + trafficInterval
+	}
 	if acknowledgement.MustResume || isNewSeries {
+		s.trafficDueAt = now.Mono
 		// The other reports carry a receipt that the centre has rejected, or may still be acknowledged from its previous disk.
 		s.withdrawReports()
 		s.receipt, s.deliveredHealth = acknowledgement.Receipt, Health{}
@@ -253,6 +257,7 @@ func (s *sender) sendReport(now clock.Now) {
 	if s.isNameRequested {
 		report.Name, s.isNameRequested = station.fleet.FindByID(station.config.Self).Name, false
 	}
+	report.Traffic = s.getDueTraffic(now)
 	if s.canSendEquipment() {
 		report.Equipment = station.equipment.buildUpdate(s.equipmentVersion)
 	}

@@ -62,6 +62,7 @@ type Station struct {
 
 	unfinished  map[decision.ID]*unfinished
 	equipment   equipmentTable
+	traffic     *Traffic
 	health      Health
 	healthTimer clock.Timer
 	// isHealthStale means that health is from before the current fleet, or has never been read.

@@ -13,7 +13,7 @@ import (
 
 // FormatStations returns one station per row.
 func FormatStations(stations []client.StationState) string {
-	rows := table{{"STATION", "TOWER", "LAST CONTACT", "READY", "CONTROLLER", "VERSION", "FLEET REVISION", "ALARMS"}}
+	rows := table{{"STATION", "TOWER", "LAST CONTACT", "READY", "CONTROLLER", "VERSION", "FLEET REVISION", "PRIMARY MB", "BACKUP MB", "ALARMS"}}
 	for _, station := range stations {
 		var ready, controller string
 		if !station.LastContact.IsZero() {
@@ -29,10 +29,18 @@ func FormatStations(stations []client.StationState) string {
 		for index, alarm := range station.Alarms {
 			alarms[index] = string(alarm)
 		}
-		rows.addRow(station.Name, station.Tower, formatTime(station.LastContact), ready, controller, station.Version, station.FleetRevision, strings.Join(alarms, ", "))
+		var primary, backup string
+		if counts := station.MonthBytes; counts != nil {
+			if primary = formatMegabytes(counts.Primary); counts.Backup > 0 {
+				backup = formatMegabytes(counts.Backup)
+			}
+		}
+		rows.addRow(station.Name, station.Tower, formatTime(station.LastContact), ready, controller, station.Version, station.FleetRevision, primary, backup, strings.Join(alarms, ", "))
 	}
 	return rows.format()
 }
+
+func formatMegabytes(byteCount uint64) string { return fmt.Sprintf("%.2f", float64(byteCount)/1e6) }
 
 // FormatAlarmList returns one alarm per row, and says how many of each type are not listed.
 func FormatAlarmList(list client.AlarmList) string {
