@@ -36,6 +36,10 @@ type nameTable struct {
 
 // findRows returns the names of station, oldest first.
 func (t *nameTable) findRows(station fleet.StationID) []stationName {
+	// Most fleets number their stations from 1 and have renamed none, which saves a search with a cache miss in each step.
+	if index := int(station) - 1; t.version == 0 && index >= 0 && index < len(t.rows) && t.rows[index].station == station {
+		return t.rows[index : index+1]
+	}
 	start, _ := slices.BinarySearchFunc(t.rows, station, func(row stationName, id fleet.StationID) int { return cmp.Compare(row.station, id) })
 	end := start
 	for end < len(t.rows) && t.rows[end].station == station {
@@ -44,7 +48,9 @@ func (t *nameTable) findRows(station fleet.StationID) []stationName {
 	return t.rows[start:end]
 }
 
-func (t *nameTable) wasRenamed(station fleet.StationID) bool { return len(t.findRows(station)) > 1 }
+func (t *nameTable) wasRenamed(station fleet.StationID) bool {
+	return t.version > 0 && len(t.findRows(station)) > 1
+}
 
 // mergeFleet returns t itself if stations has no new name.
 func (t *nameTable) mergeFleet(stations *fleet.Fleet) *nameTable {

@@ -19,8 +19,8 @@ import (
 const (
 	sampleInterval     = time.Second
 	samplesPerProgress = 5
-	// processesPerSample is enough, since the kernel keeps each process's peak.
-	processesPerSample = 100
+	// processesPerSample is enough, since the kernel keeps each process's peak, and the last sample reads them all.
+	processesPerSample = 10
 )
 
 // progress counts entries for the progress line.
