@@ -15,6 +15,7 @@ import (
 	"github.com/danielgtaylor/huma/v2"
 
 	"github.com/pelham-grid/gonogo/client"
+	"github.com/pelham-grid/gonogo/internal/base/clock"
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
 	"github.com/pelham-grid/gonogo/internal/domain/protocol"
 	"github.com/pelham-grid/gonogo/internal/server/access"
@@ -147,11 +148,10 @@ func (e *eventStream) run(ctx context.Context, from cursor) error {
 			replayed = e.startReplay(ctx, from.time)
 		}
 	}
-	keepalive := time.NewTicker(client.KeepaliveInterval)
-	defer keepalive.Stop()
+	keepalive := clock.WaitForTick(client.KeepaliveInterval)
 	var heartbeats <-chan time.Time
 	if e.role == client.RoleController {
-		heartbeats = time.Tick(client.HeartbeatInterval)
+		heartbeats = clock.WaitForTick(client.HeartbeatInterval)
 	}
 	var replies <-chan callReply
 	if e.calls != nil {
@@ -180,9 +180,10 @@ func (e *eventStream) run(ctx context.Context, from cursor) error {
 				replayed = nil
 				e.endCatchUp()
 			}
-		case <-keepalive.C:
-			checkpointDue = true
+		case <-keepalive:
+			checkpointDue, keepalive = true, clock.WaitForTick(client.KeepaliveInterval)
 		case <-heartbeats:
+			heartbeats = clock.WaitForTick(client.HeartbeatInterval)
 			if err := e.writeHeartbeat(ctx); err != nil {
 				return err
 			}

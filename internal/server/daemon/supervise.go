@@ -50,7 +50,7 @@ func (d *daemon) superviseStation(ctx context.Context, reloader *reloader, failu
 			if isFirstPoll && !status.Ready && time.Now().Before(startupEnd) {
 				continue
 			}
-			ticker.Reset(readinessPollInterval)
+			ticker.Reset(clock.GetTimeToTick(readinessPollInterval))
 			if err == nil {
 				logClones(d.logger, d.driver.GetFleet(), knownClones, status.ClonedStations)
 				knownClones = status.ClonedStations

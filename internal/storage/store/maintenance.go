@@ -10,6 +10,8 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/pelham-grid/gonogo/internal/base/clock"
 )
 
 const (
@@ -44,7 +46,7 @@ func (s *Store) runMaintenance(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		case <-requests:
-		case <-time.After(maintenanceInterval):
+		case <-clock.WaitForTick(maintenanceInterval):
 		}
 		isPruneDue := time.Since(prunedAt) >= pruneInterval
 		// The hourly checkpoint saves the uptime of an idle store.
