@@ -132,7 +132,7 @@ func (s *server) listAlarmHistory(_ context.Context, input *alarmHistoryInput) (
 
 func (s *server) acknowledgeAlarms(ctx context.Context, input *acknowledgeInput) (*response[client.Decision], error) {
 	body := cmp.Or(input.Body, &client.AcknowledgeRequest{})
-	return s.updateDecision(ctx, input.ID, func(ctx context.Context, id decision.ID) (decision.View, error) {
+	return s.respondWithView(s.updateDecision(ctx, input.ID, func(ctx context.Context, id decision.ID) (decision.View, error) {
 		return s.findCentre().AcknowledgeAlarms(ctx, id, body.Alarms, getCallerName(ctx))
-	})
+	}))
 }

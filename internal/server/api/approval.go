@@ -6,10 +6,10 @@ import (
 	"time"
 )
 
-// voidApprovals is called when a controller with rechecks starts to count as connected.
+// voidApprovals is called when a controller with rechecks starts to count as connected. It requires the mutex.
 func (h *Hub) voidApprovals() {
 	h.approvalsVoidedAt.Store(int64(h.readClock(time.Now()).Uptime))
-	h.approvalGeneration.Add(1)
+	h.approvalGeneration++
 }
 
 // isCheckCurrent reports whether the check behind a yes began after the approvals were last voided. A request can

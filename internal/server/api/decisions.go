@@ -76,6 +76,10 @@ func (s *server) openDecision(ctx context.Context, input *openInput) (*response[
 }
 
 func (s *server) castVote(ctx context.Context, input *voteInput) (*response[client.Decision], error) {
+	return s.respondWithView(s.saveVote(ctx, input))
+}
+
+func (s *server) saveVote(ctx context.Context, input *voteInput) (decision.View, error) {
 	return s.updateDecision(ctx, input.ID, func(ctx context.Context, id decision.ID) (decision.View, error) {
 		ballot := convertVoteRequest(input.Body)
 		if executor, isStation := s.Backend.(Executor); isStation && input.HasInterlock && input.Body.Vote == client.VoteYes && s.Hub.isCheckCurrent(input.CheckedAt) {
@@ -88,6 +92,10 @@ func (s *server) castVote(ctx context.Context, input *voteInput) (*response[clie
 }
 
 func (s *server) reportResult(ctx context.Context, input *resultInput) (*response[client.Decision], error) {
+	return s.respondWithView(s.saveResult(ctx, input))
+}
+
+func (s *server) saveResult(ctx context.Context, input *resultInput) (decision.View, error) {
 	return s.updateDecision(ctx, input.ID, func(ctx context.Context, id decision.ID) (decision.View, error) {
 		result := decision.Result(input.Body.Result)
 		view, err := s.Backend.ReportResult(ctx, id, result)
@@ -111,14 +119,14 @@ func (s *server) recordConflictingResult(ctx context.Context, id decision.ID, re
 	}
 }
 
-func (s *server) updateDecision(ctx context.Context, idText string, update func(context.Context, decision.ID) (decision.View, error)) (*response[client.Decision], error) {
+func (s *server) updateDecision(ctx context.Context, idText string, update func(context.Context, decision.ID) (decision.View, error)) (decision.View, error) {
 	id, err := parseID("id", idText)
 	if err != nil {
-		return nil, err
+		return decision.View{}, err
 	}
 	ctx, cancel := context.WithTimeout(ctx, backendTimeout)
 	defer cancel()
-	return s.respondWithView(update(ctx, id))
+	return update(ctx, id)
 }
 
 func (s *server) planDecision(ctx context.Context, input *planInput) (*response[client.PlanTable], error) {
@@ -129,6 +137,10 @@ func (s *server) planDecision(ctx context.Context, input *planInput) (*response[
 }
 
 func (s *server) getDecision(ctx context.Context, input *getInput) (*response[client.Decision], error) {
+	return s.respondWithView(s.waitForView(ctx, input))
+}
+
+func (s *server) waitForView(ctx context.Context, input *getInput) (decision.View, error) {
 	var view decision.View
 	err := s.pollDecision(ctx, &input.WaitInput, outcomePollInterval, func(ctx context.Context, id decision.ID) (done bool, err error) {
 		if view, err = s.Backend.Get(ctx, id); err != nil {
@@ -137,7 +149,7 @@ func (s *server) getDecision(ctx context.Context, input *getInput) (*response[cl
 		isAwaitingResults := input.WaitFor == "confirmation" && view.Confirmation == decision.ConfirmationPending
 		return !client.Outcome(view.Status).IsInProgress() && !isAwaitingResults, nil
 	})
-	return s.respondWithView(view, err)
+	return view, err
 }
 
 func (s *server) inspectDecision(ctx context.Context, input *WaitInput) (*response[client.Inspection], error) {

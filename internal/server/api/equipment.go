@@ -88,7 +88,7 @@ func (s *server) getEquipment(_ context.Context, input *equipmentInput) (*respon
 	if !isFound {
 		return nil, decision.NewError(decision.CodeNotFound, "station", "this node has no report of the equipment of %q", station.Name)
 	}
-	hasController, _ := s.Hub.GetControllerState()
+	hasController := s.Hub.GetControllerState().IsConnected
 	if found := s.findCentre(); found != nil {
 		hasController = found.HasController(station.ID)
 	}

@@ -67,7 +67,8 @@ func TestGoSampleCancelsAYesThatItsInterlockRefuses(t *testing.T) {
 	require.NoError(t, process.Start())
 	t.Cleanup(func() { _ = process.Wait() }) // The end of the test kills it.
 	testutil.WaitUntil(t, "the sample has connected with an interlock", func() bool {
-		isConnected, hasInterlock := station.Hub.GetControllerState()
+		state := station.Hub.GetControllerState()
+		isConnected, hasInterlock := state.IsConnected, state.HasInterlock
 		return isConnected && hasInterlock
 	})
 	view := apitest.NewView(time.Now(), 1, decision.StatusPending)

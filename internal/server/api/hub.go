@@ -31,12 +31,12 @@ type Hub struct {
 	// epoch distinguishes this process's cursors from those of earlier ones. It is never zero.
 	epoch  uint64
 	closed chan struct{}
-	// approvalGeneration counts the times that a controller with rechecks has started to count as connected.
-	approvalGeneration atomic.Uint64
-	// approvalsVoidedAt is the uptime at its last change.
+	// approvalsVoidedAt is the uptime at the last change of approvalGeneration.
 	approvalsVoidedAt atomic.Int64
 
 	mutex sync.Mutex
+	// approvalGeneration counts the times that a controller with rechecks has started to count as connected.
+	approvalGeneration uint64
 	// ring holds the entry with sequence s at index (s-1) % ringSize.
 	ring         []*entry
 	ringSize     uint64

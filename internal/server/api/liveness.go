@@ -25,20 +25,37 @@ func (h *Hub) CountListeners(role client.Role) (count int) {
 	return count
 }
 
-// GetControllerState reports whether any controller counts as connected, and whether any has an interlock. It does not block.
-func (h *Hub) GetControllerState() (isConnected, hasInterlock bool) {
-	h.mutex.Lock()
-	defer h.mutex.Unlock()
-	for _, l := range h.listeners {
-		if l.role == client.RoleController && l.isOpen() {
-			isConnected, hasInterlock = isConnected || !l.isOverdue(), hasInterlock || l.hasInterlock.Load()
-		}
-	}
-	return isConnected, hasInterlock
+// ControllerState is what the engine must know of the controllers.
+type ControllerState struct {
+	// IsConnected means that a controller counts as connected, and HasInterlock that any has an interlock.
+	IsConnected, HasInterlock bool
+	// ApprovalGeneration is the argument for Engine.SetApprovalGeneration.
+	ApprovalGeneration uint64
 }
 
-// GetApprovalGeneration returns the argument for Engine.SetApprovalGeneration.
-func (h *Hub) GetApprovalGeneration() uint64 { return h.approvalGeneration.Load() }
+// GetControllerState makes no system call, and so counts a closed connection until its handler has run. It does not block.
+func (h *Hub) GetControllerState() ControllerState {
+	return h.summarizeControllers(func(*listener) bool { return true })
+}
+
+// ConfirmController reports whether a controller is connected by the kernel's account, and needs no approval beyond those
+// of assumed, a result of GetControllerState. It does not block.
+func (h *Hub) ConfirmController(assumed ControllerState) bool {
+	actual := h.summarizeControllers((*listener).isOpen)
+	return actual.IsConnected && (assumed.HasInterlock || !actual.HasInterlock) && actual.ApprovalGeneration == assumed.ApprovalGeneration
+}
+
+func (h *Hub) summarizeControllers(isOpen func(*listener) bool) ControllerState {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	state := ControllerState{ApprovalGeneration: h.approvalGeneration}
+	for _, l := range h.listeners {
+		if l.role == client.RoleController && isOpen(l) {
+			state.IsConnected, state.HasInterlock = state.IsConnected || !l.isOverdue(), state.HasInterlock || l.hasInterlock.Load()
+		}
+	}
+	return state
+}
 
 // isOpen asks the kernel, because after a pause of this process the engine can run before the
 // goroutine that reads the end of the connection.

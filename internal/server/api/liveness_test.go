@@ -109,8 +109,10 @@ func TestClosedConnectionIsNoticedBeforeItsHandlerReturns(t *testing.T) {
 	station.Update(func(*apitest.Script) { // The lock blocks the handler in DeliverExecute, as a pause would.
 		station.Hub.Publish([]decision.Event{{Type: decision.EventDecided, View: view}, {Type: decision.EventExecute, View: view}})
 		controller.readField(t, "data")
+		require.True(t, station.Hub.ConfirmController(station.Hub.GetControllerState()), "confirmation before the close")
 		controller.Close()
 		waitForControllerCount(t, station, 0)
+		require.False(t, station.Hub.ConfirmController(station.Hub.GetControllerState()), "confirmation after the close")
 		require.True(t, time.Since(startedAt) < client.HeartbeatTimeout, "noticed before the heartbeat timeout")
 	})
 	connectPlainController(t, station).readField(t, "data")

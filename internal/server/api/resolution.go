@@ -20,7 +20,7 @@ type resolveInput struct {
 }
 
 func (s *server) resolveDecision(ctx context.Context, input *resolveInput) (*response[client.Decision], error) {
-	return s.updateDecision(ctx, input.ID, func(ctx context.Context, id decision.ID) (decision.View, error) {
+	return s.respondWithView(s.updateDecision(ctx, input.ID, func(ctx context.Context, id decision.ID) (decision.View, error) {
 		view, err := s.findCentre().Get(ctx, id)
 		if err != nil {
 			return view, err
@@ -39,7 +39,7 @@ func (s *server) resolveDecision(ctx context.Context, input *resolveInput) (*res
 			err = decision.NewError(decision.CodeConflict, "unreported", "the result switched has arrived from %s", fleet.JoinNames(names.formatStations(switched), ','))
 		}
 		return resolved, err
-	})
+	}))
 }
 
 // parseResolution accepts the name that a member had at the time of the decision, or else has now.

@@ -123,7 +123,7 @@ func (r *callReader) setField(call *streamCall, name string, value []byte) (err 
 // startCall answers what needs no engine at once, so that a stalled disk delays neither a heartbeat nor a reading of the clock.
 func (r *callReader) startCall(ctx context.Context, call *streamCall) {
 	var body any
-	var handle func() (*response[client.Decision], error)
+	var handle func() (decision.View, error)
 	interlock := InterlockInput{HasInterlock: call.hasInterlock}
 	err := r.checkCall(ctx, call)
 	switch {
@@ -145,15 +145,15 @@ func (r *callReader) startCall(ctx context.Context, call *streamCall) {
 		err = decision.NewRetryError(decision.CodeBusy, "the limit of %d unanswered calls on one connection is reached", client.MaxStreamCalls)
 	case call.operation == "get":
 		input := &getInput{WaitInput: WaitInput{ID: call.decision}}
-		handle = func() (*response[client.Decision], error) { return r.getDecision(ctx, input) }
+		handle = func() (decision.View, error) { return r.waitForView(ctx, input) }
 	case call.operation == "vote":
 		input := &voteInput{InterlockInput: interlock, CheckedAt: call.checkedAt, ID: call.decision}
 		input.Body, err = r.votes.decodeBody(call.data)
-		handle = func() (*response[client.Decision], error) { return r.castVote(ctx, input) }
+		handle = func() (decision.View, error) { return r.saveVote(ctx, input) }
 	case call.operation == "result":
 		input := &resultInput{ID: call.decision}
 		input.Body, err = r.results.decodeBody(call.data)
-		handle = func() (*response[client.Decision], error) { return r.reportResult(ctx, input) }
+		handle = func() (decision.View, error) { return r.saveResult(ctx, input) }
 	}
 	r.pendingCount.Add(1)
 	number, isBrief := call.number, call.isBrief
@@ -163,9 +163,9 @@ func (r *callReader) startCall(ctx context.Context, call *streamCall) {
 	}
 	go func() {
 		reply := callReply{number: number}
-		answer, err := handle()
+		view, err := handle()
 		if err == nil && !isBrief {
-			reply.body = &answer.Body
+			reply.body = new(r.convertView(&view))
 		}
 		r.queueReply(ctx, reply, err)
 	}()

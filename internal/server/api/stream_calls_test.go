@@ -166,6 +166,15 @@ func TestOnlyACurrentInterlockCallApproves(t *testing.T) {
 	}
 }
 
+func TestControllerThatConnectsDuringACallOfTheEngineIsNotConfirmed(t *testing.T) {
+	station := apitest.Start(t)
+	connectPlainController(t, station)
+	assumed := station.Hub.GetControllerState()
+	connectUpgradedController(t, station, "")
+	require.False(t, station.Hub.ConfirmController(assumed), "confirmation of a state that requires no approval")
+	require.True(t, station.Hub.ConfirmController(station.Hub.GetControllerState()))
+}
+
 func TestStalledCallsAreBoundedAndAnsweredBeforeShutdown(t *testing.T) {
 	station := apitest.Start(t)
 	vote := "operation: vote\nbrief: true\ndecision: " + storePendingView(station) + "\ndata: {\"vote\":\"yes\"}"

@@ -130,7 +130,7 @@ func (d *daemon) openComponents(ctx context.Context, logs *logQueue) error {
 	d.driver.engine, err = engine.New(d.options.Clock(), engine.Config{
 		Settings: d.config.getSettings(), Self: d.self, Key: member.key, Fleet: member.fleet, Snapshot: member.snapshot,
 		Random: rand.Reader, ThresholdRandom: rand.Reader, Recovered: recovered, ClockID: readClockID(d.logger), Version: getVersion(),
-		UnsavedAlarms: d.driver.unsavedAlarms.loadAlarms(),
+		UnsavedAlarms: d.driver.unsavedAlarms.loadAlarms(), ConfirmController: d.driver.confirmController,
 	})
 	if err != nil {
 		return err

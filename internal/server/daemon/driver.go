@@ -55,9 +55,10 @@ type driver struct {
 	// drained closes once the process may exit.
 	drained chan struct{}
 
-	mutex   sync.Mutex
-	engine  *engine.Engine
-	answers map[decision.ID]*pendingAnswer
+	mutex       sync.Mutex
+	engine      *engine.Engine
+	controllers controllerCheck
+	answers     map[decision.ID]*pendingAnswer
 	// calls has, for each call in progress, the channel that closes at its end.
 	calls                            map[*engine.Call]chan struct{}
 	isDraining, isDrained, isStopped bool
@@ -87,12 +88,7 @@ func (d *driver) callEngineAheadOfQueue(input func(now clock.Now) error) error {
 		return api.ErrStopping
 	}
 	now, startedAt := d.readClock(), time.Now()
-	// Counting after the clock is read means that a controller that left before now never counts.
-	isControllerConnected, hasInterlock := d.hub.GetControllerState()
-	d.engine.SetControllerConnected(now, isControllerConnected)
-	d.engine.SetApprovalRequired(hasInterlock)
-	// Read after the state, so that a returned controller never counts with its earlier approvals.
-	d.engine.SetApprovalGeneration(d.hub.GetApprovalGeneration())
+	d.updateControllerState(now)
 	err := input(now)
 
 	output := d.engine.Advance(now)

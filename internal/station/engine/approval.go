@@ -36,5 +36,6 @@ func (e *Engine) ApproveVote(now clock.Now, id decision.ID, maxSkew time.Duratio
 
 // hasController reports whether a connected controller would act on execute.
 func (m *liveDecision) hasController() bool {
-	return m.engine.isControllerConnected && (m.isApproved || !m.engine.isApprovalRequired)
+	e := m.engine
+	return e.isControllerConnected && (m.isApproved || !e.isApprovalRequired) && (e.confirmController == nil || e.confirmController())
 }

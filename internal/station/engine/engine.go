@@ -92,6 +92,7 @@ type Engine struct {
 	approvalGeneration       uint64
 	isApprovalRequired       bool
 	isControllerConnected    bool
+	confirmController        func() bool
 	// awaited lists the decisions that owe a caller an Answer.
 	awaited []decision.ID
 	centre  centreState
@@ -122,7 +123,7 @@ func New(now clock.Now, config Config) (*Engine, error) {
 	jitter := rand.New(rand.NewChaCha8(seed))
 	e := &Engine{
 		settings: config.Settings, self: self, fleet: config.Fleet,
-		random: config.Random, thresholdRandom: config.ThresholdRandom, sessions: sessions, now: now,
+		random: config.Random, thresholdRandom: config.ThresholdRandom, sessions: sessions, now: now, confirmController: config.ConfirmController,
 		live: make(map[decision.ID]*liveDecision), executed: make(map[decision.ID]*liveDecision),
 		startedAt: now.Mono, joinAfter: now.Wall.Add(2 * config.MaxClockError), joinAfterMono: now.Mono + 2*config.MaxClockError,
 		isStartProvisional: len(config.Fleet.Stations()) >= minQuorumFleetSize,

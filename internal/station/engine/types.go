@@ -48,6 +48,8 @@ type Config struct {
 	// Archive, unless nil, is in memory and is read at once. A real disk is read through Output.Read.
 	Archive   decision.Archive
 	Recovered decision.Recovered
+	// ConfirmController, unless nil, is asked before each claim whether SetControllerConnected still holds. It must not call the Engine.
+	ConfirmController func() bool
 	// UnsavedAlarms is the last Output.UnsavedAlarms of this boot.
 	UnsavedAlarms []UnsavedAlarm
 	// ClockID identifies the monotonic clock. With zero, each start counts as a reboot.
