@@ -65,7 +65,7 @@ const (
 
 	// A path is down once it has been unconfirmed for minPathDownTime, and for pathDownFades mean fades up to outageTime.
 	// Until then frames go on two paths, so a late verdict costs bytes and not time.
-	minPathDownTime, pathDownFades = time.Second, 5
+	minPathDownTime, pathDownFades = 500 * time.Millisecond, 5
 	// An unconfirmed path is probed every minPathProbeSpacing. Once it is down, that grows to silence/pathBackoffDivisor, up to
 	// busyPathProbeSpacing for the primary path of a link with decisions, and otherwise up to backupKeepalive.
 	minPathProbeSpacing, busyPathProbeSpacing, pathBackoffDivisor = 400 * time.Millisecond, 2 * time.Second, 4

@@ -48,8 +48,13 @@ func (t *Transport) measureLongFades(now time.Duration) scheduler.Loss {
 		}
 		// A longer gap between two samples is a start or a pause of this station, in which it observed nothing.
 		e.linkSeconds += min(elapsed, outageTime).Seconds()
-		switch silence := now - l.silentSince - l.path.roundTrip; {
-		case l.silentSince == clock.Never || silence <= outageTime:
+		silentSince, heardAt := l.silentSince, l.heardAt
+		if l.paths.hasBackup() {
+			// The other paths would hide the fades of the primary one.
+			silentSince, heardAt = l.paths.all[0].unconfirmedSince, l.paths.all[0].heardAt
+		}
+		switch silence := now - silentSince - l.path.roundTrip; {
+		case silentSince == clock.Never || silence <= outageTime:
 			e.ended.add(l.longSilence)
 			if startAt := now - outageTime - clock.FromSeconds(l.longSilence.excessSeconds); l.longSilence.count > 0 && !l.hasRestarted {
 				if startAt > e.lastEndAt && l != e.lastLink {
@@ -59,12 +64,12 @@ func (t *Transport) measureLongFades(now time.Duration) scheduler.Loss {
 			}
 			t.loss.hasNewLoss = t.loss.hasNewLoss || l.longSilence.count > 0
 			l.longSilence, l.hasRestarted = silenceSum{}, false
-		case silence > maxFadeTime || l.silentSince < t.outageEndAt || t.silentSince < now-outageTime/2:
+		case silence > maxFadeTime || silentSince < t.outageEndAt || t.silentSince < now-outageTime/2:
 			// The peer is down, or this station has heard nobody.
 			l.longSilence = silenceSum{}
 		default:
 			// On an idle link the first unanswered frame stands for the time since the last answer.
-			unobserved := min(max(l.silentSince-l.heardAt, 0), l.role.Keepalive)
+			unobserved := min(max(silentSince-heardAt, 0), l.role.Keepalive)
 			l.longSilence = silenceSum{1, (silence + unobserved).Seconds(), (silence - outageTime).Seconds()}
 			ongoing.add(l.longSilence)
 		}

@@ -52,12 +52,16 @@ func (t *Transport) queueOnPaths(now time.Duration, l *Link, arena []byte, needs
 // on the other one, it gets them without any timeout.
 func (t *Transport) mayBypassFault(now time.Duration, l *Link, p *Path) bool {
 	active, isOverdue := l.path, now+earlySend >= l.overdueAt
+	if loss := l.getRedundancy(); loss.Fade == 0 && loss.Probability >= rareLoss {
+		// Independent loss explains a few unanswered frames, and a repeat on the same path does as well as a copy.
+		isOverdue = isOverdue && max(active.unconfirmedCount, l.unansweredCount) > countUnlikelyLosses(loss.Probability)
+	}
 	heardAt := t.uplinks[active.id.GetLocal()].heardAt
 	switch {
 	case p.id.GetLocal() == active.id.GetLocal():
 		return isOverdue
 	case t.uplinks[p.id.GetLocal()].heardAt-heardAt > active.roundTrip:
-		return true
+		return isOverdue || !l.paths.needsReplyCopy()
 	default:
 		return isOverdue && (heardAt <= l.heardAt || now-heardAt > active.roundTrip/2 || now > l.overdueAt+active.getTimeout())
 	}
@@ -81,9 +85,10 @@ func (l *Link) updatePaths(now time.Duration) {
 	}
 	redundancy := l.getRedundancy()
 	downTime := min(max(minPathDownTime, pathDownFades*redundancy.Fade), outageTime)
-	if l.paths.updateActive(now, downTime, countUnlikelyLosses(redundancy.Probability)) {
-		// The frames since the old path failed were lost to an outage.
-		l.path, l.fateCounter, l.hasFate = l.paths.active, l.transport.sessions.GetNextCounter(l.peer.ID), false
+	wasInOutage := l.paths.isPrimaryInOutage
+	l.paths.updateActive(now, downTime, countUnlikelyLosses(redundancy.Probability))
+	if l.path = l.paths.active; l.paths.isPrimaryInOutage != wasInOutage {
+		l.fateCounter, l.hasFate = l.transport.sessions.GetNextCounter(l.peer.ID), false // The frames of an outage have no fate.
 	}
 	if _, _, dueAt := l.findPathProbe(now); dueAt != clock.Never {
 		l.wakeBy(max(dueAt, now), maxProbeInterval)
@@ -147,19 +152,20 @@ func (s *UplinkStatuses) addEvidence(isWorking [fleet.UplinkCount]bool) {
 
 func (l *Link) testsUplinks() bool { return l.role.KeepsBackupOpen && l.HasSession() && !l.isSuspected }
 
-// GetUplinkStatuses returns the states of the links of a station with a backup link: this one, or a peer.
-func (t *Transport) GetUplinkStatuses(station *fleet.Station) (statuses UplinkStatuses) {
+// GetUplinkStatuses returns the states of the links of a station with a backup link: this one, or a peer. A link that has
+// failed after failedAfter still counts as up.
+func (t *Transport) GetUplinkStatuses(station *fleet.Station, failedAfter time.Duration) (statuses UplinkStatuses) {
 	switch l := t.byPeer[station.ID]; {
 	case !station.HasBackup():
 	case station.ID == t.self.ID:
 		for _, l := range t.links {
 			if l.testsUplinks() {
-				local, _ := l.paths.findWorkingUplinks()
+				local, _ := l.paths.findWorkingUplinks(failedAfter)
 				statuses.addEvidence(local)
 			}
 		}
 	case l != nil && l.testsUplinks():
-		_, remote := l.paths.findWorkingUplinks()
+		_, remote := l.paths.findWorkingUplinks(failedAfter)
 		statuses.addEvidence(remote)
 	}
 	return statuses

@@ -66,7 +66,7 @@ func (p *pair) setCellRoles() {
 func (p *pair) expectMemberUplinks(primary, backup UplinkStatus, description string) {
 	p.Helper()
 	for side, e := range p.ends {
-		require.Equal(p, UplinkStatuses{primary, backup}, e.GetUplinkStatuses(p.ends[0].self), "side %d, %s", side, description)
+		require.Equal(p, UplinkStatuses{primary, backup}, e.GetUplinkStatuses(p.ends[0].self, p.now.Mono), "side %d, %s", side, description)
 	}
 }
 
@@ -156,7 +156,7 @@ func TestIdleBackupLinkIsTestedCheaply(t *testing.T) {
 	// A strict reverse-path filter drops the arrivals.
 	backup.dropsInbound = true
 	p.advance(backupProofInterval + 10*time.Second)
-	require.Equal(t, UplinkStatuses{UplinkUp, UplinkDown}, p.ends[0].GetUplinkStatuses(p.ends[0].self))
+	require.Equal(t, UplinkStatuses{UplinkUp, UplinkDown}, p.ends[0].GetUplinkStatuses(p.ends[0].self, p.now.Mono))
 }
 
 func TestReplayFromAnotherAddressMovesNoPath(t *testing.T) {

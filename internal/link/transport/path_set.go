@@ -20,6 +20,8 @@ type pathSet struct {
 	all []*Path
 	// active is the primary path, unless that is down and another is not.
 	active *Path
+	// isPrimaryInOutage means that another path is active, and that the primary one has been down for longer than a fade.
+	isPrimaryInOutage bool
 	// newest is the origin of the peer's newest frame, which arrived at newestAt.
 	newest   arrival
 	newestAt time.Duration
@@ -56,7 +58,7 @@ func (s *pathSet) setStations(self, peer *fleet.Station) {
 		all = append(all, p)
 	}
 	if len(all) != len(s.all) || !slices.Contains(all, s.active) {
-		s.active, s.newest, s.heard, s.backupOnly = all[0], arrival{}, wire.PrimaryPathSet, 0
+		*s = pathSet{active: all[0], source: s.source, heard: wire.PrimaryPathSet}
 	}
 	s.all = all
 }
@@ -171,9 +173,8 @@ func (s *pathSet) needsReplyCopy() bool {
 }
 
 // updateActive marks the paths as down that have stayed unconfirmed for downTime and for over minCount frames, while the peer
-// answers on another. It reports whether the active path has changed.
-func (s *pathSet) updateActive(now, downTime time.Duration, minCount int) (hasChanged bool) {
-	previous := s.active
+// answers on another.
+func (s *pathSet) updateActive(now, downTime time.Duration, minCount int) {
 	for _, p := range s.all {
 		p.isDown = p.isDown || p.unconfirmedCount > minCount && now-p.unconfirmedSince > downTime+2*p.getTimeout()
 	}
@@ -186,7 +187,7 @@ func (s *pathSet) updateActive(now, downTime time.Duration, minCount int) (hasCh
 			}
 		}
 	}
-	return s.active != previous
+	s.isPrimaryInOutage = s.active != s.all[0] && now-s.all[0].unconfirmedSince > outageTime
 }
 
 // probeContext is what the schedule of path probes needs to know of the link.
@@ -234,10 +235,10 @@ func (s *pathSet) findNextProbe(now time.Duration, context probeContext) (next *
 	return next, kind, dueAt
 }
 
-// findWorkingUplinks returns, for each end, the links that belong to a path which is not down.
-func (s *pathSet) findWorkingUplinks() (local, remote [fleet.UplinkCount]bool) {
+// findWorkingUplinks returns, for each end, the links of the paths that are up, or have failed only after failedAfter.
+func (s *pathSet) findWorkingUplinks(failedAfter time.Duration) (local, remote [fleet.UplinkCount]bool) {
 	for _, p := range s.all {
-		if !p.isDown {
+		if !p.isDown || p.confirmedAt > distantPast && p.unconfirmedSince > failedAfter {
 			local[p.id.GetLocal()], remote[p.id.GetRemote()] = true, true
 		}
 	}

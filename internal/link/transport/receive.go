@@ -9,10 +9,12 @@ import (
 
 func (l *Link) receiveFrame(now clock.Now, from arrival, counter uint64, frame *wire.Frame, wireBytes int) {
 	t := l.transport
-	if now.Mono-t.silentSince > outageTime+l.path.roundTrip {
-		t.outageEndAt = now.Mono
+	if from.path == 0 {
+		if now.Mono-t.silentSince > outageTime+l.path.roundTrip {
+			t.outageEndAt = now.Mono
+		}
+		t.silentSince = clock.Never
 	}
-	t.silentSince = clock.Never
 	isFirst, isPathProbe := l.arrived == 0, frame.Paths.ProbeKind != wire.NoPathProbe
 	if !isPathProbe {
 		l.recordIdleEnd(now.Mono)
@@ -184,8 +186,8 @@ func (l *Link) receiveAck(now clock.Now, from arrival, frame *wire.Frame, wireBy
 		if isRemembered && frame.Ack.Delay < wire.MaxAckDelay {
 			hasQueued := l.sampleRoundTrip(now, from, frame, largest, next, wireBytes)
 			// A needless repeat costs one frame, but a false loss would mislead every plan.
-			// The loss is that of the active path alone, which is known up to its newest arrival.
-			if backupOnly := frame.Paths.BackupOnly; l.path.id != 0 {
+			// Except in its outage the loss is that of the primary path alone, which is known up to its newest arrival.
+			if backupOnly := frame.Paths.BackupOnly; l.paths.isPrimaryInOutage {
 				l.recordFates(largest, arrived, next, lostBefore-l.path.getReorderTime(), hasQueued)
 			} else if backupOnly&1 == 0 {
 				l.recordFates(largest, arrived&^backupOnly, next, lostBefore-l.path.getReorderTime(), hasQueued)

@@ -117,7 +117,7 @@ type Transport struct {
 	uplinks    [fleet.UplinkCount]uplinkState
 
 	// silentSince is since when the station has waited for an acknowledgement and received nothing on any
-	// link. outageEndAt is when such a silence of more than outageTime last ended.
+	// primary path. outageEndAt is when such a silence of more than outageTime last ended.
 	silentSince, outageEndAt time.Duration
 
 	// receiveDelay is that of SetReceiveDelay, and lastFrames holds the frames of the last Transmit.

@@ -81,6 +81,11 @@ func (g generator) drawFrame() *Frame {
 	} else if f.HasAck {
 		f.Ack = Ack{Largest: g.Uint64N(256), Earlier: g.Uint32N(256)}
 	}
+	if kind := PathProbeKind(g.IntN(2) * g.IntN(int(PathAnswer)+1)); kind != NoPathProbe {
+		f.Paths = Paths{ProbeKind: kind, ProbePath: PathID(g.IntN(int(PathCount)))}
+	} else if g.drawBool() {
+		f.Paths = Paths{HeardChange: PathSet(g.IntN(1 << PathCount)), BackupOnly: g.drawNumber(maxBackupOnly)}
+	}
 	if f.HasClock {
 		f.Clock = clockoffset.Sample{UnixMillis: g.Int64(), MinOffsetMillis: -g.Int64(), MaxOffsetMillis: int64(g.drawNumber(math.MaxInt64)), StepMillis: g.Int64(), PausedMillis: g.Int64()}
 	}
