@@ -16,7 +16,7 @@ const (
 	MaxSampleCount = 255
 	// MaxAnomalies keeps an advert within a third of a frame.
 	MaxAnomalies   = 12
-	MaxAdvertBytes = 10 + 4*MaxClasses + 9*MaxAnomalies
+	MaxAdvertBytes = 10 + 4*MaxClasses + 9*MaxAnomalies + maxDownLinksBytes
 )
 
 // ClassDelay is what has been measured of the stations of one link class, outliers excluded.
@@ -91,6 +91,8 @@ type Advert struct {
 	Slowdown  float64
 	Classes   []ClassDelay
 	Anomalies []Anomaly
+	// DownLinks says which stations with a backup link have only one that works.
+	DownLinks []DownLink
 	// Extensions are ignored by a receiver that does not know them. They are not counted in MaxAdvertBytes.
 	Extensions codec.Fields
 }
@@ -116,6 +118,7 @@ func (a *Advert) Append(out []byte) []byte {
 	for _, class := range a.Classes {
 		out = append(out, compressDuration(class.Mean), compressDuration(class.Deviation), compressDuration(class.Sync), byte(min(class.SampleCount, MaxSampleCount)))
 	}
+	out = appendDownLinks(out, a.DownLinks)
 	for _, anomaly := range a.Anomalies[:min(len(a.Anomalies), MaxAnomalies)] {
 		flags := packFlags(anomaly.IsCellWide, anomaly.IsReplaced, anomaly.IsUnreachable, anomaly.IsSummary)
 		if anomaly.IsPath {
@@ -155,6 +158,10 @@ func (a *Advert) Decode(encoded []byte) error {
 	}
 	for reader.Len() > 0 && len(a.Classes) > 0 && len(a.Anomalies) < MaxAnomalies {
 		key := reader.ReadUvarint(uint64(fleet.MaxStationID)<<4 | 15)
+		if key == downLinksKey {
+			a.DownLinks = readDownLinks(&reader)
+			continue
+		}
 		anomaly := Anomaly{
 			Station: fleet.StationID(key >> 4), IsCellWide: key&1 != 0, IsReplaced: key&2 != 0, IsUnreachable: key&4 != 0, IsSummary: key&8 != 0,
 			Delay: readDuration(), Sync: readDuration(), LostCapacity: min(expandShare(reader.ReadUint8()), 1),

@@ -195,6 +195,8 @@ func (s *Monitor) updateRelay(now clock.Now) {
 	}
 	if s.isAreaRelay() && s.conditions.IsMeasured {
 		s.updateReorderExcess(now.Mono)
+		own.DownLinks = s.listOwnDownLinks(now.Mono)
+		pooled.DownLinks = s.appendPeerDownLinks(now.Mono, own.DownLinks)
 		own.Anomalies = s.listOwnAnomalies()
 		var ownPaths []wire.Anomaly
 		pooled.Anomalies, ownPaths = s.appendPeerAnomalies(now, slices.Clone(own.Anomalies), &pooled)

@@ -73,12 +73,13 @@ func differs[T float64 | time.Duration](a, b, step T) bool {
 
 // hasLoadChanged reports whether two adverts differ in an estimate that a surge changes within a second.
 func hasLoadChanged(a, b *wire.Advert) bool {
-	return differs(a.MessageShare, b.MessageShare, loadStep) || a.IsQueueing != b.IsQueueing ||
+	return differs(a.MessageShare, b.MessageShare, loadStep) || a.IsQueueing != b.IsQueueing || !slices.Equal(a.DownLinks, b.DownLinks) ||
 		differs(a.Loss, b.Loss, lossStep) || math.Abs(a.Slowdown-b.Slowdown) > slowdownStep*b.Slowdown
 }
 
 func hasChanged(a, b *wire.Advert) bool {
 	return a.IsMeasured != b.IsMeasured || differs(a.Loss, b.Loss, lossStep) || differs(a.Fade, b.Fade, minQueueDelay) ||
+		!slices.Equal(a.DownLinks, b.DownLinks) ||
 		!slices.EqualFunc(a.Classes, b.Classes, func(a, b wire.ClassDelay) bool {
 			// A plan's margin falls with the root of the number of samples.
 			getPrecision := func(class wire.ClassDelay) float64 {

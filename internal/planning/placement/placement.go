@@ -6,7 +6,9 @@ import (
 	"cmp"
 	"math"
 	"slices"
+	"time"
 
+	"github.com/pelham-grid/gonogo/internal/base/clock"
 	"github.com/pelham-grid/gonogo/internal/domain/fleet"
 	"github.com/pelham-grid/gonogo/internal/link/scheduler"
 	"github.com/pelham-grid/gonogo/internal/link/wire"
@@ -185,7 +187,8 @@ func splitIntoCells(stations []*fleet.Station, cellCount int) [][]*fleet.Station
 }
 
 // ChooseRelay returns the first station whose link adds the least time to a level: its delay, and one
-// frame for each of a relay's usual peers. It returns a metered station only if all are metered.
+// frame for each of a relay's usual peers. It returns a metered station only if all are metered. A relay keeps
+// its members when their tower goes dark, so among equals the best backup link wins.
 func ChooseRelay(stations []*fleet.Station) *fleet.Station {
 	return slices.MinFunc(stations, func(a, b *fleet.Station) int {
 		switch {
@@ -194,10 +197,20 @@ func ChooseRelay(stations []*fleet.Station) *fleet.Station {
 		case b.Link.Metered && !a.Link.Metered:
 			return -1
 		}
-		const turnBytes = typicalLinkCount * scheduler.FrameBytes
-		return cmp.Compare(a.Link.Delay+a.Link.GetSendTime(turnBytes), b.Link.Delay+b.Link.GetSendTime(turnBytes))
+		return cmp.Or(cmp.Compare(getTurnTime(a.Link), getTurnTime(b.Link)), cmp.Compare(getTurnTime(a.Backup.Link), getTurnTime(b.Backup.Link)))
 	})
 }
+
+// getTurnTime returns what a relay's link adds to a level, or clock.Never for a link that does not exist.
+func getTurnTime(link fleet.Link) time.Duration {
+	if link.Rate == 0 {
+		return clock.Never
+	}
+	return link.Delay + link.GetSendTime(typicalLinkCount*scheduler.FrameBytes)
+}
+
+// GetFleet returns the fleet of the placement.
+func (p *Placement) GetFleet() *fleet.Fleet { return p.fleet }
 
 // FindAreaCell returns the area cell of a member, or nil for any other station.
 func (p *Placement) FindAreaCell(station fleet.StationID) *Cell { return p.areaCells[station] }

@@ -26,6 +26,8 @@ type group struct {
 	isLossMeasurable bool
 	// meanLoss is that of the members' cells. conditions has the highest.
 	meanLoss float64
+	// fadeWait is the time after which some member is still held up by a fade with fadeMissProbability.
+	fadeWait float64
 }
 
 func (p *Planner) newGroup(request Request, conditions *prediction.Conditions) *group {
@@ -33,6 +35,7 @@ func (p *Planner) newGroup(request Request, conditions *prediction.Conditions) *
 		planner: p, request: request, conditions: conditions, initiator: p.self.ID, capacityShare: 1, memberIDs: make([]fleet.StationID, len(request.Members)),
 	}
 	g.applyCellLosses(conditions)
+	g.fadeWait = g.conditions.GetFadeWait(request.Members, fadeMissProbability)
 	g.isLossMeasurable = g.meanLoss >= minCertainLoss || request.Rounds > 0 && request.Deadline > 0
 	g.tail = prediction.NewTail(len(request.Members), g.getRounds())
 	singleTail := prediction.NewTail(len(request.Members), 1)

@@ -186,6 +186,5 @@ func (s *schedule) getStallTime() float64 {
 
 // getFadeWait returns the time after which some member is still in a fade with fadeMissProbability.
 func (s *schedule) getFadeWait() float64 {
-	fadedCount := float64(len(s.memberIDs)) * s.conditions.Loss / 2
-	return s.conditions.Fade.Seconds() * math.Log(max(min(fadedCount, 1)/fadeMissProbability, 1))
+	return s.fadeWait
 }

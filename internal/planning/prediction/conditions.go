@@ -27,7 +27,7 @@ func (c *Conditions) GetUsualCrossing(station *fleet.Station) Crossing {
 	if index := c.Placement.GetClass(station); index < len(c.Classes) {
 		class = c.Classes[index]
 	}
-	crossing := NewCrossing(station.Link, class)
+	crossing := c.newStationCrossing(station, class)
 	crossing.IsWired = station.RelayOnly
 	return crossing
 }

@@ -35,6 +35,8 @@ type Crossing struct {
 	// Error is the relative standard error of what was measured.
 	Error float64
 	Sync  float64
+	// SpareDelay, unless zero, is the Delay of a second link that takes over in a fade.
+	SpareDelay float64
 	// IsWired means that the link has no part in the measured loss, which is that of two radio links.
 	IsWired bool
 }

@@ -19,6 +19,8 @@ type LevelTime struct {
 	Error float64
 	// Stall is the mean of the exponential stalls that make up Deviation, or zero if the sum of the levels is normal.
 	Stall float64
+	// A level meets a rare stall with RareStallProbability. Its length is exponential with the mean RareStall, and no part of Deviation.
+	RareStall, RareStallProbability float64
 }
 
 // ScaleIntervals returns the level time with every frame interval multiplied by factor.
@@ -30,7 +32,8 @@ func (l LevelTime) ScaleIntervals(factor float64) LevelTime {
 
 // Scale returns the level time multiplied by factor.
 func (l LevelTime) Scale(factor float64) LevelTime {
-	return LevelTime{Mean: factor * l.Mean, Deviation: factor * l.Deviation, Waiting: factor * l.Waiting, Error: factor * l.Error, Stall: l.Stall}
+	l.Mean, l.Deviation, l.Waiting, l.Error = factor*l.Mean, factor*l.Deviation, factor*l.Waiting, factor*l.Error
+	return l
 }
 
 // BoundMean returns an upper bound on the true mean.
@@ -65,7 +68,11 @@ func (l LevelTime) GetTangent(rounds int, deviationCount float64) Cutoffs {
 	middle, variance := float64(rounds+1)/2, l.Deviation*l.Deviation
 	deviation := math.Sqrt(variance*middle + l.Error*l.Error*middle*middle)
 	slope := (variance/2 + l.Error*l.Error*middle) / deviation
-	return Cutoffs{Slack: deviationCount * (deviation - slope*middle + l.Stall*deviationCount/2), Step: l.Mean + deviationCount*slope, Last: math.Inf(1)}
+	slack := deviationCount * (deviation - slope*middle + l.Stall*deviationCount/2)
+	if l.RareStall > 0 {
+		slack = max(slack, l.RareStall*math.Log(middle*l.RareStallProbability/getNormalTail(deviationCount)))
+	}
+	return Cutoffs{Slack: slack, Step: l.Mean + deviationCount*slope, Last: math.Inf(1)}
 }
 
 // getNormalTail returns the probability that a standard normal value exceeds z.
@@ -104,6 +111,10 @@ func (l LevelTime) PredictGo(rounds int, cutoffs Cutoffs) float64 {
 			// A path that ends x below the line has crossed it with probability exp(-rate*x), whatever its drift.
 			rate := 2 * cutoffs.Slack / variance
 			miss += integrateCrossings(gap/deviation, rate*deviation)
+		}
+		if l.RareStall > 0 {
+			// On average it comes halfway to the threshold.
+			miss += threshold * l.RareStallProbability * math.Exp(-max(min((cutoffs.Slack+gap)/2, margin), 0)/l.RareStall)
 		}
 		missed += min(miss, 1)
 	}

@@ -3,6 +3,7 @@ package prediction
 import (
 	"math"
 	"math/rand/v2"
+	"slices"
 
 	"github.com/pelham-grid/gonogo/internal/base/clock"
 	"github.com/pelham-grid/gonogo/internal/link/scheduler"
@@ -84,6 +85,9 @@ type sampledLink struct {
 	fades []span
 	// drawnUntil is the end of the last fade.
 	drawnUntil float64
+	// spare holds the fades of a second link. In the fade that ends at failoverFadeEnd, frames use it from failoverAt on.
+	spare                       *sampledLink
+	failoverAt, failoverFadeEnd float64
 	// nextLevelAt is the earliest time at which a member's relay may send it another level.
 	nextLevelAt float64
 }
@@ -132,6 +136,36 @@ func (s *sampler) getFadeLeft(link *sampledLink, at float64) float64 {
 	return 0
 }
 
+// getBlockedTime is getFadeLeft for a station. With a spare link, the first frame in a fade waits only until overdueAt.
+func (s *sampler) getBlockedTime(link *sampledLink, at, overdueAt float64) float64 {
+	fadeLeft := s.getFadeLeft(link, at)
+	if fadeLeft == 0 || link.spare == nil {
+		return fadeLeft
+	}
+	if at > link.failoverFadeEnd {
+		link.failoverAt, link.failoverFadeEnd = overdueAt, at+fadeLeft
+	}
+	usableAt := max(at, link.failoverAt)
+	return min(fadeLeft, usableAt-at+s.getFadeLeft(link.spare, usableAt))
+}
+
+// drawCrossing is drawDelay for the link that a station uses at the given time.
+func (s *sampler) drawCrossing(link *sampledLink, at float64) float64 {
+	if link.spare != nil && s.getFadeLeft(link, at) > 0 {
+		return s.drawDelay(link) + link.SpareDelay - link.Delay
+	}
+	return s.drawDelay(link)
+}
+
+// dropFades forgets the fades that have ended before the given time.
+func (l *sampledLink) dropFades(before float64) {
+	for ; l != nil; l = l.spare {
+		for len(l.fades) > 0 && l.fades[0].end < before {
+			l.fades = l.fades[:copy(l.fades, l.fades[1:])]
+		}
+	}
+}
+
 // getHopLoss returns the probability that a frame between two links is lost.
 func (s *sampler) getHopLoss(from, to *sampledLink) float64 {
 	switch {
@@ -160,7 +194,7 @@ func (s *sampler) drawHop(ready instant, from, to *sampledLink, interval, slack 
 	if s.fade > 0 {
 		overdueAt := sent.at + timeoutHops*(from.Delay+to.Delay)
 		for range maxSampleCopies {
-			fadeLeft := max(s.getFadeLeft(from, sent.at), s.getFadeLeft(to, sent.at+from.Delay))
+			fadeLeft := max(s.getBlockedTime(from, sent.at, overdueAt), s.getBlockedTime(to, sent.at+from.Delay, overdueAt))
 			if fadeLeft == 0 {
 				break
 			}
@@ -168,7 +202,7 @@ func (s *sampler) drawHop(ready instant, from, to *sampledLink, interval, slack 
 			spacing := min(s.redundancy.GetSpacing(&demand, 1, 1).Seconds(), max(overdueAt-sent.at, s.redundancy.GetOverdueSpacing(&demand, 1, 1).Seconds()))
 			wait(s.drawUniform() * spacing)
 		}
-		return instant{sent.at + s.drawDelay(from) + s.drawDelay(to), sent.waiting}
+		return instant{sent.at + s.drawCrossing(from, sent.at) + s.drawCrossing(to, sent.at+from.Delay), sent.waiting}
 	}
 	// With jitter a later copy may arrive first.
 	first, leastDelay := instant{at: math.Inf(1)}, from.Delay+to.Delay-from.Deviation-to.Deviation
@@ -214,6 +248,13 @@ func (g *Group) Sample(loss scheduler.Loss) LevelTime {
 	sampled := loss
 	sampled.Fade = min(loss.Fade, clock.FromSeconds(maxSampledFadeLevels*g.GetPathTime()))
 	levelTime := g.sample(sampled, 0)
+	if sampled.Fade < loss.Fade && g.hasOnlySpareLinks() {
+		// However long a fade is, it costs one timeout, unless the other link fades too. That lasts half as long.
+		linkLoss, stationCount := loss.Probability/2, float64(len(g.Members)+len(g.Relays))
+		levelTime.RareStall = loss.Fade.Seconds() / 2
+		levelTime.RareStallProbability = stationCount * linkLoss * linkLoss * levelTime.Mean / levelTime.RareStall
+		loss = sampled
+	}
 	if sampled.Fade < loss.Fade {
 		levelTime.Deviation *= math.Sqrt(float64(loss.Fade) / float64(sampled.Fade))
 	}
@@ -222,6 +263,13 @@ func (g *Group) Sample(loss scheduler.Loss) LevelTime {
 	relativeError := math.Hypot(modelError, fadeModelError*math.Sqrt(loss.Fade.Seconds())*min(levelTime.Deviation/levelTime.Mean*4, 1))
 	levelTime.Error = math.Hypot(levelTime.Error, relativeError*levelTime.Mean)
 	return levelTime
+}
+
+// hasOnlySpareLinks reports whether no station of the group depends on a single radio link.
+func (g *Group) hasOnlySpareLinks() bool {
+	isSingle := func(c Crossing) bool { return !c.IsWired && c.SpareDelay == 0 }
+	return !slices.ContainsFunc(g.Members, func(m Member) bool { return isSingle(m.Crossing) }) &&
+		!slices.ContainsFunc(g.Relays, func(r Relay) bool { return isSingle(r.Crossing) })
 }
 
 // SampleLossFree is Sample for a bound: nothing is lost, and the relays are as full as they may be.
@@ -282,6 +330,11 @@ func (g *Group) sample(loss scheduler.Loss, minWait float64) LevelTime {
 	for index, member := range g.Members {
 		links[relayCount+index].Crossing = member.Crossing
 	}
+	for index := range links {
+		if s.fade > 0 && links[index].SpareDelay > 0 {
+			links[index].spare = &sampledLink{}
+		}
+	}
 	reportCount := relayCount * (relayCount - 1)
 	levelCount := min(max(budget/(2*len(g.Members)+reportCount), minSampleLevels), maxSampleLevels)
 	created, collected := make([]instant, relayCount), make([]instant, relayCount)
@@ -311,9 +364,7 @@ func (g *Group) sample(loss scheduler.Loss, minWait float64) LevelTime {
 			mean.at, mean.waiting = mean.at+at.at/float64(relayCount), mean.waiting+at.waiting/float64(relayCount)
 		}
 		for index := range links {
-			for link := &links[index]; len(link.fades) > 0 && link.fades[0].end < earliest; {
-				link.fades = link.fades[:copy(link.fades, link.fades[1:])]
-			}
+			links[index].dropFades(earliest)
 		}
 		if level < 0 {
 			start = mean

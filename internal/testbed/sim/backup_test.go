@@ -32,3 +32,24 @@ func TestLossOfBothLinksAffectsAMember(t *testing.T) {
 	require.Positive(t, r.GoCounts.Unaffected.Eligible)
 	require.Less(t, *r.GoRateCeiling, 1.0)
 }
+
+// The planner chooses the deadline here, so it shows what the plans expect of the fades.
+func TestPlansFollowTheNumberOfWorkingLinks(t *testing.T) {
+	getDeadline := func(overrides ...string) float64 {
+		r, _ := runProductionEngines(t, 1, append([]string{
+			"network={loss: 0.2, burst: 400ms}", "duration=30s",
+			"load={rate: [{at: 0s, rate: 0.5}, {at: 10s, rate: 2}], group_size: {min: 8, max: 12}, rounds: 20}",
+		}, overrides...)...)
+		require.Greater(t, *r.GoRate, 0.93)
+		return r.DeadlineP50S
+	}
+	const backups = "fleet.backup_links=[{class: cellular}]"
+	withOneLink, withTwoLinks := getDeadline(), getDeadline(backups)
+	require.Less(t, withTwoLinks, 0.7*withOneLink)
+	for _, fault := range []string{
+		"{kind: station_outage, at: 0s, for: 1h, count: 40, link: primary}",
+		"{kind: station_outage, at: 0s, for: 1h, count: 12, link: primary}",
+	} {
+		require.Greater(t, getDeadline(backups, "faults=["+fault+"]"), 1.2*withTwoLinks, fault)
+	}
+}

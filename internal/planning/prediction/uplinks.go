@@ -1,0 +1,76 @@
+package prediction
+
+import (
+	"math"
+
+	"github.com/pelham-grid/gonogo/internal/domain/fleet"
+	"github.com/pelham-grid/gonogo/internal/link/wire"
+)
+
+// findDownUplinks returns which links of a station with a backup link are reported as down.
+func (c *Conditions) findDownUplinks(station *fleet.Station) (isDown [fleet.UplinkCount]bool) {
+	for _, link := range c.DownLinks {
+		for id := range fleet.UplinkCount {
+			isDown[id] = isDown[id] || c.Covers(link, station, id)
+		}
+	}
+	return isDown
+}
+
+// Covers reports whether link stands for one link of station.
+func (c *Conditions) Covers(link wire.DownLink, station *fleet.Station, id fleet.UplinkID) bool {
+	if link.Station == station.ID && link.Uplink == id {
+		return true
+	}
+	if !link.IsTowerWide {
+		return false
+	}
+	named := c.Placement.GetFleet().FindByID(link.Station)
+	return named != nil && named.GetUplink(link.Uplink).Tower.Name == station.GetUplink(id).Tower.Name
+}
+
+// HasSpareLink reports whether a station has two links that work.
+func (c *Conditions) HasSpareLink(station *fleet.Station) bool {
+	return station.HasBackup() && c.findDownUplinks(station) == [fleet.UplinkCount]bool{}
+}
+
+// newStationCrossing returns the crossing of the link that a station uses now.
+func (c *Conditions) newStationCrossing(station *fleet.Station, class wire.ClassDelay) Crossing {
+	primary := NewCrossing(station.Link, class)
+	if !station.HasBackup() {
+		return primary
+	}
+	backup := NewCrossing(station.Backup.Link, class)
+	switch isDown := c.findDownUplinks(station); {
+	case isDown[fleet.Primary] && backup.Delay > primary.Delay:
+		// A report for a whole tower may include links that work, so a faster backup link does not count.
+		return backup
+	case !isDown[fleet.Primary] && !isDown[fleet.Backup]:
+		primary.SpareDelay = backup.Delay
+	}
+	return primary
+}
+
+// GetFadeWait returns the seconds after which some member is still held up by a fade with missProbability.
+func (c *Conditions) GetFadeWait(members []*fleet.Station, missProbability float64) float64 {
+	if c.Fade == 0 {
+		return 0
+	}
+	getWait := func(fade, fadedCount float64) float64 {
+		return fade * math.Log(max(min(fadedCount, 1)/missProbability, 1))
+	}
+	var singleCount, doubleCount, failoverTime float64
+	for _, member := range members {
+		relay := c.ChooseRelay(member)
+		if !c.HasSpareLink(member) || !relay.RelayOnly && !c.HasSpareLink(relay) {
+			singleCount++
+			continue
+		}
+		own, relayDelay := c.GetUsualCrossing(member), c.GetUsualCrossing(relay).Delay
+		doubleCount, failoverTime = doubleCount+1, max(failoverTime, timeoutHops*(own.Delay+relayDelay)+own.SpareDelay)
+	}
+	fade, linkLoss := c.Fade.Seconds(), c.Loss/2
+	// Two independent fades overlap for half as long as each lasts.
+	doubleWait := max(failoverTime, getWait(fade/2, doubleCount*linkLoss*linkLoss))
+	return min(max(getWait(fade, singleCount*linkLoss), doubleWait), getWait(fade, (singleCount+doubleCount)*linkLoss))
+}
