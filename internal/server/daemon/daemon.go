@@ -10,6 +10,7 @@ import (
 	"os"
 	"runtime/debug"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -45,6 +46,11 @@ type daemon struct {
 	// history is nil at a station.
 	history   *database.Database
 	fleetCopy *fleetCopy
+	// member is what the engine runs with.
+	member  atomic.Pointer[membership]
+	traffic trafficMeter
+	// bootstrapBytes were sent and received before the engine started.
+	bootstrapBytes uint64
 	// isReloadDue means that SIGHUP arrived during the start, or that the start refused the fleet file, which a reload reports.
 	isReloadDue bool
 }
@@ -81,11 +87,14 @@ func (d *daemon) readWallClock() time.Time { return d.options.Clock().Wall }
 
 func (d *daemon) openComponents(ctx context.Context, logs *logQueue) error {
 	d.fleetCopy = openFleetCopy(&d.config, d.logger)
-	member, isFileRefused, err := loadStartMembership(&d.config, d.fleetCopy.saved)
+	member, err := d.obtainMembership(ctx)
 	if err != nil {
 		return err
 	}
-	d.self, d.isReloadDue = member.self.ID, isFileRefused
+	d.self = member.self.ID
+	if d.member.Store(&member); member.snapshot != nil {
+		d.driver.publisher = newPublisher(d)
+	}
 	d.driver.fleet.Store(member.fleet)
 	recovered, err := d.openStore(ctx)
 	if err != nil {
@@ -94,7 +103,7 @@ func (d *daemon) openComponents(ctx context.Context, logs *logQueue) error {
 	recovered.HistoryGap = new(d.driver.store.GetRecoveredGap())
 	d.driver.store.SetFleet(member.fleet)
 	d.driver.store.SaveNames()
-	d.fleetCopy.save(d.driver.GetFleet)
+	_ = d.fleetCopy.save(d.member.Load) // It is retried.
 	if member.self.IsCentre {
 		if err := d.openCentre(ctx, &recovered); err != nil {
 			return err
@@ -126,9 +135,9 @@ func (d *daemon) openComponents(ctx context.Context, logs *logQueue) error {
 	}
 	d.driver.unsavedAlarms = newUnsavedAlarmFile(&d.config, d.logger)
 	d.driver.engine, err = engine.New(d.options.Clock(), engine.Config{
-		Settings: d.config.getSettings(), Self: d.self, Key: member.key, Fleet: member.fleet,
+		Settings: d.config.getSettings(), Self: d.self, Key: member.key, Fleet: member.fleet, Snapshot: member.snapshot,
 		Random: rand.Reader, ThresholdRandom: rand.Reader, Recovered: recovered, ClockID: readClockID(d.logger), Version: getVersion(),
-		UnsavedAlarms: d.driver.unsavedAlarms.loadAlarms(), HasCellWorkers: true,
+		UnsavedAlarms: d.driver.unsavedAlarms.loadAlarms(), ConfirmController: d.driver.confirmController, HasCellWorkers: true,
 	})
 	if err != nil {
 		return err
@@ -195,6 +204,7 @@ func (d *daemon) waitUnlessStopped(ctx context.Context, done <-chan struct{}) bo
 func (d *daemon) serveUntilStopped(ctx context.Context) error {
 	var workers sync.WaitGroup
 	failures := make(chan error, 3)
+	stopTrafficMeter := d.startTrafficMeter(&workers)
 	workers.Go(func() { failures <- fmt.Errorf("receive datagrams: %w", d.driver.runReceiver(d.driver.socket)) })
 	workers.Go(func() { failures <- fmt.Errorf("wait for the timer: %w", d.driver.runTimer()) })
 	workers.Go(func() { failures <- fmt.Errorf("serve the API: %w", d.server.Serve(d.server.listener)) })
@@ -233,6 +243,7 @@ func (d *daemon) serveUntilStopped(ctx context.Context) error {
 		_ = d.server.Close() // It can fail only on the listener, which Shutdown has closed.
 	}
 	stopCentre()
+	stopTrafficMeter()
 	d.driver.stop()
 	stopBackup()
 	err = errors.Join(err, d.closeSockets())
