@@ -17,7 +17,7 @@ const (
 	// MaxAnomalies and MaxLostRelays keep an advert within half of a frame.
 	MaxLostRelays  = 8
 	MaxAnomalies   = 12
-	MaxAdvertBytes = 10 + 4*MaxClasses + 4*MaxLostRelays + 13*MaxAnomalies
+	MaxAdvertBytes = 10 + 4*MaxClasses + 4*MaxLostRelays + 13*MaxAnomalies + maxDownLinksBytes
 )
 
 // ClassDelay is what has been measured of the stations of one link class, outliers excluded.
@@ -95,6 +95,8 @@ type Advert struct {
 	// LostRelays is the wired relays that the sender takes for lost.
 	LostRelays []fleet.StationID
 	Anomalies  []Anomaly
+	// DownLinks says which stations with a backup link have only one that works.
+	DownLinks []DownLink
 	// Extensions are ignored by a receiver that does not know them. They are not counted in MaxAdvertBytes.
 	Extensions codec.Fields
 }
@@ -123,6 +125,7 @@ func (a *Advert) Append(out []byte) []byte {
 	for _, relay := range a.LostRelays[:min(len(a.LostRelays), MaxLostRelays)] {
 		out = binary.AppendUvarint(out, uint64(relay)<<4|lostRelayFlags)
 	}
+	out = appendDownLinks(out, a.DownLinks)
 	for _, anomaly := range a.Anomalies[:min(len(a.Anomalies), MaxAnomalies)] {
 		flags := packFlags(anomaly.IsCellWide, anomaly.IsReplaced, anomaly.IsUnreachable, anomaly.IsSummary)
 		if anomaly.IsPath {
@@ -166,6 +169,10 @@ func (a *Advert) Decode(encoded []byte) error {
 			if a.LostRelays = append(a.LostRelays, fleet.StationID(key>>4)); len(a.LostRelays) > MaxLostRelays || fleet.StationID(key>>4).IsCell() {
 				reader.Fail(codec.ErrOutOfRange)
 			}
+			continue
+		}
+		if key == downLinksKey {
+			a.DownLinks = readDownLinks(&reader)
 			continue
 		}
 		anomaly := Anomaly{

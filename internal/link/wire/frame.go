@@ -85,7 +85,7 @@ const (
 // Size bounds for filling a frame.
 const (
 	// MaxHeaderBytes covers the paths, the flags, the acknowledgement, the clock sample and the counts.
-	MaxHeaderBytes = maxPathsBytes + 1 + (8 + 4 + 4 + 3) + 5*binary.MaxVarintLen64 + 4
+	MaxHeaderBytes = maxPathsBytes + 1 + (8 + 4 + 4 + 3) + 5*binary.MaxVarintLen64 + 8
 	// MaxFragmentOverhead covers a fragment's sequence number, flags and length.
 	MaxFragmentOverhead = binary.MaxVarintLen64 + 2
 	// MaxAckDelay is the largest Ack.Delay.

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/pelham-grid/gonogo/internal/base/clock"
 	"github.com/pelham-grid/gonogo/internal/domain/fleet"
 	"github.com/pelham-grid/gonogo/internal/link/scheduler"
 )
@@ -106,7 +107,8 @@ func splitIntoCells(stations []*fleet.Station, cellCount int) [][]*fleet.Station
 }
 
 // ChooseRelay returns the first station whose link adds the least time to a level.
-// It returns a metered station only if all are metered.
+// It returns a metered station only if all are metered. A relay keeps
+// its members when their tower goes dark, so among equals the best backup link wins.
 func ChooseRelay(stations []*fleet.Station) *fleet.Station {
 	return slices.MinFunc(stations, func(a, b *fleet.Station) int {
 		switch {
@@ -115,11 +117,15 @@ func ChooseRelay(stations []*fleet.Station) *fleet.Station {
 		case b.Link.Metered && !a.Link.Metered:
 			return -1
 		}
-		return cmp.Compare(getTurnTime(a.Link), getTurnTime(b.Link))
+		return cmp.Or(cmp.Compare(getTurnTime(a.Link), getTurnTime(b.Link)), cmp.Compare(getTurnTime(a.Backup.Link), getTurnTime(b.Backup.Link)))
 	})
 }
 
 // getTurnTime returns the delay of a relay's link, and the time of one frame for each of its usual peers.
+// It returns clock.Never for a link that does not exist.
 func getTurnTime(link fleet.Link) time.Duration {
+	if link.Rate == 0 {
+		return clock.Never
+	}
 	return link.Delay + link.GetSendTime(typicalLinkCount*scheduler.FrameBytes)
 }

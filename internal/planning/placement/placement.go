@@ -201,6 +201,9 @@ func (l *layout) ListCellRelays(process fleet.StationID) []*fleet.Station {
 	return l.cellRelays[process]
 }
 
+// GetFleet returns the fleet of the placement.
+func (l *layout) GetFleet() *fleet.Fleet { return l.fleet }
+
 // ListWiredRelays returns the wired relays that have a cell node, in order of ID. The caller must not modify the result.
 func (l *layout) ListWiredRelays() []fleet.StationID { return l.wiredRelays }
 

@@ -48,6 +48,8 @@ type driver struct {
 	centre *centre.Centre
 	// cells is nil unless the process has started as a wired relay.
 	cells *cellDriver
+	// publisher is nil without publishing.
+	publisher *publisher
 	// batches has room for the engine's one outstanding batch.
 	batches chan *decision.Batch
 	// reads has room for its one outstanding read.
@@ -55,9 +57,10 @@ type driver struct {
 	// drained closes once the process may exit.
 	drained chan struct{}
 
-	mutex   sync.Mutex
-	engine  *engine.Engine
-	answers map[decision.ID]*pendingAnswer
+	mutex       sync.Mutex
+	engine      *engine.Engine
+	controllers controllerCheck
+	answers     map[decision.ID]*pendingAnswer
 	// calls has, for each call in progress, the channel that closes at its end.
 	calls                            map[*engine.Call]chan struct{}
 	isDraining, isDrained, isStopped bool
@@ -87,12 +90,7 @@ func (d *driver) callEngineAheadOfQueue(input func(now clock.Now) error) error {
 		return api.ErrStopping
 	}
 	now, startedAt := d.readClock(), time.Now()
-	// Counting after the clock is read means that a controller that left before now never counts.
-	isControllerConnected, hasInterlock := d.hub.GetControllerState()
-	d.engine.SetControllerConnected(now, isControllerConnected)
-	d.engine.SetApprovalRequired(hasInterlock)
-	// Read after the state, so that a returned controller never counts with its earlier approvals.
-	d.engine.SetApprovalGeneration(d.hub.GetApprovalGeneration())
+	d.updateControllerState(now)
 	err := input(now)
 
 	output := d.engine.Advance(now)
@@ -116,6 +114,9 @@ func (d *driver) callEngineAheadOfQueue(input func(now clock.Now) error) error {
 	}
 	if output.Read != nil {
 		d.reads <- output.Read
+	}
+	if output.FleetUpdate != nil {
+		d.publisher.queueUpdate(output.FleetUpdate)
 	}
 	if output.RetryCalls {
 		close(d.retry)
