@@ -29,6 +29,8 @@ type controlBudgets struct {
 	forwarded, spare, forwardedUrgent, forwardedCritical scheduler.ControlBudget
 	// normalCount is the number of normal packets since the last bulk one.
 	normalCount int
+	// droppingUntil is controlBurst after a relay last dropped a message for want of budget.
+	droppingUntil time.Duration
 	// loadRequestAt is the earliest time at which the relay is next asked for its load.
 	loadRequestAt time.Duration
 }
@@ -91,7 +93,7 @@ func getControlOverbooking(cell *placement.Cell) float64 {
 }
 
 // updateOwnBudgets sets the rates that the relay's load allows. After an outage all stations of a cell do
-// reconcile at once, so the overbooking ends while their relay is short of capacity.
+// reconcile at once, so the overbooking ends while their relay drops messages or is short of capacity.
 func (n *Network) updateOwnBudgets(now clock.Now) {
 	b, linkRate := &n.budgets, scheduler.GetUsableRate(n.config.Self.Link.Rate)
 	b.critical.SetRate(now, n.getStationRate(n.config.Self, 1), urgentBurstBytes)
@@ -106,6 +108,8 @@ func (n *Network) updateOwnBudgets(now clock.Now) {
 	memberRate := overbooking * n.getCellRate() / float64(len(n.home.Members))
 	reservedRate, spareRate := min(controlShare*memberRate, linkRate/4), 0.0
 	switch {
+	case n.linkState.GetConditions().IsDroppingControl:
+		reservedRate /= 2 * overbooking // The relay forwards as much to its members as from them.
 	case n.node.IsCongested(now, n.transport.EnsureLink(n.home.Relay.ID)):
 		reservedRate /= overbooking
 	case n.hasSpareCapacity(now, n.home.Relay):

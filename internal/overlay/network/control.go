@@ -106,7 +106,9 @@ func (n *Network) receiveEnvelope(now clock.Now, l *transport.Link, message []by
 		n.recordControlArrival(now, envelope.Source, sender)
 		return n.rpc.Receive(now, envelope.Source, envelope.Body) == nil
 	case !n.placement.CanRelay(n.config.Self.ID):
-	case n.allowForwarding(now, &envelope, len(message)):
+	case !n.allowForwarding(now, &envelope, len(message)):
+		n.budgets.droppingUntil = now.Mono + controlBurst
+	default:
 		// A relay passes a message on only toward its own cell or from it, so none can circle.
 		if destination := n.placement.FindAreaCell(envelope.Destination); envelope.Source == sender || destination != nil && destination == n.home {
 			n.routeEnvelope(now, &envelope)

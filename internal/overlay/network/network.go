@@ -81,7 +81,7 @@ func New(now clock.Now, config Config) *Network {
 	n.planner = planner.New(config.Self, config.Fleet, config.MaxClockError)
 	n.linkState = linkstate.New(now, linkstate.Config{
 		Transport: n.transport, Scheduler: n.scheduler, Timers: &n.timers, Random: config.Random,
-		AddLoad: func(now time.Duration, advert *wire.Advert) { n.gate.AddLoad(now, advert) },
+		AddLoad: n.addLoad,
 	})
 	n.gate, n.dispatchTimer.Fire = admission.NewGate(n.linkState.GetConditions(), n.scheduler, config.Random.Float64()), n.dispatchInvitations
 	n.applyPlacement(now, placement.Get(config.Fleet))
@@ -96,6 +96,11 @@ func (n *Network) SetFleet(now clock.Now, self *fleet.Station, f *fleet.Fleet, r
 	n.planner.SetFleet(self, f)
 	n.applyPlacement(now, placement.Get(f).WithLostRelays(n.placement.ListLostRelays()))
 	n.node.RefreshLinks(now)
+}
+
+func (n *Network) addLoad(now time.Duration, advert *wire.Advert) {
+	n.gate.AddLoad(now, advert)
+	advert.IsDroppingControl = now < n.budgets.droppingUntil
 }
 
 // followLostRelays takes over the placement that the loss or the return of a wired relay has caused, if any.
