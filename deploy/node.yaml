@@ -69,6 +69,9 @@ api:
   # so leave it off on a station in service.
   #enable_pprof: false
 
+# At a control centre: serves IEC 60870-5-104 masters. See docs/integrating/scada.md.
+#scada_file: scada.yaml
+
 log:
   # debug, info, warn or error. Only debug logs every decision.
   level: info

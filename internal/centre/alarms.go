@@ -46,6 +46,18 @@ func (c *Centre) ListDecisionAlarms(limit int) (alarms []DecisionAlarm, counts a
 	return alarms, c.db.GetAlarmCounts(), nil
 }
 
+// CountOpenAlarms returns the number of open alarms by code. The error says why the counts may be out of date.
+func (c *Centre) CountOpenAlarms() (map[string]int, error) {
+	counts := map[string]int{alarm.NotReady.String(): len(c.listOwnAlarms())}
+	for alarmType, count := range c.db.GetAlarmCounts() {
+		counts[alarm.Type(alarmType).String()] = count
+	}
+	for key := range c.db.GetStationAlarms() {
+		counts[string(key.Type)]++
+	}
+	return counts, c.db.GetFault()
+}
+
 // ListDecisionAlarmHistory returns every alarm that a decision has had, newest first.
 func (c *Centre) ListDecisionAlarmHistory(id decision.ID) (entries []database.HistoryEntry, err error) {
 	summary, err := c.db.FindSummary(id)

@@ -73,6 +73,7 @@ type Centre struct {
 	reportCount        atomic.Uint64
 	droppedReportCount atomic.Uint64
 	ownAlarmRaisedAt   atomic.Pointer[time.Time]
+	observeEvents      atomic.Pointer[func([]decision.Event)]
 
 	groupCommit groupCommit
 
@@ -179,6 +180,17 @@ func (c *Centre) takeReports(ctx context.Context) (reports []ReceivedReport) {
 		}
 	}
 	return reports
+}
+
+// SetEventObserver passes each later event to observe too, which must not block.
+func (c *Centre) SetEventObserver(observe func([]decision.Event)) { c.observeEvents.Store(&observe) }
+
+// PublishEvents is that of the Node, and informs the observer.
+func (c *Centre) PublishEvents(events []decision.Event) {
+	c.Node.PublishEvents(events)
+	if observe := c.observeEvents.Load(); observe != nil {
+		(*observe)(events)
+	}
 }
 
 // updateDatabase saves a change that no report carries, and publishes its events.

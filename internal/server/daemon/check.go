@@ -42,7 +42,8 @@ func CheckConfig(path string) (summary string, err error) {
 	if err := checkValidityPeriod(certificate, time.Now()); err != nil {
 		certificateErr = &fieldError{field: "api.tls_certificate_file", cause: err}
 	}
-	if err := errors.Join(memberErr, directoryErr, tokenErr, namedTokensErr, certificateErr); err != nil {
+	_, scadaErr := loadScadaConfig(config, member.self == nil || member.self.IsCentre)
+	if err := errors.Join(scadaErr, memberErr, directoryErr, tokenErr, namedTokensErr, certificateErr); err != nil {
 		return "", file.locateErrors(err)
 	}
 	if summary != "" {

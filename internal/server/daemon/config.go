@@ -52,6 +52,9 @@ type Config struct {
 
 	Publishing PublishingConfig `yaml:"publishing,omitempty"`
 
+	// ScadaFile, if set, makes a control centre serve IEC 104.
+	ScadaFile string `yaml:"scada_file,omitempty"`
+
 	API APIConfig `yaml:"api"`
 	Log LogConfig `yaml:"log"`
 }

@@ -53,7 +53,7 @@ type configFile struct {
 }
 
 func parseConfigFile(path string) (*configFile, error) {
-	content, err := readConfigText(path)
+	content, err := readConfigText(path, maxConfigBytes)
 	if err != nil {
 		return nil, err
 	}
@@ -72,7 +72,7 @@ func parseConfigFile(path string) (*configFile, error) {
 	config := &file.config
 	config.API.TokensFile = cmp.Or(config.API.TokensFile, defaultTokensFile)
 	for _, value := range []*string{
-		&config.FleetFile, &config.KeyFile, &config.DataDirectory,
+		&config.FleetFile, &config.KeyFile, &config.DataDirectory, &config.ScadaFile,
 		&config.API.TokenFile, &config.API.TokensFile, &config.API.TLSCertificateFile, &config.API.TLSKeyFile,
 	} {
 		if *value != "" && !filepath.IsAbs(*value) {
@@ -82,18 +82,18 @@ func parseConfigFile(path string) (*configFile, error) {
 	return file, nil
 }
 
-func readConfigText(path string) ([]byte, error) {
+func readConfigText(path string, maxBytes int) ([]byte, error) {
 	input, err := os.Open(path)
 	if err != nil {
 		return nil, err
 	}
 	defer input.Close()
-	content, err := io.ReadAll(io.LimitReader(transform.NewReader(input, unicode.BOMOverride(transform.Nop)), maxConfigBytes+1))
+	content, err := io.ReadAll(io.LimitReader(transform.NewReader(input, unicode.BOMOverride(transform.Nop)), int64(maxBytes)+1))
 	if err != nil {
 		return nil, err
 	}
-	if len(content) > maxConfigBytes {
-		return nil, fmt.Errorf("%s: larger than the limit of %d bytes", path, maxConfigBytes)
+	if len(content) > maxBytes {
+		return nil, fmt.Errorf("%s: larger than the limit of %d bytes", path, maxBytes)
 	}
 	return bytes.ReplaceAll(content, []byte("\r\n"), []byte("\n")), nil
 }

@@ -45,6 +45,8 @@ type daemon struct {
 	// history is nil at a station.
 	history   *database.Database
 	fleetCopy *fleetCopy
+	// scada is nil without scada_file.
+	scada *scadaServer
 	// member is what the engine runs with.
 	member  atomic.Pointer[membership]
 	traffic trafficMeter
@@ -112,6 +114,9 @@ func (d *daemon) openComponents(ctx context.Context, logs *logQueue) error {
 		return &fieldError{field: "listen_address", cause: err}
 	}
 	d.driver.socket.setSourceAddress(member.self.Address.Addr())
+	if err := d.listenScada(); err != nil {
+		return err
+	}
 	if d.driver.timer, err = newWakeTimer(); err != nil {
 		return err
 	}
@@ -210,6 +215,9 @@ func (d *daemon) serveUntilStopped(ctx context.Context) error {
 	if d.driver.centre != nil {
 		workers.Go(func() { d.driver.centre.Run(centreContext) })
 	}
+	if d.scada != nil {
+		workers.Go(func() { d.serveScada(centreContext, failures) })
+	}
 	if d.options.onDriverStarted != nil {
 		d.options.onDriverStarted(d.driver)
 	}
@@ -256,6 +264,9 @@ func (d *daemon) serveUntilStopped(ctx context.Context) error {
 func (d *daemon) closeSockets() (err error) {
 	if d.server != nil {
 		_ = d.server.listener.Close() // Server.Shutdown may have closed it.
+	}
+	if d.scada != nil {
+		_ = d.scada.listener.Close() // Serve may have closed it.
 	}
 	if d.driver.socket != nil {
 		err = d.driver.socket.close()

@@ -1,0 +1,237 @@
+package scada
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/otfabric/go-iec104/asdu"
+	"github.com/otfabric/go-iec104/server"
+	"golang.org/x/sync/semaphore"
+)
+
+const (
+	// selectTimeout is how long a select permits its execute.
+	selectTimeout = 30 * time.Second
+	// maxCommandAge is how far the time tag of a command may be from the centre's clock.
+	maxCommandAge = 10 * time.Second
+	// openTimeout from an execute's arrival, it opens nothing. It is that of an opening call of the API.
+	openTimeout = 10 * time.Second
+	// maxOperations of one connection await their termination at a time.
+	maxOperations = 1024
+	// objectsPerASDU of the largest type, a scaled value with a time tag, fit into one frame.
+	objectsPerASDU = 18
+)
+
+// session is one master's connection.
+type session struct {
+	server *Server
+	link   *server.Session
+	master *Master
+	logger *slog.Logger
+	// serverCtx outlasts the connection.
+	serverCtx  context.Context
+	operations *semaphore.Weighted
+	// The goroutine that handles requests owns selections and confirmed.
+	selections map[asdu.IOA]selection
+	// confirmed has a channel for each address, which is closed once its last execute has been confirmed or refused.
+	confirmed map[asdu.IOA]chan struct{}
+
+	// mutex keeps an older value from following a newer one.
+	mutex sync.Mutex
+	// sent has the values that the master is assumed to hold.
+	sent map[asdu.IOA]pointValue
+}
+
+type selection struct {
+	point     *actionPoint
+	expiresAt time.Time
+}
+
+func newSession(ctx context.Context, owner *Server, link *server.Session) *session {
+	s := &session{
+		server: owner, link: link, master: owner.findMaster(link.RemoteAddr()), serverCtx: ctx,
+		operations: semaphore.NewWeighted(maxOperations), selections: map[asdu.IOA]selection{}, confirmed: map[asdu.IOA]chan struct{}{},
+	}
+	s.logger = owner.logger.With("master", s.master.Name)
+	s.sent, _ = owner.getValues()
+	return s
+}
+
+// reply ignores an error, which means that the connection has ended or stopped.
+func (s *session) reply(request *asdu.ASDU, cause asdu.Cause, isPositive bool) {
+	_ = s.link.Reply(request, cause, !isPositive)
+}
+
+// sendValues sends all points for an interrogation, and otherwise those that have changed. It returns the channel of Server.getValues.
+func (s *session) sendValues(cause asdu.Cause) <-chan struct{} {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	values, changed := s.server.getValues()
+	var timeTag asdu.Timestamp
+	if cause == asdu.CauseSpontaneous {
+		timeTag = asdu.At(s.server.readClock())
+	}
+	var alarms, states []asdu.InformationObject
+	for _, address := range slices.Sorted(maps.Keys(values)) {
+		value, quality := values[address], asdu.QualityGood
+		if !value.isValid {
+			quality = asdu.QualityInvalid
+		}
+		switch {
+		case cause == asdu.CauseSpontaneous && value == s.sent[address]:
+		case value.isAlarm:
+			alarms = append(alarms, asdu.SinglePoint{IOA: address, Value: value.number != 0, Quality: quality, Time: timeTag})
+		default:
+			states = append(states, asdu.MeasuredScaled{IOA: address, Value: value.number, Quality: quality, Time: timeTag})
+		}
+	}
+	for _, objects := range [][]asdu.InformationObject{alarms, states} {
+		for chunk := range slices.Chunk(objects, objectsPerASDU) {
+			if s.link.Send(s.link.Context(), asdu.New(cause, asdu.CommonAddr(s.server.config.CommonAddress), chunk...)) != nil {
+				return changed
+			}
+		}
+	}
+	s.sent = values
+	return changed
+}
+
+// sendChanges runs until the connection ends. The changes during a stop of data transfer follow its start.
+func (s *session) sendChanges() {
+	for ctx := s.link.Context(); ctx.Err() == nil; {
+		if !s.link.Started() {
+			_ = sleep(ctx, alarmInterval) // The loop's condition sees the error.
+			continue
+		}
+		select {
+		case <-s.sendValues(asdu.CauseSpontaneous):
+		case <-time.After(groupInterval):
+		case <-ctx.Done():
+		}
+	}
+}
+
+func (s *session) answerInterrogation(request *asdu.ASDU) {
+	// The response to the global address has the station's own.
+	own := *request
+	own.CommonAddr = asdu.CommonAddr(s.server.config.CommonAddress)
+	if interrogation, _ := request.First().(asdu.Interrogation); request.Cause != asdu.CauseActivation || interrogation.Qualifier != asdu.QOIStation {
+		_ = s.link.Negative(&own) // As in reply.
+		return
+	}
+	s.reply(&own, asdu.CauseActivationCon, true)
+	s.sendValues(asdu.CauseInterrogatedStation)
+	s.reply(&own, asdu.CauseActivationTerm, true)
+}
+
+func (s *session) answerTest(request *asdu.ASDU) { s.reply(request, asdu.CauseActivationCon, true) }
+
+// command is a single or double command.
+type command struct {
+	commandKey
+	isSelect, isValid bool
+	timeTag           asdu.Timestamp
+}
+
+func readCommand(object asdu.InformationObject) command {
+	switch o := object.(type) {
+	case asdu.SingleCommand:
+		return command{commandKey{o.IOA, o.Value}, o.Select, true, o.Time}
+	case asdu.DoubleCommand:
+		return command{commandKey{o.IOA, o.Value == asdu.DoubleOn}, o.Select, o.Value == asdu.DoubleOn || o.Value == asdu.DoubleOff, o.Time}
+	default:
+		return command{}
+	}
+}
+
+// checkCommand refuses what no master means as an order to switch now.
+func (s *session) checkCommand(request *asdu.ASDU, received command) error {
+	hasTimeTag := request.Type == asdu.C_SC_TA_1 || request.Type == asdu.C_DC_TA_1
+	switch {
+	case !received.isValid || s.server.pointsByCommand[received.commandKey] == nil:
+		return errors.New("no action has this value of the command")
+	case request.Test || request.Negative || request.Len() != 1:
+		return errors.New("the command is marked as a test or negative, or has several objects")
+	case hasTimeTag && (received.timeTag.Invalid || s.server.readClock().Sub(received.timeTag.Time).Abs() > maxCommandAge):
+		return errors.New("the command's time tag is invalid, or differs from the centre's time in UTC by over " + maxCommandAge.String())
+	default:
+		return nil
+	}
+}
+
+func (s *session) handleCommand(request *asdu.ASDU) {
+	received := readCommand(request.First())
+	points := s.server.pointsByCommand
+	if request.CommonAddr != asdu.CommonAddr(s.server.config.CommonAddress) {
+		s.reply(request, asdu.CauseUnknownCommonAddr, false)
+		return
+	} else if points[commandKey{received.address, true}] == nil && points[commandKey{received.address, false}] == nil {
+		s.reply(request, asdu.CauseUnknownIOA, false)
+		return
+	}
+	// Any command of an address ends its selection.
+	point, selected := points[received.commandKey], s.selections[received.address]
+	delete(s.selections, received.address)
+	if request.Cause == asdu.CauseDeactivation {
+		s.reply(request, asdu.CauseDeactivationCon, selected.point != nil)
+		return
+	}
+	err := s.checkCommand(request, received)
+	ctx, cancel := context.WithTimeout(s.serverCtx, openTimeout)
+	switch {
+	case err != nil:
+	case received.isSelect:
+		if _, err = point.planCommand(ctx, s.master); err == nil {
+			s.selections[received.address] = selection{point, time.Now().Add(selectTimeout)}
+		}
+	case !s.operations.TryAcquire(1):
+		err = errors.New("too many commands of this connection are in progress")
+	default:
+		isSelected := selected.point == point && time.Now().Before(selected.expiresAt)
+		previous, own := s.confirmed[received.address], make(chan struct{})
+		s.confirmed[received.address] = own
+		s.server.tasks.Go(func() {
+			defer s.operations.Release(1)
+			if previous != nil {
+				<-previous
+			}
+			started, err := point.startOperation(ctx, s.master, isSelected)
+			cancel()
+			s.confirmCommand(request, err)
+			if close(own); err == nil {
+				s.terminateCommand(request, point, started)
+			}
+		})
+		return
+	}
+	cancel()
+	s.confirmCommand(request, err)
+}
+
+// confirmCommand logs the cause of a refusal, which the protocol cannot carry.
+func (s *session) confirmCommand(request *asdu.ASDU, refusal error) {
+	if received := readCommand(request.First()); refusal != nil {
+		s.logger.Warn("refused a command", "address", received.address, "on", received.isOn, "select", received.isSelect, "cause", refusal)
+	}
+	s.reply(request, asdu.CauseActivationCon, refusal == nil)
+}
+
+func (s *session) terminateCommand(request *asdu.ASDU, point *actionPoint, started operation) {
+	s.logger.Info("accepted a command", "action", point.Action.Action, "decision", started.id.String())
+	id, state := point.waitForEnd(s.link.Context(), started)
+	if s.link.Context().Err() != nil {
+		return
+	}
+	s.logger.Info("terminated a command", "action", point.Action.Action, "decision", id.String(), "state", state)
+	// The master learns the state before the termination.
+	if !id.IsZero() {
+		point.publishState(id, state, true)
+		s.sendValues(asdu.CauseSpontaneous)
+	}
+	s.reply(request, asdu.CauseActivationTerm, state == StateSwitched)
+}

@@ -1,0 +1,29 @@
+# The centre's IEC 104 server
+
+**Problem.** Operators switch from their SCADA system. A command there has no ID, and a master repeats it after a timeout, a reconnection or a failover to the other centre.
+
+## What makes a repeat
+
+| Option | Verdict |
+|---|---|
+| Remember the commands in progress | Lost in a restart, and unknown to the other centre |
+| An idempotency key from the time, in buckets | Two decisions at each boundary, and no second switch within a bucket |
+| A key from the command's time tag | Most masters send none, and a repeat gets a new one |
+| **A key from the action, its group and the ID of its previous decision** | Chosen. A centre that has the newer decision joins it. One that lacks it derives the same key, and the members answer with that decision. The server stores nothing |
+
+With no decision in the last two hours, the hour stands in for the predecessor. Two centres can then differ, if the first command of an action reaches both within the delay of a report and across the hour.
+The controllers' interlocks refuse the second decision.
+
+After the decision has ended, nothing tells a repeat from a new order, such as closing again after a trip. For 30 s the command is refused. Answering it with the first result was rejected:
+a positive termination would say that a breaker is closed which protection has opened since. The same period covers a cancellation, which a repeat would otherwise override.
+
+A request with no answer is not sent again, since it could open the decision long after the command. The server looks for its key for 40 s, and then terminates negatively.
+
+**Found by a test.** Each execute ran on its own goroutine, so a duplicated frame could overtake the first, find no select, and be refused first. Executes of one address now keep their order.
+
+## State points
+
+Searching each action's history every second would not scale to thousands of points. Each is searched once, one at a time, and then follows the centre's events.
+
+**Tests.** `TestRepeatedCommandSwitchesOnce` runs real engines and two centres on the virtual clock. `TestMasterSwitchesThreeOutstationsThroughTheCentre` runs the documented commands on real processes.
+A master built on lib60870-C 2.4 (7a388e3) switched that fleet with time-tagged double commands, and got a negative termination and state 5 for a stuck breaker. tshark had no warning for its 38 packets.
