@@ -9,6 +9,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/pelham-grid/gonogo/internal/base/clock"
 	"github.com/pelham-grid/gonogo/internal/base/durable"
 	"github.com/pelham-grid/gonogo/internal/domain/fleet"
 )
@@ -92,11 +93,11 @@ func (c *fleetCopy) save(getMember func() *membership) error {
 
 // retrySaves returns when ctx ends.
 func (c *fleetCopy) retrySaves(ctx context.Context, getMember func() *membership) {
-	for ticks := time.Tick(fleetCopyRetryInterval); ; {
+	for {
 		select {
 		case <-ctx.Done():
 			return
-		case <-ticks:
+		case <-clock.WaitForTick(fleetCopyRetryInterval):
 			_ = c.save(getMember)
 		}
 	}

@@ -105,6 +105,14 @@ func openReadOnlyArchive(fs vfs.FS, directory string, hooks archiveHooks) (*arch
 	return opened, markMissingAsCorrupt(err)
 }
 
+// openWithoutTicker replaces pebble's compaction scheduler, which wakes the process ten times a second to see whether
+// more compactions may run at once. That limit is always one here, and the end of a compaction starts the next.
+func openWithoutTicker(directory string, options *pebble.Options) (*pebble.DB, error) {
+	options.CompactionConcurrencyRange = func() (lower, upper int) { return 1, 1 }
+	options.Experimental.CompactionScheduler = pebble.NewConcurrencyLimitSchedulerWithNoPeriodicGrantingForTest()
+	return pebble.Open(directory, options)
+}
+
 func openDatabase(disk vfs.FS, directory string, hooks archiveHooks, mode openMode) (*archive, error) {
 	fs, logger := &fencedFS{FS: disk, archiveHooks: hooks}, hooks.logger
 	isDamaged := &atomic.Bool{}
@@ -136,11 +144,11 @@ func openDatabase(disk vfs.FS, directory string, hooks archiveHooks, mode openMo
 			},
 		},
 	}
-	db, err := pebble.Open(directory, options)
+	db, err := openWithoutTicker(directory, options)
 	if isTableSizeError(err) {
 		options.DisableConsistencyCheck = true
 		isDamaged.Store(true)
-		db, err = pebble.Open(directory, options)
+		db, err = openWithoutTicker(directory, options)
 	}
 	switch {
 	case err == nil && fs.getFailure() == nil:
