@@ -46,6 +46,8 @@ type daemon struct {
 	// history is nil at a station.
 	history   *database.Database
 	fleetCopy *fleetCopy
+	// scada is nil without scada_file.
+	scada *scadaServer
 	// member is what the engine runs with.
 	member  atomic.Pointer[membership]
 	traffic trafficMeter
@@ -113,6 +115,9 @@ func (d *daemon) openComponents(ctx context.Context, logs *logQueue) error {
 		return &fieldError{field: "listen_address", cause: err}
 	}
 	d.driver.socket.setSourceAddress(member.self.Address.Addr())
+	if err := d.listenScada(); err != nil {
+		return err
+	}
 	requestedBytes := socketBufferBytes
 	if member.self.RelayOnly {
 		if requestedBytes, err = relayBufferBytes, d.driver.socket.prepareForPolling(); err != nil {
@@ -221,6 +226,9 @@ func (d *daemon) serveUntilStopped(ctx context.Context) error {
 	if d.driver.centre != nil {
 		workers.Go(func() { d.driver.centre.Run(centreContext) })
 	}
+	if d.scada != nil {
+		workers.Go(func() { d.serveScada(centreContext, failures) })
+	}
 	if d.options.onDriverStarted != nil {
 		d.options.onDriverStarted(d.driver)
 	}
@@ -267,6 +275,9 @@ func (d *daemon) serveUntilStopped(ctx context.Context) error {
 func (d *daemon) closeSockets() (err error) {
 	if d.server != nil {
 		_ = d.server.listener.Close() // Server.Shutdown may have closed it.
+	}
+	if d.scada != nil {
+		_ = d.scada.listener.Close() // Serve may have closed it.
 	}
 	if d.driver.socket != nil {
 		err = d.driver.socket.close()
