@@ -14,7 +14,7 @@ import (
 
 func makeLargestAdvert() Advert {
 	class := ClassDelay{Mean: time.Second / 8, Deviation: time.Second / 16, Sync: time.Second / 32, SampleCount: 255}
-	anomaly := Anomaly{Station: fleet.MaxStationID, IsCellWide: true, IsUnreachable: true, Delay: time.Second / 2, Sync: time.Second / 4, LostCapacity: 0.5, Loss: 0.25, Fade: time.Second / 8}
+	anomaly := Anomaly{Station: fleet.MaxNodeID, IsCellWide: true, IsUnreachable: true, Delay: time.Second / 2, Sync: time.Second / 4, LostCapacity: 0.5, Loss: 0.25, Fade: time.Second / 8}
 	anomalies := slices.Repeat([]Anomaly{anomaly}, MaxAnomalies)
 	anomalies[0], anomalies[1] = Anomaly{Station: fleet.MaxStationID, IsReplaced: true}, Anomaly{Station: 1, IsSummary: true, Delay: time.Second}
 	anomalies[2], anomalies[3] = Anomaly{Station: 2, IsPath: true, Delay: time.Second, RemoteDelay: time.Second / 4}, Anomaly{IsPath: true, Delay: time.Second / 2}
@@ -22,6 +22,7 @@ func makeLargestAdvert() Advert {
 	return Advert{
 		Sync: time.Second / 64, IsMeasured: true, IsQueueing: true, Loss: 0.25, Fade: time.Second / 2, MessageShare: 0.5,
 		PeerCount: 30, Sharing: 64, Period: time.Second / 4, IntervalScale: 0.25, Slowdown: 2, Classes: slices.Repeat([]ClassDelay{class}, MaxClasses), Anomalies: anomalies,
+		IsDroppingControl: true, LostRelays: slices.Repeat([]fleet.StationID{fleet.MaxStationID}, MaxLostRelays),
 		DownLinks: slices.Repeat([]DownLink{{Station: fleet.MaxStationID, Uplink: fleet.Backup}, {Station: fleet.MaxStationID, IsTowerWide: true}}, MaxDownLinks/2),
 	}
 }

@@ -26,6 +26,9 @@ func (g generator) drawStations(count int) (stations []fleet.StationID) {
 
 func (g generator) drawRoute(memberCount int) (route Route) {
 	for _, relay := range g.drawStations(1 + int(g.drawNumber(MaxRelays-1))) {
+		if g.drawBool() {
+			relay = fleet.NewCellID([]fleet.StationID{1, 2, fleet.MaxStationID}[g.IntN(3)], relay)
+		}
 		route = append(route, Assignment{Relay: relay})
 	}
 	for member := range memberCount {

@@ -6,6 +6,7 @@ package network
 import (
 	"math/rand/v2"
 	"net/netip"
+	"slices"
 	"time"
 
 	"github.com/pelham-grid/gonogo/internal/base/clock"
@@ -94,7 +95,14 @@ func (n *Network) SetFleet(now clock.Now, self *fleet.Station, f *fleet.Fleet, r
 	n.now, n.config.Self, n.config.Fleet = now, self, f
 	n.transport.SetFleet(self, f, rekeyed)
 	n.planner.SetFleet(self, f)
-	n.applyPlacement(now, placement.Get(f).WithLostRelays(n.placement.ListLostRelays()))
+	// A wired relay that the fleet gains may not run yet, so it counts as lost until it serves.
+	lost := slices.DeleteFunc(slices.Clone(placement.Get(f).ListWiredRelays()), func(relay fleet.StationID) bool {
+		return relay == self.ID.GetProcess() || slices.Contains(n.placement.ListWiredRelays(), relay) && !n.placement.IsLost(relay)
+	})
+	if n.home == nil {
+		lost = nil // Nothing would tell the node of its return.
+	}
+	n.applyPlacement(now, placement.Get(f).WithLostRelays(lost))
 	n.node.RefreshLinks(now)
 }
 

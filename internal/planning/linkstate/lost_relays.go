@@ -119,7 +119,7 @@ func (s *Monitor) chooseRank(now clock.Now) int {
 
 func (s *Monitor) hasReturned(now time.Duration, l *transport.Link) bool {
 	last := s.ensurePeer(l.Peer().ID).service
-	return last.isServing && last.isMeasured && l.IsSteady(now)
+	return last.isServing && last.isMeasured && l.HasSession() && l.IsSteady(now)
 }
 
 // recordService takes in an advert that the peer of l has just sent.

@@ -64,6 +64,8 @@ type Monitor struct {
 	queueFreeAt time.Duration
 	// Until inheritsLossUntil, a relay that has replaced another keeps that one's loss for want of samples.
 	inheritsLossUntil time.Duration
+	// inheritedClasses is that relay's classes. Each stands until the pool has enough samples of its own.
+	inheritedClasses []wire.ClassDelay
 	// probeUntil is until when a relay probes its members at its fastest.
 	probeUntil time.Duration
 	timer      clock.Timer

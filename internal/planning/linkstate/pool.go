@@ -40,6 +40,7 @@ func (s *Monitor) poolAdverts(now time.Duration, own *wire.Advert, lossSampleCou
 		}
 	}
 	pooled.Classes = poolClasses(adverts, math.MaxInt)
+	s.applyInheritedClasses(pooled.Classes)
 	// Other relays add this one's anomalies to a pool in which its samples weigh no more than an advert can say.
 	s.poolingError = getPoolingError(own.Classes, poolClasses(adverts, wire.MaxSampleCount))
 	// Before its first measurement a relay's loss is a guess.
@@ -70,6 +71,17 @@ func (s *Monitor) poolAdverts(now time.Duration, own *wire.Advert, lossSampleCou
 		pooled.Loss += (own.Loss - pooled.Loss) * ratio * ratio / (1 + ratio*ratio)
 	}
 	return pooled
+}
+
+// applyInheritedClasses replaces the classes that have too few samples. A relay that starts to serve in a storm gets hardly any,
+// since no frame is sent alone.
+func (s *Monitor) applyInheritedClasses(classes []wire.ClassDelay) {
+	for index := 0; len(s.inheritedClasses) == len(classes) && index < len(classes); index++ {
+		if inherited := s.inheritedClasses[index]; classes[index].SampleCount < min(inherited.SampleCount, delayMemory) {
+			inherited.Sync = cmp.Or(classes[index].Sync, inherited.Sync)
+			classes[index] = inherited
+		}
+	}
 }
 
 // poolClasses takes the relay's own advert first.

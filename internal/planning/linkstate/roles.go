@@ -91,7 +91,7 @@ func (s *Monitor) SetFleet(now clock.Now, self *fleet.Station, p *placement.Plac
 		s.forMembers, s.forPeers = publication{version: s.forMembers.version}, publication{version: max(s.forMembers.version, s.forPeers.version) + 1}
 	}
 	if !wasRelay && s.cell != nil && s.conditions.IsMeasured {
-		s.inheritsLossUntil = now.Mono + inheritedLossLifetime
+		s.inheritsLossUntil, s.inheritedClasses = now.Mono+inheritedLossLifetime, slices.Clone(s.conditions.Classes)
 	}
 	s.takeover = nil
 	if s.findSecondaryRelayCell(self.ID) == nil {

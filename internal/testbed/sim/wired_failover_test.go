@@ -1,0 +1,140 @@
+package sim
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/pelham-grid/gonogo/internal/base/clock"
+	"github.com/pelham-grid/gonogo/internal/domain/fleet"
+	"github.com/pelham-grid/gonogo/internal/station/engine"
+	"github.com/pelham-grid/gonogo/internal/testbed/check"
+	"github.com/pelham-grid/gonogo/internal/testbed/report"
+)
+
+const failoverScenario = `
+duration: 40s
+fleet:
+  stations: 48
+  towers: 6
+  wired_relays: 2
+  links:
+    - {class: cellular, share: 0.7, delay: 20ms, jitter: 10ms, rate: 1Mbit, nat_timeout: 30s}
+    - {class: radio, share: 0.3, delay: 45ms, jitter: 20ms, rate: 256kbit}
+load: {rate: 4, group_size: {min: 4, max: 12}, rounds: 20, deadline: 14s, max_skew: 2s}
+`
+
+// failoverRun is a running simulation of failoverScenario.
+type failoverRun struct {
+	*Simulation
+	t *testing.T
+}
+
+// runUntil takes the time since the start of the load.
+func (r failoverRun) runUntil(at time.Duration) {
+	require.NoError(r.t, r.RunUntil(r.t.Context(), r.GetLoadStart()+at))
+}
+
+func (r failoverRun) countFieldRelays() (count int) {
+	for _, st := range r.stations[:r.world.Scenario.Fleet.Stations] {
+		if st.readStatus(r.Now()).IsRelay {
+			count++
+		}
+	}
+	return count
+}
+
+// setFieldFleet gives the field stations a fleet file with the first wiredCount wired relays.
+func (r failoverRun) setFieldFleet(wiredCount int) {
+	stationCount := r.world.Scenario.Fleet.Stations
+	f, err := fleet.New(slices.Clone(r.GetFleet().Stations()[:stationCount+wiredCount]))
+	require.NoError(r.t, err)
+	for station := range stationCount {
+		r.Call(r.Now(), station, func(now clock.Now, e Engine) {
+			require.NoError(r.t, e.(*engine.Engine).SetFleet(now, f, r.world.Stations[station].Key))
+		})
+	}
+}
+
+func TestTowersFollowTheFirstRelayThatServes(t *testing.T) {
+	t.Parallel()
+	const allTowers = 6
+	for name, test := range map[string]struct {
+		overrides []string
+		// reload, unless nil, changes the fleet before 20 s.
+		reload func(failoverRun)
+		// Decisions that are submitted in the seconds from firstLost until endLost may fail.
+		firstLost, endLost int
+		// expectedFieldRelays is the number of field stations that relay after 20 s of the load. None does at its end.
+		expectedFieldRelays int
+	}{
+		"one of two is killed": {overrides: []string{"faults=[{kind: kill, at: 10s, for: 12s, count: 1, select: wired_relays}]"}},
+		"one of two is paused": {overrides: []string{"faults=[{kind: pause, at: 10s, for: 12s, count: 1, select: wired_relays}]"}},
+		"one of two is down from the start": {
+			overrides: []string{"faults=[{kind: kill, at: 0s, for: 22s, count: 1, select: wired_relays}]"},
+		},
+		"both are killed": {
+			overrides: []string{"faults=[{kind: kill, at: 10s, for: 12s, count: 2, select: wired_relays}]"},
+			firstLost: 5, endLost: 16, expectedFieldRelays: allTowers,
+		},
+		"the only one is killed": {
+			overrides: []string{"fleet.wired_relays=1", "faults=[{kind: kill, at: 10s, for: 12s, count: 1, select: wired_relays}]"},
+			firstLost: 5, endLost: 16, expectedFieldRelays: allTowers,
+		},
+		"two of three are killed": {
+			overrides: []string{"fleet.wired_relays=3", "faults=[{kind: kill, at: 10s, for: 12s, count: 2, select: wired_relays}]"},
+			firstLost: 5, endLost: 16, expectedFieldRelays: 2,
+		},
+		"the fleet gains two that are not running yet": {
+			overrides: []string{"faults=[{kind: kill, at: 2s, for: 20s, count: 2, select: wired_relays}]"},
+			reload: func(r failoverRun) {
+				r.setFieldFleet(0)
+				r.runUntil(10 * time.Second)
+				r.setFieldFleet(2)
+			},
+			endLost: 1, expectedFieldRelays: allTowers,
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			var collector check.Collector
+			s, err := New(Config{World: expandScenario(t, failoverScenario, test.overrides...), Sink: collector.NewPart(t.Name()), Workers: 1})
+			require.NoError(t, err)
+			require.NoError(t, s.Start(t.Context()))
+			r := failoverRun{s, t}
+			if test.reload != nil {
+				test.reload(r)
+			}
+			r.runUntil(20 * time.Second)
+			require.Equal(t, test.expectedFieldRelays, r.countFieldRelays(), "field relays during the fault")
+			r.runUntil(40 * time.Second)
+			require.Zero(t, r.countFieldRelays(), "field relays after the fault")
+			require.NoError(t, s.Run(t.Context()))
+			result, err := collector.Check(check.Options{})
+			require.NoError(t, err)
+			summary := report.New(result)
+			require.Empty(t, summary.ViolationsByRule, "violations")
+			require.LessOrEqual(t, summary.Busy+summary.Infeasible, 3, "refusals")
+			for _, second := range summary.Series {
+				if second.Second < test.firstLost || second.Second >= test.endLost {
+					require.Equal(t, second.Admitted, second.Go, "decisions with GO of those admitted in second %d", second.Second)
+				}
+			}
+		})
+	}
+}
+
+// A member cannot tell the loss of the wired relays from that of its own tower, which must not cause a takeover.
+func TestTowerOutageCausesNoTakeoverByFieldRelays(t *testing.T) {
+	t.Parallel()
+	s, err := New(Config{World: expandScenario(t, failoverScenario, "duration=25s", "faults=[{kind: tower_outage, at: 2s, for: 15s, count: 3}]"), Sink: new(check.Collector).NewPart(t.Name()), Workers: 1})
+	require.NoError(t, err)
+	require.NoError(t, s.Start(t.Context()))
+	r := failoverRun{s, t}
+	for at := time.Duration(0); at < 25*time.Second; at += 250 * time.Millisecond {
+		r.runUntil(at)
+		require.Zero(t, r.countFieldRelays(), "field relays after %v", at)
+	}
+}
