@@ -67,6 +67,7 @@ func TestGreedyFlowsShareTheBottleneckAndNeverExceedIt(t *testing.T) {
 		{Capacity{Link: 1_000_000, TowerShare: 40_000, TowerRate: 80_000}, false, 40_000},
 		// A member's answer crosses the tower too.
 		{Capacity{Link: 1_000_000, TowerShare: 40_000, TowerRate: 80_000}, true, 20_000},
+		{Capacity{Link: 100_000_000, TowerShare: 40_000, TowerRate: 40_000, IsWired: true}, true, 40_000},
 	} {
 		t.Run(fmt.Sprintf("%+v", c), func(t *testing.T) {
 			s := New(c.capacity)
@@ -84,6 +85,18 @@ func TestGreedyFlowsShareTheBottleneckAndNeverExceedIt(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestLinkBetweenWiredRelaysDoesNotWaitForAFullTower(t *testing.T) {
+	const dueAt = 10 * time.Millisecond
+	s := New(Capacity{Link: 100_000_000, TowerShare: 1000, TowerRate: 1000, IsWired: true})
+	s.RecordSent(0, 1000, true)
+	var memberSentAt, relaySentAt time.Duration
+	s.Schedule(&Flow{Send: func(now clock.Now) { memberSentAt = now.Mono }}, 0, 0)
+	s.Schedule(&Flow{Send: func(now clock.Now) { relaySentAt = now.Mono }, IsUnpaced: true}, dueAt, 0)
+	runUntil(s, 0, clock.Never)
+	require.Equal(t, dueAt, relaySentAt, "the send time to the other relay")
+	require.Greater(t, memberSentAt, 900*time.Millisecond, "the send time to the member")
 }
 
 func TestWaitingFlowsGoInOrderOfDueTimePlusSpacing(t *testing.T) {

@@ -107,6 +107,16 @@ func TestEachBottleneckLimitsAlone(t *testing.T) {
 	require.True(t, reserve(NewLedger(testCapacity), 0, makeInvitations(0.1, time.Second)) != nil, "the invitations fit on fast links")
 }
 
+func TestWiredRelayReservesTheTowerOnceForAMemberAndNeverForAnotherRelay(t *testing.T) {
+	capacity := NewCapacity(relayID, scheduler.Capacity{Link: 1000 * relayRate, TowerShare: testCapacity.link, IsWired: true})
+	links := makeCost(0, 0.5).Links
+	links[0].Deferred = Bytes{Sent: testCapacity.link, Received: testCapacity.link / 2}
+	require.InDelta(t, 0.5, capacity.GetFrameShares(links).Tower, 0.01, "the tower share of a member's frames")
+	require.InDelta(t, 1, capacity.GetMessageTimes(links).Tower, 0.01, "the tower time of a member's messages")
+	links[0].IsMember = false
+	require.Zero(t, capacity.GetFrameShares(links).Tower+capacity.GetMessageTimes(links).Tower, "the same for another relay")
+}
+
 func TestRandomDebitsStayWithinCapacityAndCreditsUndoThem(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 1))
 	l := NewLedger(NewCapacity(relayID, scheduler.Capacity{Link: relayRate, TowerShare: 3 * testCapacity.link}))

@@ -75,9 +75,20 @@ func TestExpectedWaitAndExposureAreMeansOverTheThresholds(t *testing.T) {
 	}
 }
 
+func TestSkewShortensTheExpectedWaitAndGivesSlackThatIsFree(t *testing.T) {
+	p := newTestPlanner(t, 2, getRadioLink)
+	conditions := makeConditions(p, 0.2, 0)
+	request := makeEarliestRequest(p, 20, 50, time.Minute)
+	usual := requirePlan(t, p, request, conditions)
+	request.MaxSkew = decision.MaxSkewLimit
+	require.InDelta(t, request.MaxSkew.Seconds(), (usual.ExpectedWait - requirePlan(t, p, request, conditions).ExpectedWait).Seconds(), 0.01, "the saved wait")
+	request.Deadline = findShortestDeadline(p, request, conditions)
+	plan := requirePlan(t, p, request, conditions)
+	require.GreaterOrEqual(t, plan.Start.Slack+plan.Spec.Deadline-plan.Spec.SettleAt, request.MaxSkew, "the slack and the settle period of a deadline with no room")
+}
+
 func TestRequestIsRefusedExactlyBelowMinGo(t *testing.T) {
-	// A metered link is no relay, so min_go changes nothing else in the plan.
-	p := newTestPlanner(t, 0, func(int) fleet.Link { return fleet.Link{Rate: radioLink.Rate, Delay: radioLink.Delay, Metered: true} })
+	p := newTestPlanner(t, 0, getRadioLink)
 	conditions := makeConditions(p, 0.4, 0)
 	for _, isEarliest := range []bool{false, true} {
 		request := makeRequest(p, 60, 100, 0)

@@ -294,6 +294,23 @@ func TestRouteWithOneRelayNamesAStandby(t *testing.T) {
 	}
 }
 
+func TestPlanFollowsTheRelaysThatAreNotLost(t *testing.T) {
+	p := newTestPlanner(t, 2, getRadioLink)
+	request, conditions := makeRequest(p, 1, 50, 0), makeConditions(p, 0.2, 0)
+	request.Members = append(request.Members, p.fleet.FindByID(p.self.ID+3))
+	wired := requirePlan(t, p, request, conditions)
+	require.Equal(t, "wired", wired.Topology)
+	require.Len(t, wired.Route, 1, "the route of a cell with a secondary relay")
+	primary := wired.Route[0].Relay.GetProcess()
+	conditions.Placement = conditions.Placement.WithLostRelays([]fleet.StationID{primary})
+	secondary := requirePlan(t, p, request, conditions).Route[0].Relay
+	require.True(t, secondary.IsCell() && secondary.GetProcess() != primary, "whether the secondary relay serves")
+	conditions.Placement = conditions.Placement.WithLostRelays([]fleet.StationID{primary, secondary.GetProcess()})
+	field := requirePlan(t, p, request, conditions)
+	require.Equal(t, "area", field.Topology)
+	require.Greater(t, field.Spec.Deadline, wired.Spec.Deadline, "the deadline with a field relay")
+}
+
 func TestSlowStationLengthensOnlyThePlansOfItsGroups(t *testing.T) {
 	const size, rounds, extra = 30, 50, 200 * time.Millisecond
 	p := newTestPlanner(t, 0, getRadioLink)

@@ -187,6 +187,13 @@ func (s *schedule) solveFixed() {
 		s.interval = interval
 		return s.getBoundSpareTime() >= 0 && (interval <= fast || s.predictGoByDeadline(s.getReserved(interval)) >= spareTimeGo)
 	})
+	if s.isWired && s.isLossCertain() && s.interval <= fast {
+		// The tower has room for more frames than are worth their bytes, unless the deadline needs them.
+		s.interval = findLargest(min(max(s.getSharedInterval(max(s.capacityShare-max(s.conditions.MessageShare, stormMessageShare), minFrameShare*s.capacityShare)), s.minInterval), fast), fast, func(interval float64) bool {
+			s.interval = interval
+			return s.fitsWithoutLoss() && s.predictGo(s.getLastCutoff()) >= targetGo
+		})
+	}
 	s.isFeasible = s.fitsWithoutLoss()
 	if !s.isFeasible {
 		return

@@ -37,9 +37,14 @@ func TestAdmittedDecisionsReachGoInASurge(t *testing.T) {
 				"{class: b, share: 0.5, delay: 250ms, jitter: 110ms, rate: 40Mbit}]",
 			"spread: 1, zipf: 0, rounds: 20, deadline: 60s", 40,
 		},
-		"wired levels on the link of an area relay": {
+		"large groups on the slow towers of wired cells": {
 			"stations: 64, towers: 4, tower_rate: 650kbit, wired_relays: 2, queue: 180ms, links: [{class: a, share: 1, delay: 1ms, jitter: 3ms, rate: 270kbit}]",
 			"group_size: {min: 40, max: 40}, zipf: 0.7, rounds: 50", 40,
+		},
+		"slow members of a wired cell": {
+			"stations: 17, towers: 7, tower_rate: 1836kbit, wired_relays: 2, queue: 900ms, links: [{class: a, share: 0.6, delay: 9ms, jitter: 2ms, rate: 31kbit}, " +
+				"{class: b, share: 0.4, delay: 2ms, jitter: 0ms, rate: 70Mbit}]",
+			"group_size: {min: 2, max: 5}, deadline: 24s", 30,
 		},
 		"the queue of a slow peer": {
 			"stations: 12, towers: 8, tower_rate: 50Mbit, queue: 230ms, links: [{class: a, share: 0.65, delay: 1ms, jitter: 2ms, rate: 14kbit}, " +
