@@ -14,6 +14,8 @@ The planner was unchanged in these runs, so it did not yet trade slack against t
 |---|---|---|---|---|---|---|
 | `storm-16s`, small | 0 | 99.72, 100, 99.83 | 10.66, 10.50, 10.67 | 3.04 | 0 | 81.8 |
 | | 2 s | 99.94, 99.83, 99.94 | 8.69, 8.56, 8.73 | 1.06 | 0 | 81.7 |
+| `storm-16s`, whole, seed 24 only | 0 | 98.81 | 11.0 | 3.1 | 0 | |
+| | 2 s | 98.59 | 9.1 | 1.2 | 0 | 73.4 |
 | `steady-faults`, 400 s | 0 | 72.8, 72.1, 68.7 | 11.7 | 4.15 | 35 of 4,796 (0.73%) | |
 | | 2 s | 72.6, 72.8, 68.8 | 9.7 | 2.12 | 19 of 4,792 (0.40%) | |
 
