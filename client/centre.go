@@ -38,13 +38,17 @@ const (
 	AlarmDeviceUnreadable AlarmType = "device_unreadable"
 )
 
+// AlarmTowerSilent means that no station of Alarm.Tower reports, except over a backup link. The alarm has no Decision and no Station.
+const AlarmTowerSilent AlarmType = "tower_silent"
+
 // StationAlarmTypes lists the alarms about a station, most severe first.
 var StationAlarmTypes = []AlarmType{AlarmSilent, AlarmNotReady, AlarmNoController, AlarmFleetMismatch, AlarmDeviceUnreadable}
 
 // Alarm is an open or past alarm at a control centre.
 type Alarm struct {
-	Type     AlarmType `json:"type" enum:"split,failed,missed,unconfirmed,unsaved,uncertain,conflicting_result,conflicting_resolution,time_unverified,silent,not_ready,no_controller,fleet_mismatch,device_unreadable"`
+	Type     AlarmType `json:"type" enum:"split,failed,missed,unconfirmed,unsaved,uncertain,conflicting_result,conflicting_resolution,time_unverified,silent,not_ready,no_controller,fleet_mismatch,device_unreadable,tower_silent"`
 	Stations []string  `json:"stations" doc:"The stations to check."`
+	Tower    string    `json:"tower,omitempty" doc:"In tower_silent, and in each open silent alarm that it explains."`
 	Number   int       `json:"number,omitempty" doc:"Counts a decision's alarms at this centre, from 1. A cause that spreads to another member is a new alarm."`
 	Detail   string    `json:"detail,omitempty" doc:"For a station: what is known of the cause."`
 
@@ -62,6 +66,9 @@ type Alarm struct {
 type AlarmList struct {
 	Counts map[AlarmType]int `json:"counts" doc:"The number of open alarms of each type, listed or not."`
 	Alarms []Alarm           `json:"alarms" doc:"Most severe type first; within a type, the newest decision first."`
+
+	Acknowledged     []Alarm `json:"acknowledged,omitempty" doc:"The acknowledged alarms of unresolved decisions, newest decision first. Their controllers keep their interlocks."`
+	MoreAcknowledged bool    `json:"more_acknowledged,omitempty" doc:"More such decisions exist than limit."`
 }
 
 // AlarmSubject is what an alarm is about.
@@ -119,8 +126,9 @@ type StationState struct {
 	NotReadyReason string    `json:"not_ready_reason,omitempty"`
 	Draining       bool      `json:"draining,omitempty"`
 	Controller     bool      `json:"controller" doc:"Whether a controller is connected."`
+	TowerSilent    bool      `json:"tower_silent,omitempty" doc:"The alarm tower_silent names the station."`
 	DeviceFault    string    `json:"device_fault,omitempty" doc:"Which devices the controller cannot read, and why."`
-	Stale          bool      `json:"stale,omitempty" doc:"The centre has stored no report since its start or for 30 s, or cannot store any. ready and controller are then unknown, and false."`
+	Stale          bool      `json:"stale,omitempty" doc:"The centre has stored no report since its start or for 30 s, its tower is silent, or it cannot store any. ready and controller are then unknown, and false."`
 
 	MonthBytes *LinkBytes `json:"month_bytes,omitempty" doc:"Sent and received in this calendar month (UTC), with IP and UDP headers, as of a few minutes ago. Absent until the station has reported it to this process of the centre."`
 

@@ -124,6 +124,11 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: A resolution and another one, or a later report, disagree on the position of a member's equipment. "gonogo alarms" names it.
+      - alert: GonogoTowerSilent
+        expr: gonogo_centre_tower_alarm{alarm="tower_silent"} == 1
+        labels: {severity: critical}
+        annotations:
+          summary: "No station of the tower {{ $labels.tower }} reports."
       - alert: GonogoStationSilent
         expr: gonogo_centre_station_alarm{alarm="silent"} == 1
         labels: {severity: critical}

@@ -76,7 +76,11 @@ func (c *Centre) ScanAlarmHistory(span database.HistorySpan, visit func(database
 
 // AcknowledgeAlarms is database.Summary.Acknowledge. It has no effect at the other centre or the members.
 func (c *Centre) AcknowledgeAlarms(ctx context.Context, id decision.ID, numbers []int, caller string) (decision.View, error) {
-	err := c.editSummary(ctx, id, func(summary *database.Summary, now time.Time) error { return summary.Acknowledge(now, numbers, caller) })
+	// The write may take effect after ctx has ended.
+	err := runUntilCancelled(ctx, func() error {
+		defer c.acknowledged.addID(id)
+		return c.editSummary(context.WithoutCancel(ctx), id, func(summary *database.Summary, now time.Time) error { return summary.Acknowledge(now, numbers, caller) })
+	})
 	if err != nil {
 		return decision.View{}, err
 	}

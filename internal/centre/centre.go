@@ -68,6 +68,7 @@ type Centre struct {
 	otherReports       chan ReceivedReport
 	requests           chan rpc.Event
 	contacts           contactLog
+	acknowledged       acknowledgedIDs
 	catalogue          catalogue.Catalogue
 	startedAt          time.Time
 	reportCount        atomic.Uint64
@@ -104,6 +105,7 @@ func (c *Centre) Run(ctx context.Context) {
 	maintenance.Go(func() { c.repeatTask(ctx, refreshTimeout, "expire refreshes", c.expireRefreshes) })
 	maintenance.Go(func() { c.repeatTask(ctx, pruneInterval, "delete the history that is past retention", c.pruneHistory) })
 	maintenance.Go(func() { c.greetStations(ctx) })
+	maintenance.Go(func() { c.findAcknowledgedAlarms(ctx) })
 	maintenance.Go(func() { c.serveRequests(ctx.Done()) })
 	maintenance.Go(func() { c.watchOverdue(ctx) })
 	maintenance.Go(func() { c.watchUnsaved(ctx) })

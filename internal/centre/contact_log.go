@@ -82,10 +82,13 @@ func (l *contactLog) hasRecentContact(station fleet.StationID) bool {
 	return time.Since(l.contacts[station].heardAt) < silenceTimeout
 }
 
-func (l *contactLog) isSilent(station fleet.StationID) bool {
+func (l *contactLog) isSilent(station fleet.StationID) bool { return l.isSilentWithin(station, 0) }
+
+// isSilentWithin reports whether station is silent, or will be after lead unless it reports.
+func (l *contactLog) isSilentWithin(station fleet.StationID, lead time.Duration) bool {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	runningTime := l.readRunningTime()
+	runningTime := l.readRunningTime() + lead
 	if last, isKnown := l.contacts[station]; isKnown {
 		return runningTime >= last.silentAt
 	}

@@ -18,6 +18,7 @@ var (
 	stationInfoMetric    = newDescription("station_info", "1, with what the station last reported as labels.", "station", "tower", "version", "fleet_revision")
 	lastContactMetric    = newDescription("station_last_contact_timestamp_seconds", "When the station last reported, or 0.", "station")
 	stationAlarmMetric   = newDescription("station_alarm", "1 while the alarm is open, and absent otherwise.", "station", "alarm")
+	towerAlarmMetric     = newDescription("tower_alarm", "1 while the alarm is open, and 0 otherwise.", "tower", "alarm")
 	stationAlarmsMetric  = newDescription("stations_with_alarm", "Stations that have the alarm.", "alarm")
 	decisionAlarmsMetric = newDescription("decisions_with_alarm", "Decisions that have the alarm open.", "alarm")
 	controllerMetric     = newDescription("station_controller_connected", "1 if the station last reported a controller.", "station")
@@ -36,7 +37,11 @@ func (c *Centre) Collect(out chan<- prometheus.Metric) {
 		out <- prometheus.MustNewConstMetric(description, prometheus.GaugeValue, value, labels...)
 	}
 	stations := c.DescribeFleet().Stations
+	silentTowers := map[string]float64{}
 	for _, station := range stations {
+		if station.TowerSilent {
+			silentTowers[station.Tower] = 1
+		}
 		var contactSeconds, controllerCount float64
 		if !station.LastContact.IsZero() {
 			contactSeconds = float64(station.LastContact.Unix())
@@ -53,6 +58,9 @@ func (c *Centre) Collect(out chan<- prometheus.Metric) {
 				sendGauge(monthBytesMetric, float64(counts.Backup), station.Name, fleet.Backup.String())
 			}
 		}
+	}
+	for _, tower := range listTowers(c.GetFleet()) {
+		sendGauge(towerAlarmMetric, silentTowers[tower.name], tower.name, string(client.AlarmTowerSilent))
 	}
 	for _, alarmType := range client.StationAlarmTypes {
 		var count float64

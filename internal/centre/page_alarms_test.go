@@ -31,6 +31,7 @@ func TestPageShowsEachChangeOfAlarmsAndAnIncompleteList(t *testing.T) {
 			described.FleetRevision = "with a tower"
 			for index := 1; index <= 2; index++ {
 				described.Stations[index].Tower, described.Stations[index].Alarms = "north", alarms
+				described.Stations[index].TowerSilent = len(alarms) > 0
 			}
 		}))
 	}

@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"context"
 	"iter"
+	"maps"
+	"slices"
 	"time"
 
 	"github.com/pelham-grid/gonogo/client"
@@ -41,12 +43,13 @@ func (c *Centre) describeFleet(stations *fleet.Fleet) client.Fleet {
 		Time: decision.TruncateTime(c.config.ReadClock()), Stations: []client.StationState{},
 	}
 	month, isSpreading, savedAlarms := feed.GetMonth(result.Time), c.isSpreading(stations), c.db.GetStationAlarms()
+	isOnSilentTower := c.findStationsOfSilentTowers(stations)
 	for index := range stations.Stations() {
 		station := &stations.Stations()[index]
 		if station.IsCentre {
 			continue
 		}
-		state := client.StationState{Name: station.Name, Tower: station.Tower.Name, RelayOnly: station.RelayOnly}
+		state := client.StationState{Name: station.Name, Tower: station.Tower.Name, RelayOnly: station.RelayOnly, TowerSilent: isOnSilentTower[station.ID]}
 		if station.HasLocation {
 			state.Location = &client.Location{X: station.Location.X, Y: station.Location.Y}
 		}
@@ -66,7 +69,7 @@ func (c *Centre) describeFleet(stations *fleet.Fleet) client.Fleet {
 			_, hasMismatchAlarm := savedAlarms[database.StationAlarmKey{Station: station.ID, Type: client.AlarmFleetMismatch}]
 			state.Alarms = listHealthAlarms(&state, state.FleetRevision != result.FleetRevision && (hasMismatchAlarm || !isSpreading))
 		}
-		if state.Stale = isFaulty || !c.contacts.hasRecentContact(station.ID); state.Stale {
+		if state.Stale = isFaulty || state.TowerSilent || !c.contacts.hasRecentContact(station.ID); state.Stale {
 			state.Ready, state.Controller = false, false
 		}
 		result.Stations = append(result.Stations, state)
@@ -103,15 +106,28 @@ func (c *Centre) findStationAlarms() iter.Seq2[database.StationAlarmKey, client.
 	stations, saved := c.GetFleet(), c.db.GetStationAlarms()
 	described := c.describeFleet(stations)
 	return func(yield func(database.StationAlarmKey, client.Alarm) bool) {
+		namesByTower := map[string][]string{}
 		for index := range described.Stations {
 			state := &described.Stations[index]
+			if state.TowerSilent {
+				namesByTower[state.Tower] = append(namesByTower[state.Tower], state.Name)
+			}
 			for _, alarmType := range state.Alarms {
 				key := database.StationAlarmKey{Station: stations.FindByName(state.Name).ID, Type: alarmType}
 				alarm := client.Alarm{Type: alarmType, Stations: []string{state.Name}, Station: state, RaisedAt: cmp.Or(saved[key].RaisedAt, described.Time)}
-				alarm.Detail = describeCause(alarmType, state)
+				if alarm.Detail = describeCause(alarmType, state); state.TowerSilent && alarmType == client.AlarmSilent {
+					alarm.Tower = state.Tower
+				}
 				if !yield(key, alarm) {
 					return
 				}
+			}
+		}
+		for _, tower := range slices.Sorted(maps.Keys(namesByTower)) {
+			// The history has a tower's alarm under its first station, with the tower's name as the detail.
+			key := database.StationAlarmKey{Station: stations.FindByName(namesByTower[tower][0]).ID, Type: client.AlarmTowerSilent}
+			if !yield(key, client.Alarm{Type: key.Type, Stations: namesByTower[tower], Tower: tower, RaisedAt: cmp.Or(saved[key].RaisedAt, described.Time)}) {
+				return
 			}
 		}
 	}
@@ -135,18 +151,22 @@ func describeCause(alarm client.AlarmType, station *client.StationState) string 
 }
 
 // ListStationAlarms returns the open alarms of each type: the centre's own, and then in order of the stations' IDs.
+// Those that a silent tower explains come last, so that a limit drops them first.
 func (c *Centre) ListStationAlarms() map[client.AlarmType][]client.Alarm {
 	byType := map[client.AlarmType][]client.Alarm{client.AlarmNotReady: c.listOwnAlarms()}
 	for _, alarm := range c.findStationAlarms() {
 		byType[alarm.Type] = append(byType[alarm.Type], alarm)
 	}
+	slices.SortStableFunc(byType[client.AlarmSilent], func(a, b client.Alarm) int { return cmp.Compare(a.Tower, b.Tower) })
 	return byType
 }
 
 func (c *Centre) saveStationAlarms(context.Context) error {
 	details := map[database.StationAlarmKey]string{}
 	for key, alarm := range c.findStationAlarms() {
-		details[key] = alarm.Detail
+		if details[key] = alarm.Detail; key.Type == client.AlarmTowerSilent {
+			details[key] = alarm.Tower
+		}
 	}
 	return c.db.SetStationAlarms(c.config.ReadClock(), details)
 }

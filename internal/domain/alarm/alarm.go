@@ -22,6 +22,7 @@ const (
 	NoController
 	FleetMismatch
 	DeviceUnreadable
+	TowerSilent
 	typeCount
 
 	// DecisionTypeCount is above each type of alarm about a decision, and is the first about a station.
@@ -99,7 +100,7 @@ var definitions = [typeCount]Definition{
 	Silent: {
 		Code: "silent", Label: "Silent", Severity: Critical,
 		Cause:  "No contact",
-		Advice: "If its whole tower is silent, check the tower. Otherwise check the station’s power, process and link.",
+		Advice: "Check the station’s power, process and link.",
 	},
 	NotReady: {
 		Code: "not_ready", Label: "Not ready", Severity: Warning,
@@ -120,6 +121,11 @@ var definitions = [typeCount]Definition{
 		Code: "device_unreadable", Label: "Device unreadable", Severity: Warning,
 		Cause:  "Actions on the device end in NO-GO",
 		Advice: "Check the device, its RTU or gateway, and their network. The alarm ends within a minute of the repair.",
+	},
+	TowerSilent: {
+		Code: "tower_silent", Label: "Tower silent", Severity: Critical,
+		Cause:  "None of its stations reports",
+		Advice: "Check the tower’s power and backhaul. Until then, decisions with these stations end in NO-GO or stay in doubt.",
 	},
 }
 

@@ -21,7 +21,7 @@ type alarmHistoryInput struct {
 	Since     string              `query:"since" doc:"Earliest onset, inclusive (RFC 3339)."`
 	Until     string              `query:"until" doc:"Latest onset, exclusive (RFC 3339)."`
 	About     client.AlarmSubject `query:"about" enum:"decision,station"`
-	Type      client.AlarmType    `query:"type" enum:"split,failed,missed,unconfirmed,unsaved,uncertain,conflicting_result,conflicting_resolution,time_unverified,silent,not_ready,no_controller,fleet_mismatch,device_unreadable"`
+	Type      client.AlarmType    `query:"type" enum:"split,failed,missed,unconfirmed,unsaved,uncertain,conflicting_result,conflicting_resolution,time_unverified,silent,not_ready,no_controller,fleet_mismatch,device_unreadable,tower_silent"`
 	Member    string              `query:"member" doc:"A station's name. Selects its own alarms, and those of its decisions."`
 	Limit     int                 `query:"limit" default:"100" minimum:"1" maximum:"1000"`
 	PageToken string              `query:"page_token" doc:"next_page_token of the previous page."`
@@ -50,6 +50,9 @@ func (s *server) convertHistoryEntry(entry database.HistoryEntry) client.Alarm {
 		return s.convertDecisionAlarm(s.findCentre().DescribeAlarm(entry.Summary, entry.Number))
 	}
 	occurrence := &entry.StationAlarm
+	if occurrence.Type == client.AlarmTowerSilent {
+		return client.Alarm{Type: occurrence.Type, Stations: []string{}, Tower: occurrence.Detail, RaisedAt: occurrence.RaisedAt, EndedAt: occurrence.EndedAt}
+	}
 	name := s.getNames(decision.GetLowestID(occurrence.RaisedAt)).formatStation(occurrence.Station)
 	return client.Alarm{Type: occurrence.Type, Stations: []string{name}, RaisedAt: occurrence.RaisedAt, EndedAt: occurrence.EndedAt, Detail: occurrence.Detail}
 }
@@ -67,9 +70,13 @@ func (s *server) listAlarms(_ context.Context, input *alarmsInput) (*response[cl
 		list.Alarms = append(list.Alarms, s.convertDecisionAlarm(occurrence))
 	}
 	byType := s.findCentre().ListStationAlarms()
-	for _, alarmType := range client.StationAlarmTypes {
+	for _, alarmType := range append([]client.AlarmType{client.AlarmTowerSilent}, client.StationAlarmTypes...) {
 		open := byType[alarmType]
 		list.Counts[alarmType], list.Alarms = len(open), append(list.Alarms, open[:min(len(open), input.Limit)]...)
+	}
+	alarms, list.MoreAcknowledged = s.findCentre().ListAcknowledgedAlarms(input.Limit)
+	for _, occurrence := range alarms {
+		list.Acknowledged = append(list.Acknowledged, s.convertDecisionAlarm(occurrence))
 	}
 	return &response[client.AlarmList]{list}, nil
 }

@@ -32,6 +32,9 @@ import (
 func startFleetWithCentres(t *testing.T, bothOperate bool) (members, centres []*testStation) {
 	configs, declared := createFleet(t, 5)
 	declared[3].IsCentre, declared[3].CanOperate, declared[4].IsCentre, declared[4].CanOperate = true, true, true, bothOperate
+	for index := range declared[:3] {
+		declared[index].Tower = fleet.Tower{Name: "hill", Rate: 3 * declared[index].Link.Rate}
+	}
 	fleettest.Save(t, configs[0].FleetFile, declared)
 	for index := range configs {
 		configs[index].ConfirmTimeout = time.Second

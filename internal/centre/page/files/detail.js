@@ -2,6 +2,7 @@ import { askConfirmation } from "./dialog.js";
 import { describe, describeButton, getElement, render, showMessage } from "./dom.js";
 import { describeAdvice, describeAlarmBadge, describeAlarmTimes, describeBadges, describeFacts } from "./elements.js";
 import { formatCause, formatDuration, formatNames, formatRisk, formatTime, formatTimeWithCountdown, formatWords, getPosition, listBlockers, listEntered, listResolutions } from "./format.js";
+import { isSilent } from "./incidents.js";
 import { needsActionState } from "./requests.js";
 import { describeResolveButton } from "./resolve.js";
 import { describeCancellations, prepareRetry } from "./retry.js";
@@ -87,9 +88,8 @@ function describeMember(decision, member) {
   const ownOutcome = { go: "GO", no_go: "NO-GO", abstained: "abstained", unsaved: "unsaved", unknown: "unknown" }[member.outcome];
   const outcome = ownOutcome ?? { all_go: "GO", all_no_go: "NO-GO" }[decision.group] ?? (isPastDeadline ? "no report" : "pending");
   const describeCell = (text, isBad, ...hints) => describe("td", { class: isBad ? "error" : undefined }, text, hints.map((hint) => hint && describe("span", { class: "hint line" }, hint)));
-  const isSilent = state.stationsByName.get(member.station)?.alarms?.includes("silent");
   return describe("tr", { key: member.station, "data-member": member.station },
-    describe("td", null, describeButton(member.station, () => showStation(member.station), { class: "link" }), isSilent && describe("span", { class: "error line" }, "silent")),
+    describe("td", null, describeButton(member.station, () => showStation(member.station), { class: "link" }), isSilent(state.stationsByName.get(member.station)) && describe("span", { class: "error line" }, "silent")),
     describe("td", null, hooks.describeMemberActions(decision, member) ?? [vote, member.voted_at && describe("span", { class: "hint line" }, formatTime(member.voted_at))]),
     describeCell(outcome, listBlockers(decision).includes(member.station)),
     describeCell(isConflicting ? "conflicting" : lacksProof ? "not by this attempt" : position || (isOverdue ? "no report" : "–"),

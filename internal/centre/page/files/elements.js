@@ -1,12 +1,14 @@
 // Elements that several parts of the page share.
 import { describe, describeButton } from "./dom.js";
-import { formatTime, getAlarmText, getAlarmTone, getResult } from "./format.js";
+import { formatNames, formatTime, getAlarmText, getAlarmTone, getResult } from "./format.js";
+import { listSilentMembers } from "./incidents.js";
 
 export const describeFacts = (facts) => describe("dl", null, facts.map(([name, value]) =>
   value && [describe("dt", { key: name }, name), describe("dd", { key: name }, value)]));
 
 export const describeBadges = (decision) => [
   describe("span", { class: `badge result ${getResult(decision).tone}` }, getResult(decision).label),
+  listSilentMembers(decision).length > 0 && describe("span", { class: "badge warning silent-members" }, `Silent: ${formatNames(listSilentMembers(decision), 2)}`),
   decision.resolution && describe("span", { class: "badge" }, "Resolved"),
   decision.test && describe("span", { class: "badge test" }, "Test"),
 ];

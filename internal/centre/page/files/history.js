@@ -5,7 +5,7 @@ import { describe, describeButton, getElement, handleSubmit, render } from "./do
 import { describeAlarmBadge, describeAlarmTimes, describePager } from "./elements.js";
 import { formatNames, listResolutions } from "./format.js";
 import { showDecision, showStation } from "./selection.js";
-import { findStation, renderers } from "./state.js";
+import { findStation, renderers, state } from "./state.js";
 
 const pageLength = 8;
 let tokens = [];
@@ -38,14 +38,14 @@ function reloadHistory() {
 }
 
 function describeEntry(alarm) {
-  const { type, stations, decision } = alarm;
+  const { type, stations, decision, tower } = alarm;
   const resolution = listResolutions(decision ?? {}).map(({ resolved_by, note }) => `, resolved by ${resolved_by}: “${note}”`).join("");
-  return describe("li", { key: `${alarm.raised_at} ${type} ${decision?.id ?? stations[0]} ${alarm.number}`, "data-past-alarm": type }, describeButton([
+  return describe("li", { key: `${alarm.raised_at} ${type} ${decision?.id ?? tower ?? stations[0]} ${alarm.number}`, "data-past-alarm": type }, describeButton([
     describeAlarmBadge(type),
-    describe("strong", null, formatNames(stations)),
+    describe("strong", null, tower ?? formatNames(stations)),
     describe("span", { class: "hint line" }, decision ? `“${decision.action}”${resolution}` : alarm.detail),
     describeAlarmTimes(alarm),
-  ], () => (decision ? showDecision(decision) : showStation(stations[0])), { class: "entry" }));
+  ], () => (decision ? showDecision(decision) : showStation(stations[0] ?? state.fleet.stations.find((station) => station.tower === tower)?.name)), { class: "entry" }));
 }
 
 function renderHistory() {

@@ -1,7 +1,7 @@
 import { describe, getElement, render } from "./dom.js";
 import { getAlarmTone, listBlockers } from "./format.js";
 import { hasCurrentReport, hooks, renderers, state } from "./state.js";
-import { describeTowers, listSilentTowers } from "./towers.js";
+import { describeTowers, listSilentTowers, listTowerAnchors } from "./towers.js";
 
 // Lengths are in CSS pixels.
 const margin = 24;
@@ -12,6 +12,9 @@ const labelCharacterWidth = 6.6;
 const maxLabelLength = 24;
 // With more dots in view, only the important ones are named.
 const maxLabelledDots = 150;
+// With more dots in view, each square of dotSpacing has one dot, for its most important station.
+const [maxDotCount, dotSpacing] = [2500, 11];
+const maxLabelCount = 25;
 const maxZoom = 256;
 
 const map = getElement("map");
@@ -47,16 +50,17 @@ function getTones() {
   const shown = state.selectedDecision ? [state.selectedDecision] : state.history.decisions;
   for (const name of shown.flatMap(listBlockers)) tones.set(name, "blocker");
   for (const station of state.fleet.stations) if (!hasCurrentReport(station)) tones.set(station.name, "unknown");
-  const alarms = [...state.alarms.alarms.filter((alarm) => alarm.decision),
+  for (const station of state.fleet.stations) if (station.tower_silent) tones.set(station.name, "bad");
+  const alarms = [...state.alarms.alarms.filter((alarm) => alarm.decision), ...(state.alarms.acknowledged ?? []),
     ...state.fleet.stations.flatMap((station) => (station.alarms ?? []).map((type) => ({ type, stations: [station.name] })))];
   for (const tone of ["warning", "bad"]) {
-    for (const alarm of alarms) if (getAlarmTone(alarm.type) === tone) for (const name of alarm.stations) tones.set(name, tone);
+    for (const alarm of alarms) if (getAlarmTone(alarm.type) === tone) for (const name of alarm.stations) if (tones.get(name) !== "bad") tones.set(name, tone);
   }
   return tones;
 }
 
-// placeLabels names the dots in order, wherever a label covers no other label. Only an important one may cover dots.
-function placeLabels(dots, radius, width) {
+// placeLabels names the silent towers and then the dots, wherever a label covers no other label. Only an important one may cover dots.
+function placeLabels(towers, dots, radius, width) {
   const cellWidth = labelHeight / 2;
   const listCells = (left, right, top, bottom) => {
     const cells = [];
@@ -66,19 +70,30 @@ function placeLabels(dots, radius, width) {
     return cells;
   };
   const [labelCells, dotCells] = [new Set(), new Set(dots.flatMap((dot) => listCells(dot.x, dot.x, dot.y, dot.y)))];
-  return dots.filter((dot) => dot.rank > 0 || dots.length <= maxLabelledDots).flatMap((dot) => {
+  // A silent tower's name stands for those of its stations.
+  const isImportant = ({ name, rank }) => rank > 0 && (name === state.selectedStation || !state.stationsByName.get(name).tower_silent);
+  return [...towers, ...(dots.length <= maxLabelledDots ? dots : dots.filter(isImportant).slice(0, maxLabelCount))].flatMap((dot) => {
     const characters = [...dot.name];
     const text = characters.length > maxLabelLength ? `${characters.slice(0, maxLabelLength - 1).join("")}…` : dot.name;
     const length = text.length * labelCharacterWidth;
-    const gap = Math.max(radius + 5, cellWidth + 1);
+    const gap = Math.max(radius + 5, cellWidth + 1) + (dot.isTower ? cellWidth : 0);
     const verticalGap = gap + labelHeight / 2;
     const candidates = [[dot.x + gap, dot.y], [dot.x - gap - length, dot.y], [dot.x - length / 2, dot.y - verticalGap], [dot.x - length / 2, dot.y + verticalGap]]
       .map(([x, y]) => ({ x, y, cells: listCells(x, x + length, y - labelHeight / 2, y + labelHeight / 2) }))
       .filter(({ x, cells }) => x >= 0 && x + length <= width && !cells.some((cell) => labelCells.has(cell)));
-    const chosen = candidates.find(({ cells }) => !cells.some((cell) => dotCells.has(cell))) ?? (dot.rank > 1 && candidates[0]);
+    const chosen = candidates.find(({ cells }) => !cells.some((cell) => dotCells.has(cell))) ?? ((dot.isTower || dot.rank > 1) && candidates[0]);
     if (!chosen) return [];
     for (const cell of chosen.cells) labelCells.add(cell);
-    return describe("text", { key: dot.name, x: Math.round(chosen.x), y: Math.round(chosen.y + 4) }, text);
+    return describe("text", { key: dot.name, class: dot.isTower && "bad", x: Math.round(chosen.x), y: Math.round(chosen.y + 4) }, text);
+  });
+}
+
+// thinDots takes dots in order of rank. It keeps the selected station and the members, which have rings.
+function thinDots(dots, members) {
+  const usedSquares = new Set();
+  return dots.length <= maxDotCount ? dots : dots.filter(({ name, x, y }) => {
+    const square = `${Math.floor(x / dotSpacing)} ${Math.floor(y / dotSpacing)}`;
+    return (!usedSquares.has(square) && usedSquares.add(square)) || members.has(name);
   });
 }
 
@@ -96,14 +111,16 @@ function renderMap() {
     return { x: Math.round(width / 2 + (x - viewport.x) * scale), y: Math.round(height / 2 + (y - viewport.y) * scale) };
   };
   const getRank = (name) => (name === state.selectedStation ? 4 : tones.get(name) === "bad" ? 3 : members.has(name) ? 2 : Number(tones.has(name)));
-  visibleDots = [...layout.points.keys()].map((name) => ({ name, rank: getRank(name), ...project(name) }))
-    .filter(({ x, y }) => x >= 0 && x <= width && y >= 0 && y <= height).sort((a, b) => b.rank - a.rank);
+  const isInView = ({ x, y }) => x >= 0 && x <= width && y >= 0 && y <= height;
+  const dotsInView = [...layout.points.keys()].map((name) => ({ name, rank: getRank(name), ...project(name) }))
+    .filter(isInView).sort((a, b) => b.rank - a.rank);
+  visibleDots = thinDots(dotsInView, members);
   const radius = Math.max(2, Math.min(7, scale / Math.sqrt(layout.points.size) / 5));
   const describeRings = (className, names, extra) => visibleDots.filter((dot) => names.has(dot.name))
     .map(({ name, x, y }) => describe("circle", { key: `${className} ${name}`, class: className, cx: x, cy: y, r: radius + extra }));
   map.classList.toggle("zoomed", viewport.zoom > 1);
   render(map,
-    describe("g", null, describeTowers(state.fleet.stations, silentTowers, project)),
+    describe("g", null, describeTowers(state.fleet.stations, silentTowers, new Set(dotsInView.map(({ name }) => name)), project)),
     describe("g", null, faults.cuts.filter((pair) => pair.every((name) => layout.points.has(name))).map((pair) => pair.map(project))
       .map(([a, b]) => describe("line", { class: "cut", x1: a.x, y1: a.y, x2: b.x, y2: b.y }))),
     describe("g", null, visibleDots.toReversed().map(({ name, x, y }) => describe("circle", {
@@ -112,7 +129,7 @@ function renderMap() {
     describe("g", { class: "marks" },
       describeRings("member", members, 3), describeRings("isolated", faults.isolated, 6), describeRings("selected", new Set([state.selectedStation]), 9),
       visibleDots.filter((dot) => faults.down.has(dot.name)).map(({ name, x, y }) => describe("path", { key: name, class: "down", d: `M${x - 8} ${y - 8}l16 16m0 -16l-16 16` }))),
-    describe("g", { class: "labels" }, placeLabels(visibleDots, radius, width)));
+    describe("g", { class: "labels" }, placeLabels(listTowerAnchors(state.fleet.stations, project).filter(isInView), visibleDots, radius, width)));
 }
 
 function renderLegend() {

@@ -1,4 +1,5 @@
-import { completeGroup, fetchWarnings } from "./catalogue.js";
+import { sendRequest } from "./api.js";
+import { completeGroup, fetchWarnings, normalizeAction } from "./catalogue.js";
 import { askConfirmation } from "./dialog.js";
 import { describe, describeButton, getElement, handleSubmit, render, showMessage } from "./dom.js";
 import { describeBadges, describeFacts } from "./elements.js";
@@ -6,9 +7,10 @@ import { formatDuration, formatNames, formatRisk, formatTime, formatTimeWithCoun
 import { deleteRequest, hasEnded } from "./requests.js";
 import { describeCancellations, fetchCancellations, renderRetry } from "./retry.js";
 import { askRepetition, createRequest, findUnanswered, listAlreadyOpened, sendOpening } from "./send.js";
-import { canOperate, findOutage, findStation, getNow, renderers, renderPage, state } from "./state.js";
-import { buildBody, formatSeconds, getCancelSeconds, planTerms } from "./terms.js";
+import { canOperate, findOutage, findStation, getNow, hasScope, renderers, renderPage, state } from "./state.js";
+import { buildBody, findNearestTime, formatSeconds, getCancelSeconds, planTerms } from "./terms.js";
 
+const maxListLength = 100;
 let isPlanning = false;
 
 // addMembers moves the typed names into the group, and returns whether all of them are known.
@@ -29,7 +31,12 @@ function addMembers() {
 
 function renderGroup() {
   getElement("open-section").hidden = !canOperate();
+  getElement("observer-note").hidden = canOperate();
+  getElement("observer-note").textContent = hasScope("operate") ? "The fleet file lets this centre only observe, so it cannot open, cancel or resolve decisions."
+    : `The token “${state.token.name}” lacks the scope “operate”, so it cannot open, cancel, acknowledge or resolve. Sign in with one that has it.`;
   const isEarliest = getElement("execution").value === "earliest";
+  getElement("clock-time-field").hidden = getElement("clock-time").disabled = isEarliest;
+  getElement("deadline").disabled = !isEarliest && Boolean(getElement("clock-time").value);
   getElement("deadline-label").textContent = isEarliest ? "At the latest in, s" : "Execute in, s";
   getElement("max-skew-field").hidden = getElement("max-skew").disabled = !isEarliest;
   const removeMember = (name) => {
@@ -46,7 +53,9 @@ function readPlanRequest() {
   const readNumber = (id, convert) => (getElement(id).value ? convert(getElement(id).valueAsNumber) : undefined);
   return {
     members: [...state.group].sort(), max_risk: readNumber("risk", (percent) => percent / 100),
-    deadline: readNumber("deadline", formatSeconds), vote_time: readNumber("vote-time", formatSeconds), cancel_time: readNumber("cancel-time", formatSeconds),
+    ...(getElement("clock-time").disabled || !getElement("clock-time").value
+      ? { deadline: readNumber("deadline", formatSeconds) } : { execute_at: findNearestTime(getElement("clock-time").value) }),
+    vote_time: readNumber("vote-time", formatSeconds), cancel_time: readNumber("cancel-time", formatSeconds),
     execution: getElement("execution").value, priority: getElement("priority").value,
     max_skew: getElement("max-skew").disabled ? undefined : readNumber("max-skew", (seconds) => (seconds > 0 ? formatSeconds(seconds) : undefined)),
   };
@@ -154,6 +163,24 @@ function askOpening(form, terms, cancellations) {
   });
 }
 
+// fetchPendingWarnings names the decisions in progress that have the action and one of the members, whoever has opened them.
+async function fetchPendingWarnings({ action, members }) {
+  const fetchList = async (filter) => {
+    const page = await sendRequest(`v1/decisions?order=newest&limit=${maxListLength}&${filter}`, undefined, "decisions");
+    // A storm has more of them than a page, and the index of a member then narrows them down.
+    if (!page.next_page_token || filter.includes("member=")) return page.decisions;
+    return (await Promise.all(members.map((name) => fetchList(`${filter}&member=${encodeURIComponent(name)}`)))).flat();
+  };
+  try {
+    const listed = (await Promise.all(["outcome=pending", "confirmation=pending"].map(fetchList))).flat();
+    return [...new Map(listed.map((decision) => [decision.id, decision])).values()]
+      .filter((other) => !other.test && normalizeAction(other.action ?? "") === normalizeAction(action) && other.members.some((name) => members.includes(name)))
+      .map((other) => `this action is already in progress: opened ${formatTime(other.created_at)}${other.opened_by ? ` by ${other.opened_by}` : ""} at ${other.initiator}`);
+  } catch {
+    return ["the centre could not say whether this action is already in progress"];
+  }
+}
+
 async function reviewRequest() {
   const action = getElement("action").value.trim();
   if (!addMembers()) return;
@@ -168,9 +195,11 @@ async function reviewRequest() {
   isPlanning = true;
   showMessage("Asking the group for its plan…");
   try {
-    const [terms, cancellations, warnings] = await Promise.all([planTerms(form), form.retry_of ? fetchCancellations(form.retry_of) : [], fetchWarnings(form)]);
+    const [terms, cancellations, ...warnings] = await Promise.all([
+      planTerms(form), form.retry_of ? fetchCancellations(form.retry_of) : [], fetchPendingWarnings(form), fetchWarnings(form),
+    ]);
     showMessage("");
-    askOpening(form, { ...terms, warnings }, cancellations);
+    askOpening(form, { ...terms, warnings: warnings.flat() }, cancellations);
   } catch (error) {
     showMessage(error.message, true);
   } finally {
@@ -180,7 +209,7 @@ async function reviewRequest() {
 
 export function installOpening() {
   renderers.push(renderGroup, renderRetry);
-  getElement("execution").onchange = renderGroup;
+  getElement("execution").onchange = getElement("clock-time").oninput = renderGroup;
   handleSubmit("member-form", addMembers);
   handleSubmit("open-form", reviewRequest);
 }

@@ -62,6 +62,7 @@ export function findOutage(station) {
   const { down, isolated } = hooks.getMapFaults();
   if (down.has(station.name)) return "killed";
   if (isolated.has(station.name)) return "isolated";
+  if (station.tower_silent) return `on the silent tower ${station.tower}`;
   if (station.alarms?.includes("silent")) return "silent";
   return hasCurrentReport(station) ? "" : "without a current report";
 }

@@ -1,6 +1,6 @@
 // Fixes a request's risk and times at the review, so that the decision has those that the operator confirmed.
 import { sendRequest } from "./api.js";
-import { parseSeconds } from "./format.js";
+import { formatTime, parseSeconds } from "./format.js";
 import { getNow } from "./state.js";
 
 // A plan with the lowest risk or the shortest deadline has no spare time, so it may not fit at the confirmation.
@@ -26,13 +26,32 @@ async function completeForm(form) {
   return { ...form, max_risk: plan.split_bound, deadline: formatSeconds(Math.min(Math.ceil(seconds + spareSeconds), maxDeadlineSeconds)) };
 }
 
+// findNearestTime returns the occurrence of a clock time, such as 14:30:05 in this computer's zone, that is nearest to now.
+export function findNearestTime(text) {
+  const [hours, minutes, seconds = 0] = text.split(":").map(Number);
+  const candidates = [-1, 0, 1].map((dayOffset) => {
+    const time = new Date(getNow());
+    time.setDate(time.getDate() + dayOffset);
+    return time.setHours(hours, minutes, seconds, 0);
+  });
+  return new Date(candidates.sort((a, b) => Math.abs(a - getNow()) - Math.abs(b - getNow()))[0]).toISOString();
+}
+
+// replaceClockTime returns form with the time that is left until its execute_at, if it has one, as the deadline.
+function replaceClockTime({ execute_at, ...form }) {
+  if (!execute_at) return form;
+  const seconds = (Date.parse(execute_at) - getNow()) / 1000;
+  if (seconds < 1 || seconds > maxDeadlineSeconds) throw new Error(`${formatTime(execute_at)} ${seconds < 1 ? "has passed" : "is over an hour ahead"}.`);
+  return { ...form, deadline: formatSeconds(seconds) };
+}
+
 // planTerms returns { body, plan }, and for a fixed execution also cancelUntilMs.
 export async function planTerms(form) {
-  const body = await completeForm(form);
+  const body = await completeForm(replaceClockTime(form));
   const plan = await fetchPlan(body);
   if (form.execution !== "fixed") return { body, plan };
   // The time is shown in whole seconds, and is never sooner than requested, up to the limit of a deadline.
-  const executeAtMs = truncateToSecond(getNow() + 1000 * Math.min(parseSeconds(plan.deadline) + 1, maxDeadlineSeconds));
+  const executeAtMs = form.execute_at ? Date.parse(form.execute_at) : truncateToSecond(getNow() + 1000 * Math.min(parseSeconds(plan.deadline) + 1, maxDeadlineSeconds));
   const cancelUntilMs = truncateToSecond(executeAtMs - 1000 * (parseSeconds(plan.deadline) - parseSeconds(plan.commit_at)) - openingDelayMs);
   return { body: { ...body, deadline: undefined, execute_at: new Date(executeAtMs).toISOString() }, plan, cancelUntilMs };
 }

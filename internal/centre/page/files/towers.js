@@ -16,20 +16,29 @@ function findHull(points) {
   return [...findHalf(sorted), ...findHalf(sorted.toReversed())];
 }
 
+function findCentroid(points) {
+  const findMean = (axis) => Math.round(points.reduce((sum, point) => sum + point[axis], 0) / points.length);
+  return { x: findMean("x"), y: findMean("y") };
+}
+
 const groupByTower = (stations) => Map.groupBy(stations.filter((station) => station.tower), (station) => station.tower);
 
-// listSilentTowers returns the towers whose stations are all silent.
-export function listSilentTowers(stations) {
-  return [...groupByTower(stations)].filter(([, members]) => members.every((station) => station.alarms?.includes("silent"))).map(([tower]) => tower);
-}
+export const listSilentTowers = (stations) => [...new Set(stations.filter((station) => station.tower_silent).map((station) => station.tower))];
 
-// describeTowers takes the function that gives a station's position on the screen.
-export function describeTowers(stations, silentTowers, project) {
-  return [...groupByTower(stations)].map(([tower, members]) => {
+// With more towers in view, only the silent ones are drawn.
+const maxTowerCount = 60;
+
+// describeTowers takes the names of the stations in view, and the function that gives a station's position on the screen.
+export function describeTowers(stations, silentTowers, visibleNames, project) {
+  const visible = [...groupByTower(stations)].filter(([, members]) => members.some(({ name }) => visibleNames.has(name)));
+  return visible.filter(([tower]) => visible.length <= maxTowerCount || silentTowers.includes(tower)).map(([tower, members]) => {
     const points = members.map(({ name }) => project(name));
-    const findMean = (axis) => Math.round(points.reduce((sum, point) => sum + point[axis], 0) / points.length);
     return describe("g", { key: tower, "data-tower": tower, class: silentTowers.includes(tower) ? "tower bad" : "tower" },
       describe("polygon", { points: findHull(points).map(({ x, y }) => `${x},${y}`).join(" ") }),
-      describe("text", { x: findMean("x"), y: findMean("y") }, `▲ ${tower}`));
+      !silentTowers.includes(tower) && describe("text", findCentroid(points), `▲ ${tower}`));
   });
 }
+
+// listTowerAnchors returns a point with a name for each silent tower, whose label must lie above the dots.
+export const listTowerAnchors = (stations, project) => [...groupByTower(stations.filter((station) => station.tower_silent))]
+  .map(([tower, members]) => ({ name: `▲ ${tower}`, isTower: true, ...findCentroid(members.map(({ name }) => project(name))) }));

@@ -44,12 +44,26 @@ func formatMegabytes(byteCount uint64) string { return fmt.Sprintf("%.2f", float
 
 // FormatAlarmList returns one alarm per row, and says how many of each type are not listed.
 func FormatAlarmList(list client.AlarmList) string {
+	text := formatOpenAlarms(list)
+	if len(list.Acknowledged) > 0 {
+		text += "\nAcknowledged, and not resolved:\n" + FormatAlarmHistory(list.Acknowledged)
+	}
+	if list.MoreAcknowledged {
+		text += "more are acknowledged; raise --limit\n"
+	}
+	return text
+}
+
+// formatOpenAlarms gives no row to the alarms that a silent tower's row stands for.
+func formatOpenAlarms(list client.AlarmList) string {
 	if len(list.Alarms) == 0 {
 		return "no open alarms\n"
 	}
 	rows, omittedCounts := table{{"ALARM", "STATIONS", "DECISION", "NUMBER", "RAISED", "DETAIL"}}, maps.Clone(list.Counts)
 	for _, alarm := range list.Alarms {
-		omittedCounts[alarm.Type]--
+		if omittedCounts[alarm.Type]--; alarm.Type == client.AlarmSilent && alarm.Tower != "" {
+			continue
+		}
 		id, number, detail := formatAlarmSubject(&alarm)
 		rows.addRow(string(alarm.Type), formatNames(alarm.Stations), id, number, formatTime(alarm.RaisedAt), detail)
 	}
@@ -65,7 +79,9 @@ func FormatAlarmList(list client.AlarmList) string {
 // formatAlarmSubject returns the cells for an alarm's decision, number and detail.
 func formatAlarmSubject(alarm *client.Alarm) (id, number, detail string) {
 	d := alarm.Decision
-	if d == nil {
+	if alarm.Type == client.AlarmTowerSilent {
+		return "", "", "tower " + alarm.Tower
+	} else if d == nil {
 		return "", "", alarm.Detail
 	}
 	detail = formatAction(*d)
