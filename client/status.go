@@ -6,9 +6,18 @@ import "time"
 type PeerStatus struct {
 	Station     string   `json:"station"`
 	Reachable   bool     `json:"reachable"`
+	UsesBackup  bool     `json:"uses_backup,omitempty" doc:"A primary link at either end is down, and a backup link carries the traffic."`
 	RoundTrip   Duration `json:"round_trip"`
 	Loss        float64  `json:"loss"`
 	ClockOffset Duration `json:"clock_offset"`
+}
+
+// LinkStatus is the state of one link of a station that has a backup link.
+type LinkStatus struct {
+	Link          string `json:"link" enum:"primary,backup"`
+	State         string `json:"state" enum:"up,down,unknown" doc:"unknown while the station reaches its relay on neither link."`
+	BytesSent     uint64 `json:"bytes_sent" doc:"Since the start of the process, with IP and UDP headers."`
+	BytesReceived uint64 `json:"bytes_received"`
 }
 
 // Counters count from the start of the station's process.
@@ -60,5 +69,6 @@ type Status struct {
 	OpenAlarms          AlarmCounts  `json:"open_alarms"`
 	ClonedStations      []string     `json:"cloned_stations,omitempty" doc:"Stations, possibly this one, whose key two running processes hold."`
 	Counters            Counters     `json:"counters"`
+	Links               []LinkStatus `json:"links,omitempty" doc:"Absent at a station without a backup link."`
 	Peers               []PeerStatus `json:"peers"`
 }

@@ -137,6 +137,9 @@ const (
 	UplinkDown
 )
 
+// String returns "unknown", "up" or "down".
+func (s UplinkStatus) String() string { return [...]string{"unknown", "up", "down"}[s] }
+
 // UplinkStatuses is indexed by fleet.UplinkID.
 type UplinkStatuses [fleet.UplinkCount]UplinkStatus
 

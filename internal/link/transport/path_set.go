@@ -238,7 +238,7 @@ func (s *pathSet) findNextProbe(now time.Duration, context probeContext) (next *
 // findWorkingUplinks returns, for each end, the links of the paths that are up, or have failed only after failedAfter.
 func (s *pathSet) findWorkingUplinks(failedAfter time.Duration) (local, remote [fleet.UplinkCount]bool) {
 	for _, p := range s.all {
-		if !p.isDown || p.confirmedAt > distantPast && p.unconfirmedSince > failedAfter {
+		if !p.isDown || p.unconfirmedSince != clock.Never && p.unconfirmedSince > failedAfter {
 			local[p.id.GetLocal()], remote[p.id.GetRemote()] = true, true
 		}
 	}

@@ -327,8 +327,10 @@ func (t *Transport) GetCounters() Counters { return t.counters }
 type PeerStatus struct {
 	Station   fleet.StationID
 	Reachable bool
-	RoundTrip time.Duration
-	Loss      float64
+	// UsesBackup means that the path between the primary links is down, and another is not.
+	UsesBackup bool
+	RoundTrip  time.Duration
+	Loss       float64
 	// ClockOffset is the proven part of this station's clock minus the peer's.
 	ClockOffset time.Duration
 }
@@ -339,7 +341,7 @@ func (t *Transport) ListPeers(now clock.Now) []PeerStatus {
 	for _, l := range t.links {
 		status := PeerStatus{
 			Station: l.peer.ID, Reachable: l.HasSession() && !l.isSuspected, Loss: l.fates.lostCount / max(l.fates.count, 1),
-			ClockOffset: t.clocks.GetPeerOffset(now, l.peer.ID),
+			UsesBackup: l.path.id != 0, ClockOffset: t.clocks.GetPeerOffset(now, l.peer.ID),
 		}
 		if l.path.sampleCount > 0 {
 			status.RoundTrip = l.path.roundTrip

@@ -153,9 +153,14 @@ func convertStatus(stations *fleet.Fleet, status engine.Status) client.Status {
 		},
 		Peers: make([]client.PeerStatus, len(status.Peers)),
 	}
+	for id := fleet.Primary; status.HasBackup && id < fleet.UplinkCount; id++ {
+		result.Links = append(result.Links, client.LinkStatus{
+			Link: id.String(), State: status.Uplinks[id].String(), BytesSent: counters.Uplinks[id].BytesSent, BytesReceived: counters.Uplinks[id].BytesReceived,
+		})
+	}
 	for i, peer := range status.Peers {
 		result.Peers[i] = client.PeerStatus{
-			Station: names.formatStation(peer.Station), Reachable: peer.Reachable, Loss: peer.Loss,
+			Station: names.formatStation(peer.Station), Reachable: peer.Reachable, UsesBackup: peer.UsesBackup, Loss: peer.Loss,
 			RoundTrip: client.Duration(peer.RoundTrip), ClockOffset: client.Duration(peer.ClockOffset),
 		}
 	}

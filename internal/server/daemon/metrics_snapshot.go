@@ -10,6 +10,8 @@ import (
 	"github.com/pelham-grid/gonogo/client"
 	"github.com/pelham-grid/gonogo/internal/domain/alarm"
 	"github.com/pelham-grid/gonogo/internal/domain/fleet"
+	"github.com/pelham-grid/gonogo/internal/link/transport"
+	"github.com/pelham-grid/gonogo/internal/station/engine"
 )
 
 var openAlarmsDescription = prometheus.NewDesc(metricPrefix+"open_alarms", "Decisions with an open alarm.", []string{"alarm"}, nil)
@@ -72,6 +74,8 @@ func (c snapshotCollector) Collect(out chan<- prometheus.Metric) {
 	sendGauge("sync_in_progress_seconds", d.metrics.getSyncAge().Seconds(), "Age of the sync in progress.")
 	sendGauge("udp_receive_buffer_bytes", float64(d.socket.receiveBufferBytes), "Receive buffer that the kernel granted.")
 
+	sendLinkMetrics(out, &status)
+
 	counters := status.Counters
 	sendCounter("opened_total", counters.Opened, "Decisions opened here.")
 	sendCounter("busy_total", counters.Busy, "Requests refused as busy.")
@@ -87,6 +91,21 @@ func (c snapshotCollector) Collect(out chan<- prometheus.Metric) {
 	sendCounter("log_lines_dropped_total", c.logs.droppedLines.Load(), "Log lines dropped because standard error was blocked.")
 	if drops, err := d.socket.readKernelDrops(); err == nil {
 		sendCounter("udp_kernel_drops_total", uint64(drops), "Datagrams that the kernel dropped at the socket.")
+	}
+}
+
+// sendLinkMetrics omits link_up while the state is unknown, and all series of a backup link that does not exist.
+func sendLinkMetrics(out chan<- prometheus.Metric, status *engine.Status) {
+	for id := fleet.Primary; id == fleet.Primary || id == fleet.Backup && status.HasBackup; id++ {
+		send := func(name string, kind prometheus.ValueType, value float64, help string) {
+			out <- prometheus.MustNewConstMetric(prometheus.NewDesc(metricPrefix+name, help, []string{"link"}, nil), kind, value, id.String())
+		}
+		counters := status.Counters.Uplinks[id]
+		send("link_sent_bytes_total", prometheus.CounterValue, float64(counters.BytesSent), "Bytes sent on a link, with IP and UDP headers.")
+		send("link_received_bytes_total", prometheus.CounterValue, float64(counters.BytesReceived), "Bytes received on a link, with IP and UDP headers.")
+		if state := status.Uplinks[id]; state != transport.UplinkUnknown {
+			send("link_up", prometheus.GaugeValue, convertBool(state == transport.UplinkUp), "At a station with a backup link, 0 if only the other link works.")
+		}
 	}
 }
 

@@ -16,6 +16,9 @@ type Datagram = transport.Datagram
 // PeerStatus is the measured state of the path to one peer.
 type PeerStatus = transport.PeerStatus
 
+// UplinkStatuses has the state of each link of a station.
+type UplinkStatuses = transport.UplinkStatuses
+
 // TrafficCounters is the transport's part of Counters.
 type TrafficCounters = transport.Counters
 
@@ -34,6 +37,7 @@ func (e *Engine) addNetworkStatus(now clock.Now, status *Status) {
 	lower := e.network.GetStatus(now)
 	status.IsRelay, status.BusyShare, status.RelayedDecisions = lower.IsRelay, lower.BusyShare, lower.RelayedDecisions
 	status.Peers, status.Counters.TrafficCounters = lower.Peers, lower.Counters
+	status.Uplinks, status.HasBackup = e.network.GetUplinkStatuses(now.Mono), e.self.HasBackup()
 }
 
 // host is the Engine as recovery.Host, which keeps its methods out of the API.

@@ -126,4 +126,7 @@ type Status struct {
 	UnresolvedDecisions int
 	Counters            Counters
 	Peers               []PeerStatus
+	// Uplinks is unknown for a station without a backup link. HasBackup tells the two apart.
+	Uplinks   UplinkStatuses
+	HasBackup bool
 }

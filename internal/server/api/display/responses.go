@@ -228,12 +228,19 @@ func FormatStatus(status client.Status) string {
 	fields.addField("decisions", fmt.Sprintf("%d live, %d relayed, %d unresolved", status.LiveDecisions, status.RelayedDecisions, status.UnresolvedDecisions))
 	fields.addField("requests", fmt.Sprintf("%d opened, %d busy, %d infeasible", counters.Opened, counters.Busy, counters.Infeasible))
 	fields.addField("datagrams", fmt.Sprintf("%d sent, %d received, %d invalid", counters.DatagramsSent, counters.DatagramsReceived, counters.DatagramsInvalid))
+	for _, link := range status.Links {
+		fields.addField(link.Link+" link", fmt.Sprintf("%s, %s MB sent, %s MB received", link.State, formatMegabytes(link.BytesSent), formatMegabytes(link.BytesReceived)))
+	}
 	if len(status.Peers) == 0 {
 		return fields.format()
 	}
 	rows := table{{"PEER", "REACHABLE", "ROUND TRIP", "LOSS", "CLOCK OFFSET"}}
 	for _, peer := range status.Peers {
-		rows.addRow(peer.Station, formatBool(peer.Reachable), formatDuration(peer.RoundTrip), FormatPercent(peer.Loss), formatDuration(peer.ClockOffset))
+		reachable := formatBool(peer.Reachable)
+		if peer.Reachable && peer.UsesBackup {
+			reachable += ", by backup"
+		}
+		rows.addRow(peer.Station, reachable, formatDuration(peer.RoundTrip), FormatPercent(peer.Loss), formatDuration(peer.ClockOffset))
 	}
 	return fields.format() + "\n" + rows.format()
 }
