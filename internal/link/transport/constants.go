@@ -74,6 +74,8 @@ const (
 	backupKeepalive, backupProofInterval = 25 * time.Second, 100 * time.Second
 	// backupSilence spans three keepalives of a peer's backup link. After it, this station tests that link.
 	backupSilence = 80 * time.Second
+	// minCopySilence is about the timeout of a cellular link. On a faster one, a busy host would cause copies on a metered backup link.
+	minCopySilence = 80 * time.Millisecond
 	// maxCopyBacklog is the longest queue that copies may build on another path. It is scheduler's assumed queue of a link.
 	maxCopyBacklog = 50 * time.Millisecond
 

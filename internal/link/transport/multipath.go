@@ -51,7 +51,7 @@ func (t *Transport) queueOnPaths(now time.Duration, l *Link, arena []byte, needs
 // this end. If they are heard on the active local link, the other one gets copies only after a further timeout. If they are heard only
 // on the other one, it gets them without any timeout.
 func (t *Transport) mayBypassFault(now time.Duration, l *Link, p *Path) bool {
-	active, isOverdue := l.path, now+earlySend >= l.overdueAt
+	active, isOverdue := l.path, now+earlySend >= l.overdueAt && now-l.silentSince >= minCopySilence
 	if loss := l.getRedundancy(); loss.Fade == 0 && loss.Probability >= rareLoss {
 		// Independent loss explains a few unanswered frames, and a repeat on the same path does as well as a copy.
 		isOverdue = isOverdue && max(active.unconfirmedCount, l.unansweredCount) > countUnlikelyLosses(loss.Probability)
@@ -60,7 +60,7 @@ func (t *Transport) mayBypassFault(now time.Duration, l *Link, p *Path) bool {
 	switch {
 	case p.id.GetLocal() == active.id.GetLocal():
 		return isOverdue
-	case t.uplinks[p.id.GetLocal()].heardAt-heardAt > active.roundTrip:
+	case t.uplinks[p.id.GetLocal()].heardAt-heardAt > active.getSilenceLimit():
 		return isOverdue || !l.paths.needsReplyCopy()
 	default:
 		return isOverdue && (heardAt <= l.heardAt || now-heardAt > active.roundTrip/2 || now > l.overdueAt+active.getTimeout())

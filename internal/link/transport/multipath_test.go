@@ -197,3 +197,12 @@ func TestBackupLinkShortensFadesAndLeavesTheirEstimate(t *testing.T) {
 	require.InEpsilon(t, estimates[0].Fade, estimates[1].Fade, 0.3)
 	require.Greater(t, levelCounts[1], levelCounts[0])
 }
+
+func TestShortDelaysOfAFastLinkCauseNoCopies(t *testing.T) {
+	link := fleet.Link{Rate: 10_000_000, Delay: time.Millisecond}
+	backups := [2]fleet.Uplink{{Address: newLocalAddress(11), Link: link}}
+	p := newPairWithBackups(t, 1, link, backups, conditions{lateShare: 0.05, replayDelay: 35 * time.Millisecond})
+	opened, accepted := p.openChannel()
+	p.runLevels(opened, accepted, 20*time.Second)
+	require.Zero(t, p.countBackupBytes())
+}

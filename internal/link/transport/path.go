@@ -68,6 +68,9 @@ func (p *Path) getSendTime(wireBytes int) time.Duration {
 	return clock.FromSeconds(float64(wireBytes) / p.usableRate)
 }
 
+// getSilenceLimit returns for how long a working path may be silent while frames arrive on another.
+func (p *Path) getSilenceLimit() time.Duration { return max(p.roundTrip, minCopySilence) }
+
 // chooseAddress also tries the declared address of a silent path, since a learned NAT mapping expires.
 func (p *Path) chooseAddress(random *rand.Rand, isSilent bool) netip.AddrPort {
 	if isSilent && p.address != p.declaredAddress && p.declaredAddress.IsValid() && random.IntN(2) == 0 {

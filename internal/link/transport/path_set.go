@@ -169,7 +169,7 @@ func (s *pathSet) hasUsedOtherPath(a arrival, since time.Duration) bool {
 // needsReplyCopy reports whether the peer's newest frame came another way than the active path, which has been silent.
 // Otherwise a backup link that is faster than the primary one would attract all traffic.
 func (s *pathSet) needsReplyCopy() bool {
-	return s.newest.from.IsValid() && s.newest.path != s.active.id && s.newestAt-s.active.heardAt > s.active.roundTrip
+	return s.newest.from.IsValid() && s.newest.path != s.active.id && s.newestAt-s.active.heardAt > s.active.getSilenceLimit()
 }
 
 // updateActive marks the paths as down that have stayed unconfirmed for downTime and for over minCount frames, while the peer
