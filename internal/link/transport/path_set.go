@@ -223,6 +223,9 @@ func (s *pathSet) findNextProbe(now time.Duration, context probeContext) (next *
 		case !context.keepsBackupOpen || p == s.active || p.id == 0:
 		case p.isDown && (p.id.GetLocal() == fleet.Backup || p.heardAt > distantPast):
 			offer(p, wire.PathRequest, p.requestedAt+minPathProbeSpacing)
+		case !p.isDown && s.all[0].isDown && p.confirmedAt < s.all[0].unconfirmedSince:
+			// It shows which end of the primary path has failed.
+			offer(p, wire.PathRequest, p.requestedAt+minPathProbeSpacing)
 		case p.id.GetLocal() == fleet.Primary && !p.isDown:
 			offer(p, wire.PathRequest, max(p.heardAt, p.confirmedAt)+backupSilence)
 		case p.id.GetLocal() == fleet.Primary:
