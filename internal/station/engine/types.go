@@ -131,4 +131,7 @@ type Status struct {
 	Peers               []PeerStatus
 	// Cells is the zero value unless the station is a wired relay.
 	Cells cellhost.Status
+	// Uplinks is unknown for a station without a backup link. HasBackup tells the two apart.
+	Uplinks   UplinkStatuses
+	HasBackup bool
 }
