@@ -7,6 +7,7 @@
 package fleetsync
 
 import (
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -58,6 +59,8 @@ type Node struct {
 	// verifying is the Update that the host has, or nil.
 	verifying *Update
 
+	downloads map[fleet.StationID]download
+
 	start      startState
 	startTimer clock.Timer
 }
@@ -75,7 +78,7 @@ type startState struct {
 
 // New starts to compare the node's revision with those of its sources and dependents.
 func New(now clock.Now, config Config) *Node {
-	n := &Node{config: config, snapshot: config.Snapshot, refusals: map[fleet.StationID]refusalRecord{}}
+	n := &Node{config: config, snapshot: config.Snapshot, refusals: map[fleet.StationID]refusalRecord{}, downloads: map[fleet.StationID]download{}}
 	n.pollTimer.Fire = n.startPoll
 	n.startTimer.Fire = func(clock.Now) { n.start.hasStoppedWaiting = true }
 	n.timers.Set(&n.startTimer, now.Mono+startTimeout)
@@ -99,6 +102,7 @@ func (n *Node) SetSnapshot(now clock.Now, snapshot *Snapshot) {
 	}
 	isFetched := n.verifying != nil
 	n.snapshot, n.verifying = snapshot, nil
+	maps.DeleteFunc(n.downloads, func(_ fleet.StationID, d download) bool { return now.Mono-d.askedAt > maxPageTimeouts*pageTimeout })
 	n.restartTransfers()
 	n.announceRevision(now, previous.Fleet)
 	// A poll passes a copied file on to the sources, and shows whether the revision has cut this node off.
@@ -141,26 +145,6 @@ func (n *Node) HandleEvent(now clock.Now, event *rpc.Event) {
 	case event.Type == rpc.EventDone && event.Call == n.poll.call:
 		n.finishPoll(now)
 	}
-}
-
-func (n *Node) serveRequest(now clock.Now, event *rpc.Event) {
-	var asked request
-	if event.Peer.IsCell() || codec.DecodePrefix(event.Body, asked.codeFields) != nil || asked.pageBytes > 0 && !event.Request.IsDirect {
-		return
-	}
-	answer := n.buildReply(event.Peer, &asked)
-	n.config.RPC.Reply(now, event.Request, codec.Encode(answer.codeFields))
-	n.compareSerial(event.Peer, asked.serial)
-}
-
-func (n *Node) buildReply(peer fleet.StationID, asked *request) reply {
-	answer := reply{serial: n.snapshot.Fleet.GetSerial()}
-	if asked.pageBytes > 0 && asked.serial < answer.serial {
-		update := n.snapshot.findUpdate(asked.base)
-		rest := update[min(asked.offset, len(update)):]
-		answer.update, answer.page = updateID{len(update), n.snapshot.digest}, rest[:min(len(rest), asked.pageBytes, n.getPageBytes(peer))]
-	}
-	return answer
 }
 
 func (n *Node) listSources() []fleet.StationID {

@@ -24,10 +24,11 @@ type member struct {
 	refusals []Reason
 	// pageCounts has the pages that each server has sent.
 	pageCounts map[fleet.StationID]int
+	servers    map[fleet.StationID]*Node
 }
 
 func startMember(t testing.TB, snapshot *Snapshot) *member {
-	m := &member{Network: rpctest.NewNetwork(1), pageCounts: map[fleet.StationID]int{}}
+	m := &member{Network: rpctest.NewNetwork(1), pageCounts: map[fleet.StationID]int{}, servers: map[fleet.StationID]*Node{}}
 	endpoint := m.StartEndpoint(memberID, func(now clock.Now, event rpc.Event) {
 		m.node.HandleEvent(now, &event)
 		m.advanceNode(now)
@@ -54,10 +55,12 @@ func (m *member) advanceNode(now clock.Now) {
 // startServer answers each request with the reply of an honest node that has snapshot, after alter, unless that is nil.
 func (m *member) startServer(id fleet.StationID, snapshot *Snapshot, alter func(*reply)) {
 	var endpoint *rpc.Endpoint
+	server := &Node{config: Config{Self: id}, snapshot: snapshot, downloads: map[fleet.StationID]download{}}
+	m.servers[id] = server
 	endpoint = m.StartEndpoint(id, func(now clock.Now, event rpc.Event) {
 		var asked request
 		_ = codec.DecodePrefix(event.Body, asked.codeFields)
-		answer := (&Node{config: Config{Self: id}, snapshot: snapshot}).buildReply(event.Peer, &asked)
+		answer := server.buildReply(now, event.Peer, &asked)
 		if answer.page = append([]byte(nil), answer.page...); asked.pageBytes > 0 {
 			if m.pageCounts[id]++; alter != nil {
 				alter(&answer)
@@ -151,6 +154,19 @@ func TestLongUpdateIsFetchedOnceAndSurvivesTheLossOfItsServer(t *testing.T) {
 		require.Equal(t, next.digest, m.node.snapshot.digest)
 		require.LessOrEqual(t, m.pageCounts[relayID]+m.pageCounts[secondaryID], pageCount+3)
 	}
+}
+
+func TestRevisionsThatFollowFasterThanATransferDoNotRestartIt(t *testing.T) {
+	base := newSnapshot(t, 200)
+	m := startMember(t, base)
+	m.startServer(relayID, acceptRevision(t, base, 150), nil)
+	for range 10 {
+		m.RunFor(400 * time.Millisecond)
+		m.servers[relayID].snapshot = acceptRevision(t, m.servers[relayID].snapshot, 0)
+	}
+	require.NotSame(t, base, m.node.snapshot)
+	m.RunFor(pollInterval)
+	require.Equal(t, m.servers[relayID].snapshot.digest, m.node.snapshot.digest)
 }
 
 func TestRelayedReplyIsNoAnswer(t *testing.T) {

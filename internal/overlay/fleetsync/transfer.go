@@ -135,7 +135,7 @@ func (n *Node) receivePage(t *transfer, answer *reply) {
 	case answer.update.length == 0, answer.update == n.refusals[t.peer].update && answer.update.length > len(answer.page):
 		n.removeTransfer(t)
 	case !isFirst && answer.update != t.update:
-		// The peer has a newer revision by now.
+		// The peer has restarted with a newer revision.
 		n.refusals[t.peer] = refusalRecord{count: n.refusals[t.peer].count + 1}
 		t.update, t.content = updateID{}, nil
 	case answer.update.length > maxUpdateBytes:
