@@ -178,6 +178,9 @@ func (n *Node) announceRevision(now clock.Now, previous *fleet.Fleet) {
 	// A wired relay tells its members through its cell nodes, whose keepalives follow each member's NAT.
 	announce(now, after.dependents[self], announcementTimeout, !n.snapshot.Fleet.FindByID(self).RelayOnly)
 	announce(now, before.dependents[self], announcementTimeout, true)
+	if n.snapshot.Fleet.FindByID(self).IsCentre {
+		announce(now, listOrphans(previous, n.snapshot.Fleet), announcementTimeout, true)
+	}
 	if later := slices.Concat(after.secondaryDependents[self], before.secondaryDependents[self]); len(later) > 0 {
 		n.announcementTimer.Fire = func(now clock.Now) { announce(now, later, secondaryTimeout, true) }
 		n.timers.Expedite(&n.announcementTimer, now.Mono+secondaryDelay)

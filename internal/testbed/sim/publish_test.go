@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"flag"
 	"fmt"
 	"net/netip"
@@ -14,6 +15,7 @@ import (
 	"github.com/pelham-grid/gonogo/internal/base/clock"
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
 	"github.com/pelham-grid/gonogo/internal/domain/fleet"
+	"github.com/pelham-grid/gonogo/internal/overlay/fleetsync"
 	"github.com/pelham-grid/gonogo/internal/planning/placement"
 	"github.com/pelham-grid/gonogo/internal/station/engine"
 	"github.com/pelham-grid/gonogo/internal/testbed/check"
@@ -45,11 +47,12 @@ func startPublishingRun(t *testing.T, config Config) *publishingRun {
 	return r
 }
 
-// runWithEachRelayKind passes test idle, lossy fleets with no, one and several wired relays.
+// runWithEachRelayKind passes test idle, lossy fleets with no, one and several wired relays. Some stations are behind a NAT.
 func runWithEachRelayKind(t *testing.T, test func(t *testing.T, config Config)) {
 	for _, wiredCount := range []int{0, 1, 3} {
 		t.Run(fmt.Sprint(wiredCount, " wired relays"), func(t *testing.T) {
-			world := expandScenario(t, smallScenario, "fleet.centres=1", "network.loss=0.1", fmt.Sprint("fleet.wired_relays=", wiredCount))
+			world := expandScenario(t, smallScenario, "fleet.centres=1", "network.loss=0.1", fmt.Sprint("seed=", *publishingSeed), fmt.Sprint("fleet.wired_relays=", wiredCount),
+				"fleet.links=[{class: public, share: 0.6, delay: 20ms, rate: 1Mbit}, {class: nat, share: 0.4, delay: 45ms, rate: 200kbit, nat_timeout: 30s}]")
 			world.Decisions = nil
 			test(t, Config{World: world, Workers: 1})
 		})
@@ -147,6 +150,32 @@ func TestRemovedRelayCannotWithholdARevision(t *testing.T) {
 	})
 }
 
+func TestPreviousRelayAnnouncesARevisionThatAddsTheNewOne(t *testing.T) {
+	world := expandScenario(t, smallScenario, "fleet.centres=1", "fleet.wired_relays=2")
+	world.Decisions = nil
+	r := startPublishingRun(t, Config{World: world, Workers: 1})
+	r.rows = slices.Delete(r.rows, 40, 42)
+	r.publishRows()
+	r.expectSpreadWithin(10 * time.Second)
+	r.runFor(time.Minute)
+	r.rows = slices.Clone(r.GetFleet().Stations())
+	r.publishRows()
+	r.expectSpreadWithin(10 * time.Second)
+}
+
+// The wired relays keep their previous keys and revision, and the stations know no other.
+func TestRevisionThatRekeysEveryWiredRelayReachesTheStations(t *testing.T) {
+	world := expandScenario(t, smallScenario, "fleet.centres=1", "fleet.wired_relays=2")
+	world.Decisions = nil
+	r := startPublishingRun(t, Config{World: world, Workers: 1})
+	for _, index := range []int{40, 41} {
+		r.rows[index].PublicKey = fleet.PrivateKey{8: byte(index)}.DerivePublicKey()
+	}
+	r.publishRows()
+	r.runFor(10 * time.Second)
+	require.Equal(t, []int{40, 41}, r.listLagging())
+}
+
 // The centre keeps the previous revision and answers every poll, as one in a thief's hands would.
 func TestRevisionFromAnyStationRemovesTheOnlyCentre(t *testing.T) {
 	runWithEachRelayKind(t, func(t *testing.T, config Config) {
@@ -187,27 +216,40 @@ func TestRestartedCentreCompletesTheSpread(t *testing.T) {
 	})
 }
 
-// A size limit on the path to the station holds the update up, and lets invitations through.
+// slowVerifier withholds each update from its host while *isHeld.
+type slowVerifier struct {
+	*engine.Engine
+	isHeld *bool
+	update *fleetsync.Update
+}
+
+func (e *slowVerifier) Advance(now clock.Now) engine.Output {
+	output := e.Engine.Advance(now)
+	if e.update, output.FleetUpdate = cmp.Or(output.FleetUpdate, e.update), nil; !*e.isHeld {
+		e.update, output.FleetUpdate = nil, e.update
+	}
+	return output
+}
+
 func TestOldDiskJoinsNoDecisionBeforeItHasCaughtUp(t *testing.T) {
 	runWithEachRelayKind(t, func(t *testing.T, config Config) {
-		var removed, restored int
-		isCut := false
-		config.Hooks.OnDeliver = func(_ time.Duration, d Datagram) Verdict {
-			return Verdict{Drop: isCut && d.To == restored && len(d.Payload) > 150}
+		isHeld := false
+		config.NewEngine = func(_ int, now clock.Now, config engine.Config) (Engine, error) {
+			e, err := engine.New(now, config)
+			return &slowVerifier{Engine: e, isHeld: &isHeld}, err
 		}
 		r := startPublishingRun(t, config)
 		_, members := r.listPlainMembers()
-		removed, restored = members[0], members[1]
-		r.rows[0].Link.Class = "a class that makes the update exceed the size limit 0123456789"
+		removed, restored := members[0], members[1]
 		r.removeStation(r.world.Stations[removed].ID)
 		r.expectSpreadWithin(10 * time.Second)
-		isCut = true
+		isHeld = true
 		r.Kill(restored, time.Second, scenario.DiskEmpty)
 		r.runFor(20 * time.Second)
 		require.Equal(t, []int{restored}, r.listLagging())
 		require.Contains(t, r.stations[restored].readStatus(r.Now()).NotReadyReason, "newer fleet file")
 		require.Equal(t, 1, r.countInvitations(members[2], members[3], restored))
-		isCut = false
+		isHeld = false
 		r.expectSpreadWithin(30 * time.Second)
 		r.runFor(5 * time.Second)
 		require.Equal(t, 2, r.countInvitations(members[2], members[3], restored))
@@ -263,12 +305,13 @@ func TestNodeWithoutSignersTakesNoRevisionAndBlocksNone(t *testing.T) {
 
 var (
 	revocationScenario = flag.String("revocation-scenario", "", "scenario `file` for TestRevocationUnderLoad, which drops its faults and adds a centre")
-	revocationSeed     = flag.Int("revocation-seed", 1, "seed of TestRevocationUnderLoad")
+	publishingSeed     = flag.Int("publishing-seed", 1, "seed of the tests of publishing")
 )
 
 // TestRevocationUnderLoad compares a run in which one station is removed with one in which none is.
 func TestRevocationUnderLoad(t *testing.T) {
-	text := []byte(smallScenario)
+	text := []byte(`{duration: 12s, fleet: {stations: 120, towers: 3, wired_relays: 2}, network: {loss: 0.1},
+	  load: {rate: 5, group_size: {min: 3, max: 8}, hotspot: {area: 0.3, share: 0.9}, rounds: 10, deadline: 10s}}`)
 	if *revocationScenario != "" {
 		var err error
 		text, err = os.ReadFile(*revocationScenario)
@@ -278,7 +321,7 @@ func TestRevocationUnderLoad(t *testing.T) {
 	var goRates [2]float64
 	var byteCounts [2][]int
 	for index, isPublished := range []bool{false, true} {
-		world := expandScenario(t, string(text), "fleet.centres=1", "faults=[]", fmt.Sprint("seed=", *revocationSeed))
+		world := expandScenario(t, string(text), "fleet.centres=1", "faults=[]", fmt.Sprint("seed=", *publishingSeed))
 		// The removed station's own decisions would fail for the right reason.
 		removed := world.Decisions[0].Initiator
 		world.Decisions = slices.DeleteFunc(world.Decisions, func(d scenario.Decision) bool { return slices.Contains(d.Members, removed) })
@@ -297,7 +340,17 @@ func TestRevocationUnderLoad(t *testing.T) {
 			}
 		}
 		require.LessOrEqual(t, len(r.listLagging()), len(r.rows)/1000)
+		// A decision's bytes vary between the two runs by more than the revocation's, so only stations that are in none count.
+		isMember := map[int]bool{removed: true}
+		for _, d := range world.Decisions {
+			for _, member := range d.Members {
+				isMember[member] = true
+			}
+		}
 		for _, st := range r.stations[:world.Scenario.Fleet.Stations] {
+			if isMember[st.index] {
+				continue
+			}
 			sent, received := st.shard.model.TakeLinkBytes(st.index)
 			byteCounts[index] = append(byteCounts[index], int(sent+received+st.loadUsage.BytesSent+st.loadUsage.BytesReceived))
 		}
@@ -314,8 +367,8 @@ func TestRevocationUnderLoad(t *testing.T) {
 		added, total = append(added, count-byteCounts[0][index]), total+count-byteCounts[0][index]
 	}
 	slices.Sort(added)
-	t.Logf("GO rate %.4f without and %.4f with the revocation; added bytes sent and received by a station: mean %d, median %d, 90th percentile %d",
-		goRates[0], goRates[1], total/len(added), added[len(added)/2], added[len(added)*9/10])
+	t.Logf("GO rate %.4f without and %.4f with the revocation; added bytes sent and received by %d stations: mean %d, median %d, 90th percentile %d, 99th %d",
+		goRates[0], goRates[1], len(added), total/len(added), added[len(added)/2], added[len(added)*9/10], added[len(added)*99/100])
 	require.GreaterOrEqual(t, goRates[1], goRates[0]-0.002)
-	require.Less(t, added[len(added)/2], maxBytes)
+	require.Less(t, total/len(added), maxBytes)
 }
