@@ -15,7 +15,7 @@ func TestTimersAgreeWithSliceModel(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		var queue clock.Timers
 		var timers [24]clock.Timer
-		var dueTimes [len(timers)]time.Duration
+		var dueTimes, slacks [len(timers)]time.Duration
 		findEarliest := func() time.Duration {
 			earliest := clock.Never
 			for _, at := range dueTimes {
@@ -34,7 +34,7 @@ func TestTimersAgreeWithSliceModel(t *testing.T) {
 		}
 		for range 200 {
 			index, at := rapid.IntRange(0, len(timers)-1).Draw(t, "index"), time.Duration(rapid.IntRange(0, 50).Draw(t, "time"))
-			switch rapid.IntRange(0, 3).Draw(t, "operation") {
+			switch rapid.IntRange(0, 5).Draw(t, "operation") {
 			case 0:
 				if isDue := findEarliest() <= at; queue.FireNext(clock.Now{}, at) != isDue {
 					t.Fatalf("FireNext(%v) returned %t", at, !isDue)
@@ -42,12 +42,22 @@ func TestTimersAgreeWithSliceModel(t *testing.T) {
 			case 1:
 				at = clock.Never
 				fallthrough
-			default:
-				dueTimes[index] = at
+			case 2:
+				dueTimes[index], slacks[index] = at, 0
 				queue.Set(&timers[index], at)
+			case 3:
+				dueTimes[index], slacks[index] = min(dueTimes[index], at), max(min(slacks[index], at-dueTimes[index]), 0)
+				queue.Expedite(&timers[index], at)
+			default:
+				dueTimes[index], slacks[index] = at, time.Duration(rapid.IntRange(0, 30).Draw(t, "slack"))
+				queue.SetWithSlack(&timers[index], at, slacks[index])
 			}
-			if queue.GetNext() != findEarliest() {
-				t.Fatalf("GetNext() = %v, expected %v", queue.GetNext(), findEarliest())
+			expected := clock.Never
+			for index, at := range dueTimes {
+				expected = min(expected, max(at, at+slacks[index])) // The sum overflows for a stopped timer.
+			}
+			if queue.GetNext() != expected {
+				t.Fatalf("GetNext() = %v, expected %v", queue.GetNext(), expected)
 			}
 		}
 	})

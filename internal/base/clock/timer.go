@@ -7,6 +7,8 @@ type Timer struct {
 	Fire func(now Now)
 	// position is the index in the heap plus one, or zero when stopped.
 	position int
+	// slack is how long after its time the timer may fire.
+	slack time.Duration
 }
 
 // Timers is a deterministic priority queue of timers. Of two with equal times, the one set first fires first.
@@ -17,8 +19,12 @@ type Timers struct {
 func setPosition(timer *Timer, index int) { timer.position = index + 1 }
 
 // Set starts timer or moves it to the monotonic time at. Never stops it.
-func (q *Timers) Set(timer *Timer, at time.Duration) {
-	switch {
+func (q *Timers) Set(timer *Timer, at time.Duration) { q.SetWithSlack(timer, at, 0) }
+
+// SetWithSlack is Set for a timer that may fire up to slack late. It fires once it is due, like any other, but
+// GetNext asks for a wake-up only at the end of the slack. In a busy process it thus shares a wake-up.
+func (q *Timers) SetWithSlack(timer *Timer, at, slack time.Duration) {
+	switch timer.slack = slack; {
 	case at != Never && timer.position == 0:
 		q.queue.onMove = setPosition
 		q.queue.Push(at, timer)
@@ -34,6 +40,8 @@ func (q *Timers) Set(timer *Timer, at time.Duration) {
 func (q *Timers) Expedite(timer *Timer, at time.Duration) {
 	if timer.position == 0 || at < q.queue.entries[timer.position-1].at {
 		q.Set(timer, at)
+	} else {
+		timer.slack = min(timer.slack, at-q.GetTime(timer))
 	}
 }
 
@@ -48,12 +56,29 @@ func (q *Timers) GetTime(timer *Timer) time.Duration {
 // Len returns the number of running timers.
 func (q *Timers) Len() int { return q.queue.Len() }
 
-// GetNext returns the time of the earliest timer, or Never.
-func (q *Timers) GetNext() time.Duration { return q.queue.GetNextTime() }
+// GetNext returns the earliest time by which a timer must fire, or Never.
+func (q *Timers) GetNext() time.Duration { return q.findWakeTime(0, Never) }
+
+// findWakeTime returns the least of limit, and of each time plus slack in the heap's subtree at index.
+func (q *Timers) findWakeTime(index int, limit time.Duration) time.Duration {
+	entries := q.queue.entries
+	if index >= len(entries) || entries[index].at >= limit {
+		return limit
+	}
+	entry := &entries[index]
+	if entry.item.slack == 0 {
+		return entry.at
+	}
+	limit = min(limit, entry.at+entry.item.slack)
+	for child := range heapArity {
+		limit = q.findWakeTime(index*heapArity+1+child, limit)
+	}
+	return limit
+}
 
 // FireNext stops and fires the earliest timer if it is due by until, and reports whether it was.
 func (q *Timers) FireNext(now Now, until time.Duration) bool {
-	if q.Len() == 0 || q.GetNext() > until {
+	if q.Len() == 0 || q.queue.GetNextTime() > until {
 		return false
 	}
 	_, timer := q.queue.Pop()
@@ -62,7 +87,7 @@ func (q *Timers) FireNext(now Now, until time.Duration) bool {
 	return true
 }
 
-// FireDue fires every timer that is due at now, and returns the time of the next one, or Never.
+// FireDue fires every timer that is due at now, and returns GetNext.
 func (q *Timers) FireDue(now Now) time.Duration {
 	for q.FireNext(now, now.Mono) {
 	}

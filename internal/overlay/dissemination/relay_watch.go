@@ -8,6 +8,9 @@ import (
 	"github.com/pelham-grid/gonogo/internal/link/wire"
 )
 
+// watchSlack lets a check that mostly finds nothing to do share a wake-up.
+const watchSlack = minWatchInterval / 10
+
 // relayWatch is a member's check of its relays while its claim gets no reply. A member whose claim has been
 // acknowledged sends nothing. It would not notice that all relays have restarted, and no helper could pass its NAT.
 type relayWatch struct {
@@ -39,7 +42,7 @@ func (m *Member) restartWatch(now clock.Now) {
 		w.timer.Fire = m.probeRelays
 	}
 	w.orphanedAt = clock.Never
-	m.node.timers.Set(&w.timer, max(now.Mono+m.getWatchInterval(), m.pacer.commitAt-watchLead))
+	m.node.timers.SetWithSlack(&w.timer, max(now.Mono+m.getWatchInterval(), m.pacer.commitAt-watchLead), watchSlack)
 }
 
 // probeRelays tests the links to the member's relays. While none is reachable, it contacts one more helper
@@ -54,7 +57,7 @@ func (m *Member) probeRelays(now clock.Now) {
 	}
 	if m.hasReachableRelay() {
 		w.orphanedAt = clock.Never
-		n.timers.Set(&w.timer, now.Mono+m.getWatchInterval())
+		n.timers.SetWithSlack(&w.timer, now.Mono+m.getWatchInterval(), watchSlack)
 		return
 	}
 	w.orphanedAt = min(w.orphanedAt, now.Mono)

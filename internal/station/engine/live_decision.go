@@ -273,6 +273,9 @@ func (m *liveDecision) getMissingVotes() protocol.MemberSet {
 	return missing
 }
 
+// forgetSlack lets the removal of an executed decision share a wake-up. It delays only the end of a drain.
+const forgetSlack = 100 * time.Millisecond
+
 // retire frees a decision whose every change is on disk.
 func (m *liveDecision) retire(now clock.Now) {
 	e, id := m.engine, m.record.Spec.ID
@@ -288,7 +291,7 @@ func (m *liveDecision) retire(now clock.Now) {
 		e.executed[id], forgetAt = m, m.getExecuteNotAfter()
 		m.timer.Fire = func(clock.Now) { delete(e.executed, id) }
 	}
-	e.timers.Set(&m.timer, forgetAt)
+	e.timers.SetWithSlack(&m.timer, forgetAt, forgetSlack)
 }
 
 func (m *liveDecision) markRecordDirty() {

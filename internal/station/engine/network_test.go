@@ -119,17 +119,30 @@ func (f *testFleet) reloadFleet(stations ...int) {
 }
 
 func TestReloadKeepsMeasurements(t *testing.T) {
-	f := startFleet(t, 8, nil)
 	members := listIndexes(8)
-	f.ApplyFault(scenario.Fault{FaultSpec: scenario.FaultSpec{Kind: scenario.FaultLoss, For: time.Hour, Loss: 0.2}})
-	request := f.buildRequest(members...)
-	request.Deadline = 0
-	unmeasured := f.plan(0, request)
-	for range 5 {
-		f.decide(members...)
+	var request decision.Request
+	var unmeasured decision.Plan
+	startMeasuredFleet := func() *testFleet {
+		f := startFleet(t, 8, nil)
+		f.ApplyFault(scenario.Fault{FaultSpec: scenario.FaultSpec{Kind: scenario.FaultLoss, For: time.Hour, Loss: 0.2}})
+		request = f.buildRequest(members...)
+		request.Deadline = 0
+		unmeasured = f.plan(0, request)
+		for range 5 {
+			f.decide(members...)
+		}
+		return f
 	}
 	for _, station := range members {
-		plan, peers := f.plan(station, request), f.getStatus(station).Peers
+		// A reload brings the next update of the estimates forward. A copy of the fleet that is one period ahead finds a time at which that changes nothing.
+		const updatePeriod = 250 * time.Millisecond
+		f, ahead := startMeasuredFleet(), startMeasuredFleet()
+		plan := f.plan(station, request)
+		for ahead.advance(updatePeriod); !reflect.DeepEqual(plan, ahead.plan(station, request)); ahead.advance(updatePeriod) {
+			f.advance(updatePeriod)
+			plan = f.plan(station, request)
+		}
+		peers := f.getStatus(station).Peers
 		if reflect.DeepEqual(plan, unmeasured) {
 			t.Fatalf("the plan %+v of station %d does not reflect the loss", plan, station)
 		}

@@ -207,7 +207,7 @@ func (r *Reconciler) expireResults(now clock.Now) {
 	})
 	if len(reads.done) > 0 {
 		// Waiting a whole lifetime lets one pass remove many results.
-		r.timers.Set(&reads.expiryTimer, now.Mono+resultLifetime)
+		r.timers.SetWithSlack(&reads.expiryTimer, now.Mono+resultLifetime, resultLifetime)
 	}
 }
 

@@ -389,7 +389,7 @@ func (t *Timers) advance(now clock.Now) {
 		}
 	}
 	m.calls.isDirty = m.calls.isDirty || t.hasNeeds() || m.calls.isBusy
-	m.queue.Set(&t.timer, wakeAt)
+	m.queue.SetWithSlack(&t.timer, wakeAt, t.getTimerSlack())
 	if isActive := t.isLive || !t.isSettled(now); isActive && !t.isActive {
 		t.isActive = true
 		m.active.add(t)
@@ -399,6 +399,20 @@ func (t *Timers) advance(now clock.Now) {
 	}
 	if current := t.takeSnapshot(); current != t.published {
 		t.published, m.output.Changed = current, append(m.output.Changed, t)
+	}
+}
+
+// getTimerSlack is zero while anything is in doubt.
+func (t *Timers) getTimerSlack() time.Duration {
+	switch {
+	case t.hasNeeds():
+		return 0
+	case t.state == stateTrusted:
+		return probeTimerSlack
+	case t.state == stateExecuted || t.state == stateVerified:
+		return verificationTimerSlack
+	default:
+		return 0
 	}
 }
 

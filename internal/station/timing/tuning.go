@@ -38,6 +38,9 @@ var probeSchedule = [...]struct{ lead, freshLead time.Duration }{
 
 // Executions.
 const (
+	// probeTimerSlack and verificationTimerSlack let the timers before and after an execution share the wake-ups of datagrams,
+	// which saves a fifth of a busy member's. The first is below the margin of 50 ms in probeSchedule.
+	probeTimerSlack, verificationTimerSlack = 40 * time.Millisecond, 100 * time.Millisecond
 	// lastCheckLead is when a member whose probes cannot rule out a pause asks another member.
 	lastCheckLead = exchangeTime / 2
 	// restartWindowReserve is the end of the window, in which a restarted member no longer waits for a reply.
