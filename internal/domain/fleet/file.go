@@ -8,6 +8,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"strings"
 
 	"github.com/pelham-grid/gonogo/internal/base/durable"
 )
@@ -51,6 +52,7 @@ func parseBody(body []byte) (*Fleet, error) {
 	}
 	stationCount := declared.stationCount
 	stations, problems := make([]Station, 0, stationCount), &problemList{lines: make([]int, 0, stationCount)}
+	labels := map[string]string{}
 	for {
 		record, err := reader.Read()
 		if errors.Is(err, io.EOF) {
@@ -70,6 +72,7 @@ func parseBody(body []byte) (*Fleet, error) {
 		problems.lines = append(problems.lines, line)
 		station := rowParser{&cells, &columnNames, len(stations), problems}.parseStation()
 		station.ID = id
+		station.detachStrings(labels)
 		stations = append(stations, station)
 	}
 	if len(stations) < stationCount {
@@ -81,6 +84,19 @@ func parseBody(body []byte) (*Fleet, error) {
 	}
 	f.lineage = declared.lineage
 	return f, nil
+}
+
+// detachStrings copies the strings of s, each of which would keep its whole CSV row in memory. labels has the copies that stations share.
+func (s *Station) detachStrings(labels map[string]string) {
+	s.Name = strings.Clone(s.Name)
+	for _, label := range []*string{&s.Tower.Name, &s.Link.Class, &s.Backup.Tower.Name, &s.Backup.Link.Class} {
+		shared, isKnown := labels[*label]
+		if !isKnown {
+			shared = strings.Clone(*label)
+			labels[shared] = shared
+		}
+		*label = shared
+	}
 }
 
 // Write writes f in the format that Parse reads. A signed fleet keeps its text, with the columns and attributes that Parse has skipped.

@@ -3,6 +3,7 @@ package daemon
 import (
 	"cmp"
 	"context"
+	"runtime/debug"
 	"syscall"
 	"time"
 
@@ -14,6 +15,9 @@ const (
 	readinessPollInterval = 5 * time.Second
 	// startupPollInterval applies until the station is first ready, for at most readinessPollInterval.
 	startupPollInterval = 50 * time.Millisecond
+	// minLargeFleetSize is the number of stations from which the garbage of loading a fleet is worth returning to the system.
+	// It is as large as the fleet itself, and an idle station allocates too little to reuse it.
+	minLargeFleetSize = 1000
 )
 
 // superviseStation handles signals and logs changes of status, until the station must stop.
@@ -26,6 +30,7 @@ func (d *daemon) superviseStation(ctx context.Context, reloader *reloader, failu
 	startupEnd := time.Now().Add(readinessPollInterval)
 	isSignalled, wasReady, isFirstPoll := false, false, true
 	var knownClones []fleet.StationID
+	var knownFleet *fleet.Fleet
 	for {
 		select {
 		case <-ctx.Done():
@@ -51,6 +56,10 @@ func (d *daemon) superviseStation(ctx context.Context, reloader *reloader, failu
 				continue
 			}
 			ticker.Reset(clock.GetTimeToTick(readinessPollInterval))
+			if current := d.driver.GetFleet(); current != knownFleet && len(current.Stations()) >= minLargeFleetSize {
+				knownFleet = current
+				debug.FreeOSMemory()
+			}
 			if err == nil {
 				logClones(d.logger, d.driver.GetFleet(), knownClones, status.ClonedStations)
 				knownClones = status.ClonedStations
