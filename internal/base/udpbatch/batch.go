@@ -13,7 +13,7 @@ import (
 // Capacity is the number of datagrams in a full batch.
 const Capacity = 32
 
-// controlBytes holds one IP_PKTINFO or IPV6_PKTINFO message and one SO_TIMESTAMPNS message.
+// controlBytes holds one IP_PKTINFO or IPV6_PKTINFO message and one SO_TIMESTAMP message.
 const controlBytes = 96
 
 // messageHeader is the kernel's struct mmsghdr.

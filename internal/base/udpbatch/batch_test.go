@@ -22,7 +22,7 @@ func openSocket(t *testing.T, domain int) (descriptor int, port uint16) {
 	t.Cleanup(func() { _ = unix.Close(descriptor) })
 	require.NoError(t, unix.BindToDevice(descriptor, "lo"))
 	require.NoError(t, unix.SetsockoptInt(descriptor, unix.IPPROTO_IP, unix.IP_PKTINFO, 1))
-	require.NoError(t, unix.SetsockoptInt(descriptor, unix.SOL_SOCKET, unix.SO_TIMESTAMPNS, 1))
+	require.NoError(t, unix.SetsockoptInt(descriptor, unix.SOL_SOCKET, unix.SO_TIMESTAMP, 1))
 	if domain == unix.AF_INET6 {
 		require.NoError(t, unix.Bind(descriptor, &unix.SockaddrInet6{}))
 	} else {

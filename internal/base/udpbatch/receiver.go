@@ -49,7 +49,7 @@ type Datagram struct {
 	Source netip.AddrPort
 	// Destination is set if the socket has the option IP_PKTINFO.
 	Destination netip.Addr
-	// QueuedAt is when the kernel queued the datagram. It is set if the socket has the option SO_TIMESTAMPNS.
+	// QueuedAt is when the kernel queued the datagram. It is set if the socket has the option SO_TIMESTAMP.
 	QueuedAt time.Time
 	// ByteCount exceeds len(Payload) for a truncated datagram.
 	ByteCount int
@@ -73,8 +73,8 @@ func (r *Receiver) GetDatagram(index int) Datagram {
 		switch {
 		case control.Level == unix.IPPROTO_IP && control.Type == unix.IP_PKTINFO:
 			datagram.Destination = netip.AddrFrom4((*unix.Inet4Pktinfo)(getControlData(control)).Addr)
-		case control.Level == unix.SOL_SOCKET && control.Type == unix.SCM_TIMESTAMPNS:
-			datagram.QueuedAt = time.Unix((*unix.Timespec)(getControlData(control)).Unix())
+		case control.Level == unix.SOL_SOCKET && control.Type == unix.SCM_TIMESTAMP:
+			datagram.QueuedAt = time.Unix((*unix.Timeval)(getControlData(control)).Unix())
 		}
 		offset += unix.CmsgSpace(int(control.Len) - unix.CmsgLen(0))
 	}

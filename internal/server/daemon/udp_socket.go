@@ -79,7 +79,7 @@ func (s *udpSocket) configureOptions() (err error) {
 		s.connection.SetWriteBuffer(socketBufferBytes),
 		s.raw.Control(func(descriptor uintptr) { s.descriptor = int(descriptor) }),
 	)
-	timestampErr := unix.SetsockoptInt(s.descriptor, unix.SOL_SOCKET, unix.SO_TIMESTAMPNS, 1)
+	timestampErr := unix.SetsockoptInt(s.descriptor, unix.SOL_SOCKET, unix.SO_TIMESTAMP, 1)
 	domain, domainErr := unix.GetsockoptInt(s.descriptor, unix.SOL_SOCKET, unix.SO_DOMAIN)
 	doubledBytes, bufferErr := unix.GetsockoptInt(s.descriptor, unix.SOL_SOCKET, unix.SO_RCVBUF)
 	s.outgoing.IsIPv6, s.receiveBufferBytes = domain == unix.AF_INET6, doubledBytes/2

@@ -55,7 +55,7 @@ func bindWorkerSocket(descriptor int, port uint16) (uint16, error) {
 	}
 	err := errors.Join(
 		unix.SetsockoptInt(descriptor, unix.SOL_SOCKET, unix.SO_RCVBUF, receiveBufferBytes),
-		unix.SetsockoptInt(descriptor, unix.SOL_SOCKET, unix.SO_TIMESTAMPNS, 1),
+		unix.SetsockoptInt(descriptor, unix.SOL_SOCKET, unix.SO_TIMESTAMP, 1),
 		unix.SetsockoptInt(descriptor, unix.IPPROTO_IP, unix.IP_PKTINFO, 1))
 	if err != nil {
 		return 0, err
