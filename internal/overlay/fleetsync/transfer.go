@@ -155,6 +155,16 @@ func (n *Node) handlePageTimeout(now clock.Now, t *transfer) {
 	n.startPoll(now) // Another source may have the revision too.
 }
 
+// GetProgress describes the transfer that has got furthest. Both results are zero without one.
+func (n *Node) GetProgress() (receivedBytes, totalBytes int) {
+	for _, t := range n.transfers {
+		if len(t.content) > receivedBytes {
+			receivedBytes, totalBytes = len(t.content), t.update.length
+		}
+	}
+	return receivedBytes, totalBytes
+}
+
 // RefuseUpdate takes an Output.Update that has failed to verify or to apply.
 func (n *Node) RefuseUpdate(update *Update) {
 	if update != n.verifying {

@@ -175,7 +175,11 @@ func (b *bootstrap) fetchRevision(ctx context.Context, provisional *fleet.Fleet,
 		Self: identity.Self, Snapshot: fleetsync.NewEmptySnapshot(provisional, b.config.Publishing.parseSigners()), RPC: layers.RPC(), Random: random,
 	})
 	b.logger.Info("a relay has answered; fetching its fleet file", "relay_address", provisional.FindByID(identity.Peer).Address, "id", identity.Self)
-	for answeredAt := now.Mono; now.Mono < answeredAt+bootstrapSilence; {
+	for answeredAt, loggedAt := now.Mono, now.Mono; now.Mono < answeredAt+bootstrapSilence; {
+		if receivedBytes, totalBytes := node.GetProgress(); totalBytes > 0 && now.Mono > loggedAt+bootstrapLogInterval {
+			loggedAt = now.Mono
+			b.logger.Info("fetching a fleet file", "received_bytes", receivedBytes, "total_bytes", totalBytes)
+		}
 		layers.RunTimers(now)
 		for hasNotices := true; hasNotices; {
 			_, hasNotices = layers.Poll(now)
