@@ -27,6 +27,9 @@ const (
 	catalogueRepeatInterval = 30 * time.Second
 )
 
+// Limits of a client.EquipmentReport. No decision can have a longer action or a larger group.
+const maxReportedDevices, maxReportedActions, maxReportedNameBytes, maxReportedMembers = 500, 1000, 256, 64
+
 // deviceStates holds what the last readings have shown. It is safe for concurrent use.
 type deviceStates struct {
 	mutex  sync.Mutex
@@ -158,9 +161,15 @@ func (c *controller) buildEquipmentReport() (report client.EquipmentReport) {
 		state, _ := c.switchgear.states.getState(name)
 		report.Devices = append(report.Devices, state)
 	}
+	// The station refuses a whole report that exceeds a limit, which would also hide the faults.
+	report.Devices = slices.DeleteFunc(report.Devices, func(device client.DeviceState) bool { return len(device.Name) > maxReportedNameBytes })
+	report.Devices = report.Devices[:min(len(report.Devices), maxReportedDevices)]
 	failures := c.file.getFailures()
 	for _, text := range slices.Sorted(maps.Keys(c.switchgear.actions)) {
 		action := c.switchgear.actions[text]
+		if text == "" || len(text) > maxReportedNameBytes || len(action.Members.Names) > maxReportedMembers || len(report.Actions) == maxReportedActions {
+			continue
+		}
 		template := client.ActionTemplate{Action: text, Members: action.Members.Names, Description: describeAction(action)}
 		if failure, hasFailed := failures[text]; hasFailed {
 			template.LastFailure = &failure

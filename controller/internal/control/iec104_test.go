@@ -1,6 +1,7 @@
 package control
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"net"
@@ -306,4 +307,27 @@ func TestIEC104ConnectionThatIsLostBeforeTheWindowCostsNoCommand(t *testing.T) {
 			s.requireOnePulse(1)
 		})
 	}
+}
+
+// pausedContext has a deadline and no timer, as a context has whose process was paused.
+type pausedContext struct {
+	context.Context
+	deadline time.Time
+}
+
+func (c pausedContext) Deadline() (time.Time, bool) { return c.deadline, true }
+
+func TestIEC104PauseAfterTheSelectSendsNoLateExecute(t *testing.T) {
+	s := startSubstation(t, "")
+	s.repeatReads(1, "Q1")
+	listCommands := s.editMessages(keepResponses)
+	window := pausedContext{s.ctx, time.Now().Add(time.Second)}
+	err := s.switchgear.devices["Q1"].SendCommand(window, "closed", func() error {
+		if len(listCommands()) > 0 {
+			time.Sleep(time.Until(window.deadline))
+		}
+		return nil
+	})
+	require.ErrorIs(t, err, equipment.ErrNotExecuted)
+	require.NotContains(t, listCommands(), executeClosed)
 }

@@ -1,0 +1,58 @@
+package control
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/grid-x/modbus"
+	"github.com/stretchr/testify/require"
+
+	"github.com/pelham-grid/gonogo/client"
+	"github.com/pelham-grid/gonogo/controller/internal/config"
+	"github.com/pelham-grid/gonogo/controller/internal/equipment"
+)
+
+func TestPollReportsAFaultOnlyAfterTwoFailedReads(t *testing.T) {
+	s := startSubstation(t, "50ms")
+	for _, step := range []struct {
+		failureCount     int
+		expectedPosition string
+	}{{1, "open"}, {2, ""}, {0, "open"}} {
+		s.server.setInterceptor(func(*serverState, serverRequest) byte {
+			if step.failureCount--; step.failureCount >= 0 {
+				return modbus.ExceptionCodeServerDeviceFailure
+			}
+			return 0
+		})
+		last, _ := s.switchgear.states.getState("Q1")
+		s.pollDevice(s.ctx, equipment.Priority{}, last)
+		device := s.buildEquipmentReport().Devices[0]
+		require.Equal(t, []any{step.expectedPosition, step.expectedPosition == ""}, []any{device.Position, device.Fault != ""})
+	}
+}
+
+func TestNoPollWhileAnEarliestDecisionCanExecute(t *testing.T) {
+	s := startSubstation(t, "50ms")
+	s.stationClock.Store(&clockSample{scriptedTime, time.Now()})
+	s.schedule.commitOperation(s.switchgear.planOperation(client.Decision{
+		ID: "earliest", ExecutionMode: client.ExecutionEarliest, CommitAt: scriptedTime.Add(-time.Minute), ExecuteAt: scriptedTime.Add(time.Hour),
+	}, s.switchgear.actions["close 1"]))
+	s.watchDevices(s.ctx)
+	isPolled := func() bool { return s.buildEquipmentReport().Devices[0].Position != "" }
+	require.Never(t, isPolled, retryInterval, readBackInterval)
+	s.schedule.markFinished("earliest")
+	s.waitUntil("the device is polled", isPolled)
+}
+
+func TestReportStaysWithinTheStationsLimits(t *testing.T) {
+	s := startSubstation(t, "50ms")
+	s.switchgear.actions[strings.Repeat("a", maxReportedNameBytes+1)] = config.Action{}
+	for index := range maxReportedActions {
+		s.switchgear.actions[fmt.Sprint("step ", index)] = config.Action{}
+	}
+	report := s.buildEquipmentReport()
+	require.Len(t, report.Actions, maxReportedActions)
+	require.Equal(t, client.ActionTemplate{Action: "close 1", Description: "sets Q1 closed; requires Q11 open"}, report.Actions[0])
+}
