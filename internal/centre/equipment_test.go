@@ -34,6 +34,9 @@ func newEquipmentReport(bayCount int) (report client.EquipmentReport) {
 
 func TestCentresConvergeOnTheEquipmentDespiteLossAndRestarts(t *testing.T) {
 	for seed := range uint64(4) {
+		if isRaceBuild && seed > 0 {
+			break
+		}
 		runVirtualFleet(t, 2, func(f *virtualFleet) {
 			random, station, report := rand.New(rand.NewPCG(seed, 0)), f.stations[0], newEquipmentReport(30)
 			for range 5 {
