@@ -36,17 +36,19 @@ const (
 	AlarmFleetMismatch AlarmType = "fleet_mismatch"
 	// AlarmDeviceUnreadable means that the station's controller cannot read a device.
 	AlarmDeviceUnreadable AlarmType = "device_unreadable"
+	// AlarmLinkDown means that the station reports over only one of its two links, the one that is not StationState.DownLink.
+	AlarmLinkDown AlarmType = "link_down"
 )
 
 // AlarmTowerSilent means that no station of Alarm.Tower reports, except over a backup link. The alarm has no Decision and no Station.
 const AlarmTowerSilent AlarmType = "tower_silent"
 
 // StationAlarmTypes lists the alarms about a station, most severe first.
-var StationAlarmTypes = []AlarmType{AlarmSilent, AlarmNotReady, AlarmNoController, AlarmFleetMismatch, AlarmDeviceUnreadable}
+var StationAlarmTypes = []AlarmType{AlarmSilent, AlarmNotReady, AlarmNoController, AlarmFleetMismatch, AlarmDeviceUnreadable, AlarmLinkDown}
 
 // Alarm is an open or past alarm at a control centre.
 type Alarm struct {
-	Type     AlarmType `json:"type" enum:"split,failed,missed,unconfirmed,unsaved,uncertain,conflicting_result,conflicting_resolution,time_unverified,silent,not_ready,no_controller,fleet_mismatch,device_unreadable,tower_silent"`
+	Type     AlarmType `json:"type" enum:"split,failed,missed,unconfirmed,unsaved,uncertain,conflicting_result,conflicting_resolution,time_unverified,silent,not_ready,no_controller,fleet_mismatch,device_unreadable,tower_silent,link_down"`
 	Stations []string  `json:"stations" doc:"The stations to check."`
 	Tower    string    `json:"tower,omitempty" doc:"In tower_silent, and in each open silent alarm that it explains."`
 	Number   int       `json:"number,omitempty" doc:"Counts a decision's alarms at this centre, from 1. A cause that spreads to another member is a new alarm."`
@@ -128,11 +130,12 @@ type StationState struct {
 	Controller     bool      `json:"controller" doc:"Whether a controller is connected."`
 	TowerSilent    bool      `json:"tower_silent,omitempty" doc:"The alarm tower_silent names the station."`
 	DeviceFault    string    `json:"device_fault,omitempty" doc:"Which devices the controller cannot read, and why."`
+	DownLink       string    `json:"down_link,omitempty" enum:"primary,backup" doc:"The link that has been down for 30 s, at a station with a backup link."`
 	Stale          bool      `json:"stale,omitempty" doc:"The centre has stored no report since its start or for 30 s, its tower is silent, or it cannot store any. ready and controller are then unknown, and false."`
 
 	MonthBytes *LinkBytes `json:"month_bytes,omitempty" doc:"Sent and received in this calendar month (UTC), with IP and UDP headers, as of a few minutes ago. Absent until the station has reported it to this process of the centre."`
 
-	Alarms []AlarmType `json:"alarms,omitempty" enum:"silent,not_ready,no_controller,fleet_mismatch,device_unreadable"`
+	Alarms []AlarmType `json:"alarms,omitempty" enum:"silent,not_ready,no_controller,fleet_mismatch,device_unreadable,link_down"`
 }
 
 // LinkBytes has a count of bytes for each link of a station.

@@ -151,6 +151,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: 'The controller of {{ $labels.station }} cannot read a device. "gonogo alarms" names it.'
+      - alert: GonogoLinkDown
+        expr: gonogo_centre_station_alarm{alarm="link_down"} == 1 or gonogo_link_down == 1
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: 'Only one of the two links of {{ or $labels.station $labels.instance }} works. "gonogo status" names it.'
       - alert: GonogoFleetMismatch
         expr: gonogo_centre_stations_with_alarm{alarm="fleet_mismatch"} > 0
         for: 15m

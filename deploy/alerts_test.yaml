@@ -110,6 +110,8 @@ tests:
       - {series: 'gonogo_centre_station_alarm{alarm="no_controller", station="restarting"}', values: _x30 1 stale}
       - {series: 'gonogo_centre_station_alarm{alarm="device_unreadable", station="d"}', values: 1x30 stale}
       - {series: 'gonogo_centre_tower_alarm{alarm="tower_silent", tower="t"}', values: 1x30 stale}
+      - {series: 'gonogo_centre_station_alarm{alarm="link_down", station="e"}', values: 1x30 stale}
+      - {series: 'gonogo_link_down{link="backup", station="f"}', values: 1x30 0}
       - {series: 'gonogo_centre_stations_with_alarm{alarm="fleet_mismatch"}', values: 3x30 0x5}
     promql_expr_test:
       - eval_time: 30m
@@ -120,5 +122,7 @@ tests:
           - {labels: '{alertname="GonogoStationNoController", station="c"}', value: 1}
           - {labels: '{alertname="GonogoDeviceUnreadable", station="d"}', value: 1}
           - {labels: '{alertname="GonogoTowerSilent"}', value: 1}
+          - {labels: '{alertname="GonogoLinkDown", station="e"}', value: 1}
+          - {labels: '{alertname="GonogoLinkDown", station="f"}', value: 1}
           - {labels: '{alertname="GonogoFleetMismatch"}', value: 1}
       - {eval_time: 32m, expr: ALERTS, exp_samples: []}

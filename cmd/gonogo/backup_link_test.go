@@ -208,7 +208,7 @@ func TestStationsDecideThroughTheLossOfTheirPrimaryLinks(t *testing.T) {
 	f := startBackedUpFleet(t)
 	firstTower, secondTower := []int{0, 1, 2}, []int{3, 4, 5}
 	f.waitForLinks([]int{natStation}, "up", "down")
-	require.Contains(t, f.readMetrics(natStation), `gonogo_link_up{link="backup"} 0`)
+	require.Contains(t, f.readMetrics(natStation), `gonogo_link_down{link="backup"} 1`)
 	f.addInterface(natStation, fleet.Backup)
 	f.waitForLinks(append(firstTower, secondTower...), "up", "up")
 
@@ -248,5 +248,5 @@ func TestStationsDecideThroughTheLossOfTheirPrimaryLinks(t *testing.T) {
 	stopLoad()
 	testutil.WaitUntil(t, "every member has executed every decision", func() bool { return f.countMissingExecutions("", 0) == 0 })
 	require.Greater(t, len(f.missingExecutions), 50)
-	require.Contains(t, f.readMetrics(natStation), `gonogo_link_up{link="backup"} 1`)
+	require.Contains(t, f.readMetrics(natStation), `gonogo_link_down{link="backup"} 0`)
 }

@@ -58,6 +58,9 @@ func (c *Centre) describeFleet(stations *fleet.Fleet) client.Fleet {
 		if health := &last.Health; hasReported {
 			state.LastContact, state.Version, state.FleetRevision = last.LastContact, health.Version, health.Revision.String()
 			state.Ready, state.NotReadyReason, state.Draining, state.Controller = health.IsReady, health.NotReadyReason, health.IsDraining, health.HasController
+			if id := slices.Index(health.IsLinkDown[:], true); id >= 0 {
+				state.DownLink = fleet.UplinkID(id).String()
+			}
 		}
 		// What a silent station last said may no longer hold.
 		if c.contacts.isSilent(station.ID) {
@@ -97,6 +100,9 @@ func listHealthAlarms(state *client.StationState, hasFleetMismatch bool) (alarms
 	}
 	if state.DeviceFault != "" {
 		alarms = append(alarms, client.AlarmDeviceUnreadable)
+	}
+	if state.DownLink != "" {
+		alarms = append(alarms, client.AlarmLinkDown)
 	}
 	return alarms
 }
@@ -145,6 +151,8 @@ func describeCause(alarm client.AlarmType, station *client.StationState) string 
 		return "it has revision " + station.FleetRevision
 	case alarm == client.AlarmDeviceUnreadable:
 		return station.DeviceFault
+	case alarm == client.AlarmLinkDown:
+		return "its " + station.DownLink + " link is down"
 	default:
 		return ""
 	}

@@ -23,6 +23,7 @@ const (
 	FleetMismatch
 	DeviceUnreadable
 	TowerSilent
+	LinkDown
 	typeCount
 
 	// DecisionTypeCount is above each type of alarm about a decision, and is the first about a station.
@@ -126,6 +127,11 @@ var definitions = [typeCount]Definition{
 		Code: "tower_silent", Label: "Tower silent", Severity: Critical,
 		Cause:  "None of its stations reports",
 		Advice: "Check the tower’s power and backhaul. Until then, decisions with these stations end in NO-GO or stay in doubt.",
+	},
+	LinkDown: {
+		Code: "link_down", Label: "Link down", Severity: Warning,
+		Cause:  "Only one of its two links works",
+		Advice: "Check that link’s tower, modem and route. Until then the station has no spare link, and may be using a metered one.",
 	},
 }
 

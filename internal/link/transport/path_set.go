@@ -126,8 +126,11 @@ func (s *pathSet) recordCopy(now time.Duration, a arrival, age uint64, isFirstCo
 // other, the copy that would teach the second address is dropped as a duplicate.
 func (s *pathSet) recordProbe(now time.Duration, a arrival, section *wire.Paths) (p *Path) {
 	p = s.findPath(section.ProbePath.Reverse())
-	isMisrouted := p == nil || p.id.GetLocal() != a.uplink || p.id.GetRemote() == fleet.Primary && a.path != unknownPath && a.path != p.id
-	if isMisrouted {
+	if p == nil || p.id.GetLocal() != a.uplink {
+		return nil
+	}
+	// A host may route the datagrams of one link through the other's interface. They prove nothing then.
+	if other := s.findPath(a.path); other != nil && other != p && (p.id.GetRemote() == fleet.Primary || a.from == other.declaredAddress) {
 		return nil
 	}
 	p.address, p.heardAt = a.from, now

@@ -21,7 +21,7 @@ type alarmHistoryInput struct {
 	Since     string              `query:"since" doc:"Earliest onset, inclusive (RFC 3339)."`
 	Until     string              `query:"until" doc:"Latest onset, exclusive (RFC 3339)."`
 	About     client.AlarmSubject `query:"about" enum:"decision,station"`
-	Type      client.AlarmType    `query:"type" enum:"split,failed,missed,unconfirmed,unsaved,uncertain,conflicting_result,conflicting_resolution,time_unverified,silent,not_ready,no_controller,fleet_mismatch,device_unreadable,tower_silent"`
+	Type      client.AlarmType    `query:"type" enum:"split,failed,missed,unconfirmed,unsaved,uncertain,conflicting_result,conflicting_resolution,time_unverified,silent,not_ready,no_controller,fleet_mismatch,device_unreadable,tower_silent,link_down"`
 	Member    string              `query:"member" doc:"A station's name. Selects its own alarms, and those of its decisions."`
 	Limit     int                 `query:"limit" default:"100" minimum:"1" maximum:"1000"`
 	PageToken string              `query:"page_token" doc:"next_page_token of the previous page."`

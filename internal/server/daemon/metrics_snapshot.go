@@ -94,7 +94,7 @@ func (c snapshotCollector) Collect(out chan<- prometheus.Metric) {
 	}
 }
 
-// sendLinkMetrics omits link_up while the state is unknown, and all series of a backup link that does not exist.
+// sendLinkMetrics omits the series of a backup link that does not exist.
 func sendLinkMetrics(out chan<- prometheus.Metric, status *engine.Status) {
 	for id := fleet.Primary; id == fleet.Primary || id == fleet.Backup && status.HasBackup; id++ {
 		send := func(name string, kind prometheus.ValueType, value float64, help string) {
@@ -103,9 +103,7 @@ func sendLinkMetrics(out chan<- prometheus.Metric, status *engine.Status) {
 		counters := status.Counters.Uplinks[id]
 		send("link_sent_bytes_total", prometheus.CounterValue, float64(counters.BytesSent), "Bytes sent on a link, with IP and UDP headers.")
 		send("link_received_bytes_total", prometheus.CounterValue, float64(counters.BytesReceived), "Bytes received on a link, with IP and UDP headers.")
-		if state := status.Uplinks[id]; state != transport.UplinkUnknown {
-			send("link_up", prometheus.GaugeValue, convertBool(state == transport.UplinkUp), "At a station with a backup link, 0 if only the other link works.")
-		}
+		send("link_down", prometheus.GaugeValue, convertBool(status.Uplinks[id] == transport.UplinkDown), "1 if the station communicates only over its other link.")
 	}
 }
 

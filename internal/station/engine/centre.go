@@ -3,11 +3,13 @@ package engine
 import (
 	"math/rand/v2"
 	"slices"
+	"time"
 
 	"github.com/pelham-grid/gonogo/internal/base/clock"
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
 	"github.com/pelham-grid/gonogo/internal/domain/fleet"
 	"github.com/pelham-grid/gonogo/internal/domain/protocol"
+	"github.com/pelham-grid/gonogo/internal/link/transport"
 	"github.com/pelham-grid/gonogo/internal/overlay/rpc"
 	"github.com/pelham-grid/gonogo/internal/station/action"
 	"github.com/pelham-grid/gonogo/internal/station/feed"
@@ -49,6 +51,9 @@ func (e *Engine) SetTraffic(traffic feed.Traffic) {
 // GetEquipment returns nil before the first SetEquipment. The caller must not modify the result.
 func (e *Engine) GetEquipment() []feed.Item { return e.centre.equipment }
 
+// linkAlarmDelay is for how long one of two links must have failed before the centres hear of it. It covers the longest fade.
+const linkAlarmDelay = 30 * time.Second
+
 // centreHost is the Engine as feed.Host.
 type centreHost struct{ *Engine }
 
@@ -57,8 +62,10 @@ func (h centreHost) GetHealth(now clock.Now) feed.Health {
 	if fault := h.centre.hostFault; fault != nil {
 		reason = fault.Error()
 	}
+	uplinks := h.network.GetUplinkStatuses(now.Mono - linkAlarmDelay)
 	return feed.Health{
-		IsReady: reason == "", NotReadyReason: reason, IsDraining: h.drain.isActive, HasController: h.isControllerConnected, Version: h.centre.version,
+		IsLinkDown: [...]bool{uplinks[fleet.Primary] == transport.UplinkDown, uplinks[fleet.Backup] == transport.UplinkDown},
+		IsReady:    reason == "", NotReadyReason: reason, IsDraining: h.drain.isActive, HasController: h.isControllerConnected, Version: h.centre.version,
 	}
 }
 

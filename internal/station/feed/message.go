@@ -20,11 +20,13 @@ type Health struct {
 	IsReady, IsDraining, HasController bool
 	Revision                           fleet.Revision
 	Version, NotReadyReason            string
+	// IsLinkDown is indexed by fleet.UplinkID, and is false at a station without a backup link.
+	IsLinkDown [fleet.UplinkCount]bool
 }
 
 // CodeHealth codes health, and returns whether that included its texts. An encoder omits them unless withTexts.
 func CodeHealth(c *codec.Coder, health *Health, withTexts bool) bool {
-	c.Flags(&health.IsReady, &health.IsDraining, &health.HasController, &withTexts)
+	c.Flags(&health.IsReady, &health.IsDraining, &health.HasController, &withTexts, &health.IsLinkDown[fleet.Primary], &health.IsLinkDown[fleet.Backup])
 	codeUint32(c, (*uint32)(&health.Revision))
 	if withTexts {
 		c.Text(&health.Version, maxVersionBytes)
