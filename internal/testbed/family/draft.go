@@ -16,6 +16,8 @@ type draft struct {
 	random *rand.Rand
 	// stationCount is Options.StationCount.
 	stationCount int
+	// hasGivenFleet means that fleet is Options.Fleet.
+	hasGivenFleet bool
 
 	duration time.Duration
 	fleet    scenario.FleetSpec
@@ -37,8 +39,10 @@ func drawChoice[T any](d *draft, choices ...T) T { return choices[d.random.IntN(
 
 // drawFraction returns a uniform multiple of 0.01 from low to high.
 func (d *draft) drawFraction(low, high float64) float64 {
-	return math.Round(100*(low+(high-low)*d.random.Float64())) / 100
+	return roundFraction(low + (high-low)*d.random.Float64())
 }
+
+func roundFraction(value float64) float64 { return math.Round(100*value) / 100 }
 
 func (d *draft) drawChance(probability float64) bool { return d.random.Float64() < probability }
 
@@ -57,9 +61,16 @@ func (d *draft) formatYAML(name string, seed uint64) []byte {
 	f, load := &d.fleet, &d.load
 	writeLine("name: %s\nseed: %d\nduration: %v", name, seed, d.duration)
 	writeLine("fleet:\n  stations: %d\n  towers: %d\n  tower_rate: %v\n  wired_relays: %d\n  queue: %v\n  links:", f.Stations, f.Towers, f.TowerRate, f.WiredRelays, f.Queue)
-	for _, link := range f.Links {
-		writeLine("    - {class: %q, share: %g, delay: %v, jitter: %v, rate: %v, sync_time: %v, nat_timeout: %v}",
-			link.Class, link.Share, link.Delay, link.Jitter, link.Rate, link.SyncTime, link.NATTimeout)
+	writeLinks := func(links []scenario.LinkClass) {
+		for _, link := range links {
+			writeLine("    - {class: %q, share: %g, delay: %v, jitter: %v, rate: %v, sync_time: %v, nat_timeout: %v}",
+				link.Class, link.Share, link.Delay, link.Jitter, link.Rate, link.SyncTime, link.NATTimeout)
+		}
+	}
+	writeLinks(f.Links)
+	if len(f.BackupLinks) > 0 {
+		writeLine("  backup_towers: %s\n  backup_links:", f.BackupTowers)
+		writeLinks(f.BackupLinks)
 	}
 	writeLine("network: {loss: %g, burst: %v, duplicate: %g}", d.network.Loss, d.network.Burst, d.network.Duplicate)
 	var steps []string

@@ -30,8 +30,8 @@ func List() []Family {
 			drawRegionalFleet, drawLoss, drawLoad, fixDeadline(tight)),
 		define("surge", "loss or fades, and a surge of 2 to 20 times the load",
 			drawRegionalFleet, drawLoss, drawLoad, drawSurge, fixDeadline(ample)),
-		define("faults", "loss or fades, with outages, cuts, slow towers, crashes, pauses and disk faults",
-			drawRegionalFleet, drawLoss, drawLoad, fixDeadline(ample), drawFaults(agreementFaults)),
+		define("faults", "loss or fades, with outages, cuts, slow towers, crashes, pauses and disk faults; 40% of fleets have backup links",
+			drawRegionalFleet, drawLoss, drawLoad, fixDeadline(ample), drawFaults(agreementFaults), drawBackups(0.4, regionalTechnologies)),
 		define("execution", "loss or fades, with cancellations, crashes, wrong clocks, and controllers and breakers that fail",
 			drawRegionalFleet, drawLoss, drawLoad, drawCancellation, fixDeadline(ample), drawFaults(executionFaults)),
 		define("lossless", "a surge with no loss or fault, and any kind of request: every admitted decision must be GO",
@@ -40,6 +40,8 @@ func List() []Family {
 			drawFieldFleet, drawDuplicates, drawLoad, drawSlowVotes, drawSurge, drawRequest),
 		define("extreme", "as lossless, on 2 to 160 stations whose links, towers, groups and load are far from the usual",
 			drawExtremeFleet, drawExtremeLoad, drawSurge, drawRequest),
+		{"extreme-backup", "the extreme scenario of the same seed, with backup links and outages: decisions on other towers must be GO", "extreme",
+			[]func(*draft){drawExtremeFleet, drawExtremeLoad, drawSurge, drawRequest, drawBackups(1, extremeTechnologies)}},
 		{"clean", "the tight scenario of the same seed, with at most 0.6% loss and no fades: it should never do worse", "tight",
 			[]func(*draft){drawRegionalFleet, drawLoss, drawLoad, fixDeadline(tight), drawCleanLinks}},
 		define("incident", "a light load on good links, with one or two faults that end by 50 s: how soon does the fleet recover?",
@@ -76,7 +78,7 @@ func (f Family) GenerateText(seed uint64, options Options) []byte {
 	f.steps[0](d)
 	d.drawWiredRelays(rand.New(scenario.NewSource(seed, "family/wired_relays", 0)))
 	if options.Fleet != nil {
-		d.fleet = *options.Fleet
+		d.fleet, d.hasGivenFleet = *options.Fleet, true
 	}
 	for _, step := range f.steps[1:] {
 		step(d)

@@ -2,6 +2,7 @@ package family
 
 import (
 	"bytes"
+	"slices"
 	"strings"
 	"testing"
 
@@ -18,15 +19,15 @@ func TestEverySeedGivesAValidScenarioOfItsFamily(t *testing.T) {
 			if err != nil {
 				t.Fatalf("%s %d: %v", listed.Name, seed, err)
 			}
-			isOneOf := func(names string) bool { return strings.Contains(names, listed.Name) }
+			isOneOf := func(names string) bool { return slices.Contains(strings.Fields(names), listed.Name) }
 			load := &generated.Loads[0]
 			if isOneOf("clean incident") {
 				require.True(t, generated.Network.Loss <= 0.02, generated.Name+" has at most 2% loss")
 			} else {
-				require.Equal(t, isOneOf("lossless field extreme"), generated.Network.Loss == 0, generated.Name+" has no loss")
+				require.Equal(t, isOneOf("lossless field extreme extreme-backup"), generated.Network.Loss == 0, generated.Name+" has no loss")
 			}
-			require.Equal(t, isOneOf("surge lossless field extreme degraded"), len(load.Steps) == 3, generated.Name+" has a surge")
-			require.Equal(t, isOneOf("faults execution incident degraded"), len(generated.Faults) > 0, generated.Name+" has faults")
+			require.Equal(t, isOneOf("surge lossless field extreme extreme-backup degraded"), len(load.Steps) == 3, generated.Name+" has a surge")
+			require.Equal(t, isOneOf("faults execution incident degraded extreme-backup"), len(generated.Faults) > 0, generated.Name+" has faults")
 			require.True(t, load.VoteDelay <= load.VoteTime, generated.Name+" votes within vote_time")
 			if generated.Network.Loss > 0 {
 				require.Equal(t, isOneOf("planned"), load.Deadline == 0, generated.Name+" has no deadline")

@@ -42,16 +42,21 @@ var (
 
 func roundRate(rate fleet.BitRate) fleet.BitRate { return max((rate+kbit/2)/kbit, 1) * kbit }
 
+func (d *draft) drawLinkClass(kind technology) scenario.LinkClass {
+	link := scenario.LinkClass{
+		Class: kind.class, Delay: kind.delay.draw(d).Round(time.Millisecond), Rate: roundRate(kind.rate.draw(d)), SyncTime: scenario.DefaultSyncTime,
+	}
+	link.Jitter = scaleDuration(link.Delay, span[float64]{0.1, 3}.draw(d))
+	return link
+}
+
 func (d *draft) drawLinks(technologies []technology) {
 	remainingPercent := 100
 	for index, kind := range technologies {
 		if !d.drawChance(kind.probability) {
 			continue
 		}
-		link := scenario.LinkClass{
-			Class: kind.class, Delay: kind.delay.draw(d).Round(time.Millisecond), Rate: roundRate(kind.rate.draw(d)), SyncTime: scenario.DefaultSyncTime,
-		}
-		link.Jitter = scaleDuration(link.Delay, span[float64]{0.1, 3}.draw(d))
+		link := d.drawLinkClass(kind)
 		if index > 0 {
 			percent := 1 + d.random.IntN(int(100*kind.maxShare))
 			link.Share, remainingPercent = float64(percent)/100, remainingPercent-percent
