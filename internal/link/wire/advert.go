@@ -17,7 +17,7 @@ const (
 	// MaxAnomalies and MaxLostRelays keep an advert within half of a frame.
 	MaxLostRelays  = 8
 	MaxAnomalies   = 12
-	MaxAdvertBytes = 10 + 4*MaxClasses + 4*MaxLostRelays + 13*MaxAnomalies + maxDownLinksBytes
+	MaxAdvertBytes = 11 + 4*MaxClasses + 4*MaxLostRelays + 13*MaxAnomalies + maxDownLinksBytes
 )
 
 // ClassDelay is what has been measured of the stations of one link class, outliers excluded.
@@ -77,6 +77,8 @@ type Advert struct {
 	IsQueueing bool
 	// IsDroppingControl means that the relay has lately had more control messages to forward than its budget allows.
 	IsDroppingControl bool
+	// ReportsLiveness means that every centre takes the relay's word for its members being alive.
+	ReportsLiveness bool
 	// Loss leaves out outages and full queues.
 	Loss float64
 	// Fade is the mean length of a loss burst, or zero for independent loss.
@@ -106,9 +108,6 @@ type Advert struct {
 // advertExtensions is the flag, in the second byte, that Advert.Extensions follow.
 const advertExtensions = 0x80
 
-// maxPeerCount leaves one bit of its byte to Advert.IsDroppingControl.
-const maxPeerCount = 127
-
 // sharingUnit scales Advert.Sharing into the range of a scalar.
 const sharingUnit = 16
 
@@ -123,7 +122,7 @@ func (a *Advert) Append(out []byte) []byte {
 		return out
 	}
 	out = append(out, compressScalar(a.Loss), compressDuration(a.Fade), compressShare(a.MessageShare),
-		byte(min(a.PeerCount, maxPeerCount)<<1)|byte(packFlags(a.IsDroppingControl)), compressScalar(a.Sharing/sharingUnit), compressDuration(a.Period), compressScalar(a.IntervalScale), byte(min(math.Round(a.Slowdown*slowdownSteps), math.MaxUint8)))
+		byte(packFlags(a.IsDroppingControl, a.ReportsLiveness)), byte(min(a.PeerCount, 255)), compressScalar(a.Sharing/sharingUnit), compressDuration(a.Period), compressScalar(a.IntervalScale), byte(min(math.Round(a.Slowdown*slowdownSteps), math.MaxUint8)))
 	for _, class := range a.Classes {
 		out = append(out, compressDuration(class.Mean), compressDuration(class.Deviation), compressDuration(class.Sync), byte(min(class.SampleCount, MaxSampleCount)))
 	}
@@ -162,9 +161,9 @@ func (a *Advert) Decode(encoded []byte) error {
 	} else if classCount > 0 {
 		a.Loss, a.Fade = min(expandScalar(reader.ReadUint8()), 1), readDuration()
 		a.MessageShare = expandShare(reader.ReadUint8())
-		peerByte := reader.ReadUint8()
-		a.PeerCount, a.IsDroppingControl = int(peerByte>>1), peerByte&1 != 0
-		a.Sharing, a.Period = sharingUnit*expandScalar(reader.ReadUint8()), readDuration()
+		flags := reader.ReadUint8()
+		a.IsDroppingControl, a.ReportsLiveness = flags&1 != 0, flags&2 != 0
+		a.PeerCount, a.Sharing, a.Period = int(reader.ReadUint8()), sharingUnit*expandScalar(reader.ReadUint8()), readDuration()
 		a.IntervalScale, a.Slowdown, a.Classes = expandScalar(reader.ReadUint8()), float64(reader.ReadUint8())/slowdownSteps, make([]ClassDelay, classCount)
 	}
 	for index := range a.Classes {

@@ -1,6 +1,7 @@
 package network
 
 import (
+	"math"
 	"time"
 
 	"github.com/pelham-grid/gonogo/internal/base/clock"
@@ -31,6 +32,8 @@ type controlBudgets struct {
 	normalCount int
 	// droppingUntil is controlBurst after a relay last dropped a message for want of budget.
 	droppingUntil time.Duration
+	// relayDroppedAt is when a member last found its relay to drop messages, or zero.
+	relayDroppedAt time.Duration
 	// loadRequestAt is the earliest time at which the relay is next asked for its load.
 	loadRequestAt time.Duration
 }
@@ -107,9 +110,13 @@ func (n *Network) updateOwnBudgets(now clock.Now) {
 	overbooking := getControlOverbooking(n.home)
 	memberRate := overbooking * n.getCellRate() / float64(len(n.home.Members))
 	reservedRate, spareRate := min(controlShare*memberRate, linkRate/4), 0.0
-	switch {
-	case n.linkState.GetConditions().IsDroppingControl:
-		reservedRate /= 2 * overbooking // The relay forwards as much to its members as from them.
+	if n.linkState.GetConditions().IsDroppingControl {
+		b.relayDroppedAt = now.Mono
+	}
+	// The relay forwards as much to its members as from them. A sudden return to the full rate would overflow its link.
+	switch rampShare := math.Exp2(float64(now.Mono-b.relayDroppedAt)/float64(controlDoublingTime)) / (2 * overbooking); {
+	case b.relayDroppedAt > 0 && rampShare < 1:
+		reservedRate *= rampShare
 	case n.node.IsCongested(now, n.transport.EnsureLink(n.home.Relay.ID)):
 		reservedRate /= overbooking
 	case n.hasSpareCapacity(now, n.home.Relay):

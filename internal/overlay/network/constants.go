@@ -28,6 +28,8 @@ const (
 	// has, up to maxControlOverbooking times.
 	controlOverbookingRate = 20_000
 	maxControlOverbooking  = 6
+	// Once the relay no longer drops any, they double in each controlDoublingTime.
+	controlDoublingTime = 5 * time.Second
 	// A control message waits controlDelay for a frame to travel in, and is dropped after controlLifetime.
 	controlDelay    = 20 * time.Millisecond
 	controlLifetime = 3 * time.Second

@@ -21,6 +21,7 @@ func (s *Monitor) IsMeasured(now time.Duration) bool {
 func (s *Monitor) MeasureLink(now clock.Now, l *transport.Link) {
 	switch isMeasuredPeer := slices.Contains(s.measuredPeers, l.Peer()); {
 	case s.cell == nil && !isMeasuredPeer:
+	case now.Mono < s.inheritsLossUntil: // All members connect at once, and their probes would crowd out the decisions.
 	case l.GetRole().IsInCell:
 		l.Measure(now, max(memberProbeCount, 2*minFirstSamples/max(len(s.cell.Members)-1, 1)))
 	case isMeasuredPeer && s.cell != nil && s.isCellSmall():
