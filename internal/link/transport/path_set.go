@@ -169,7 +169,7 @@ func (s *pathSet) hasUsedOtherPath(a arrival, since time.Duration) bool {
 // needsReplyCopy reports whether the peer's newest frame came another way than the active path, which has been silent.
 // Otherwise a backup link that is faster than the primary one would attract all traffic.
 func (s *pathSet) needsReplyCopy() bool {
-	return s.newest.from.IsValid() && s.newest.path != s.active.id && s.newestAt-s.active.heardAt > s.active.roundTrip
+	return s.newest.from.IsValid() && s.newest.path != s.active.id && s.newestAt-s.active.heardAt > s.active.getSilenceLimit()
 }
 
 // updateActive marks the paths as down that have stayed unconfirmed for downTime and for over minCount frames, while the peer
@@ -223,6 +223,9 @@ func (s *pathSet) findNextProbe(now time.Duration, context probeContext) (next *
 		case !context.keepsBackupOpen || p == s.active || p.id == 0:
 		case p.isDown && (p.id.GetLocal() == fleet.Backup || p.heardAt > distantPast):
 			offer(p, wire.PathRequest, p.requestedAt+minPathProbeSpacing)
+		case !p.isDown && s.all[0].isDown && p.confirmedAt < s.all[0].unconfirmedSince:
+			// It shows which end of the primary path has failed.
+			offer(p, wire.PathRequest, p.requestedAt+minPathProbeSpacing)
 		case p.id.GetLocal() == fleet.Primary && !p.isDown:
 			offer(p, wire.PathRequest, max(p.heardAt, p.confirmedAt)+backupSilence)
 		case p.id.GetLocal() == fleet.Primary:
@@ -238,7 +241,7 @@ func (s *pathSet) findNextProbe(now time.Duration, context probeContext) (next *
 // findWorkingUplinks returns, for each end, the links of the paths that are up, or have failed only after failedAfter.
 func (s *pathSet) findWorkingUplinks(failedAfter time.Duration) (local, remote [fleet.UplinkCount]bool) {
 	for _, p := range s.all {
-		if !p.isDown || p.confirmedAt > distantPast && p.unconfirmedSince > failedAfter {
+		if !p.isDown || p.unconfirmedSince != clock.Never && p.unconfirmedSince > failedAfter {
 			local[p.id.GetLocal()], remote[p.id.GetRemote()] = true, true
 		}
 	}
