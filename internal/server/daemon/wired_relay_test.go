@@ -5,6 +5,7 @@ import (
 	"net/netip"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -20,6 +21,9 @@ func TestWiredRelayServesItsTowersThroughReloadAndDrain(t *testing.T) {
 	for index := range declared {
 		if declared[index].RelayOnly = index >= memberCount; index < memberCount {
 			declared[index].Tower = fleet.Tower{Name: fmt.Sprint("t", index%3), Rate: 10 * fleet.Mbit}
+		} else {
+			// With the members' own link, a station that is alone on its tower would be faster as its own relay.
+			declared[index].Link = fleet.Link{Rate: 1000 * fleet.Mbit, Delay: 500 * time.Microsecond}
 		}
 	}
 	fleettest.Save(t, configs[0].FleetFile, declared)
