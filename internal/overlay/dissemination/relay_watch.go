@@ -1,10 +1,13 @@
 package dissemination
 
 import (
+	"cmp"
+	"maps"
 	"slices"
 	"time"
 
 	"github.com/pelham-grid/gonogo/internal/base/clock"
+	"github.com/pelham-grid/gonogo/internal/domain/decision"
 	"github.com/pelham-grid/gonogo/internal/link/wire"
 )
 
@@ -31,11 +34,30 @@ func (m *Member) hasReachableRelay() bool {
 	return slices.ContainsFunc(m.attachments, func(a *attachment) bool { return a.channel.Link().IsReachable() })
 }
 
+// hasOnlyLostRelays reports whether the member's relays are wired, and have been replaced together with their secondary relays.
+func (m *Member) hasOnlyLostRelays() bool {
+	host := m.node.host
+	return len(m.attachments) > 0 && !slices.ContainsFunc(m.attachments, func(a *attachment) bool {
+		relay := a.channel.Link().Peer().ID
+		return !host.IsLost(relay) || !host.IsLost(cmp.Or(host.FindSecondaryRelay(relay), relay))
+	})
+}
+
+// ReviewLostRelays follows a change of Host.IsLost. A member that waits for commit_at would otherwise let the initiator
+// through its NAT too late.
+func (n *Node) ReviewLostRelays(now clock.Now) {
+	for _, id := range slices.SortedFunc(maps.Keys(n.members), decision.CompareIDs) {
+		if m := n.members[id]; m.awaitsRelay(now) && m.hasOnlyLostRelays() {
+			n.timers.Expedite(&m.watch.timer, now.Mono)
+		}
+	}
+}
+
 func (m *Member) getWatchInterval() time.Duration {
 	return max(clock.Scale(m.pacer.LevelTime, stallLevels), minWatchInterval)
 }
 
-// restartWatch follows a new claim.
+// restartWatch follows a new claim, or a check that has found a relay.
 func (m *Member) restartWatch(now clock.Now) {
 	w := &m.watch
 	if w.timer.Fire == nil {
@@ -56,12 +78,17 @@ func (m *Member) probeRelays(now clock.Now) {
 		a.channel.Link().Probe(now)
 	}
 	if m.hasReachableRelay() {
-		w.orphanedAt = clock.Never
-		n.timers.SetWithSlack(&w.timer, now.Mono+m.getWatchInterval(), watchSlack)
+		m.restartWatch(now)
 		return
 	}
 	w.orphanedAt = min(w.orphanedAt, now.Mono)
 	helpers, attempt := n.host.ListHelpers(m.spec), int((now.Mono-w.orphanedAt)/m.pacer.getAttemptTimeout())
+	if m.hasOnlyLostRelays() {
+		// Only the initiator can still take over, and it does so only well before commit_at.
+		if helpers = nil; now.Mono < m.pacer.commitAt {
+			helpers = append(helpers, m.id.Initiator())
+		}
+	}
 	for _, helper := range helpers[:min(attempt+1, len(helpers))] {
 		if n.AllowAlternatePeer(now) && n.AllowHandshake(now, n.transport.EnsureLink(helper)) {
 			n.transport.EnsureLink(helper).Probe(now)

@@ -124,6 +124,7 @@ func (n *Network) followLostRelays(now clock.Now) {
 		}
 	}
 	n.applyPlacement(now, next)
+	n.node.ReviewLostRelays(now)
 }
 
 func (n *Network) applyPlacement(now clock.Now, p *placement.Placement) {
