@@ -180,6 +180,9 @@ func newFleetCheckCommand() *cobra.Command {
 				return err
 			}
 			err = checkReachability(f, isDualStack)
+			if signed := f.GetSignedFile(); signed != nil && signed.Verify(f.ListSigners()) != nil {
+				err = errors.Join(err, fmt.Errorf("%s has changed since it was signed", args[0]))
+			}
 			if cmd.Flags().Changed("key") {
 				err = errors.Join(err, checkStationKey(f, stationName, keyPath))
 			}
@@ -190,6 +193,9 @@ func newFleetCheckCommand() *cobra.Command {
 				fmt.Fprintf(cmd.ErrOrStderr(), "warning: %s\n", shortage)
 			}
 			fmt.Fprintf(cmd.OutOrStdout(), "%s is valid: %s\n", args[0], summarizeFleet(f))
+			for _, signer := range f.ListSigners() {
+				fmt.Fprintln(cmd.OutOrStdout(), "signer", signer)
+			}
 			return nil
 		},
 	}
