@@ -7,7 +7,7 @@ import (
 )
 
 const (
-	// maxStationsPerWiredRelay is what a server with 8 cores carries in a storm, with half of its processor time to spare.
+	// maxStationsPerWiredRelay take 8 cores in a storm, and keep the one goroutine that receives about half busy.
 	maxStationsPerWiredRelay = 3000
 	// wiredRatePerStation is a station's part of a wired relay's traffic in a storm, in each direction.
 	wiredRatePerStation = 50 * fleet.Kbit
