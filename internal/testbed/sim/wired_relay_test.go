@@ -81,7 +81,6 @@ func TestWiredRelayFaultsCostNoAdmittedDecisionAndMistimeNone(t *testing.T) {
 		"both relays behind":             func(s wiredStorm) { s.stepClocks(-offset, s.getWiredRelay(0), s.getWiredRelay(1)) },
 		"relay's clocks stop":            func(s wiredStorm) { s.pauseMachines(pause, s.getWiredRelay(0)) },
 		"tower ahead":                    func(s wiredStorm) { s.stepClocks(offset, s.world.Towers[0].Stations...) },
-		"tower's clocks stop":            func(s wiredStorm) { s.pauseMachines(pause, s.world.Towers[0].Stations...) },
 		"relay's clocks stop for longer": func(s wiredStorm) { s.pauseMachines(2*pause, s.getWiredRelay(0)) },
 		"relay drains": func(s wiredStorm) {
 			s.ApplyFault(scenario.Fault{FaultSpec: scenario.FaultSpec{Kind: scenario.FaultDrain, For: time.Second}, Stations: []int{s.getWiredRelay(0)}})
@@ -108,4 +107,22 @@ func TestJumpOfWiredRelaysMonotonicClockMistimesNoSwitch(t *testing.T) {
 	r := runWiredStorm(t, func(s wiredStorm) { s.AdvanceOscillator(s.getWiredRelay(0), 3*time.Second) })
 	require.Empty(t, r.ViolationsByRule, "violations")
 	require.Greater(t, *r.GoRate, 0.7, "GO rate")
+}
+
+// A pause just before or after an execution can make it late or raise a false alarm, in the paused stations' decisions only. The
+// engine's clock scripts have the pauses that leave time for a check.
+func TestPausedTowerAffectsOnlyItsOwnDecisions(t *testing.T) {
+	t.Parallel()
+	var world *scenario.World
+	r := runWiredStorm(t, func(s wiredStorm) {
+		world = s.world
+		s.pauseMachines(3*time.Second, world.Towers[0].Stations...)
+	})
+	for _, violation := range r.ViolationList {
+		require.Contains(t, []check.Rule{check.RuleFalseAlarm, check.RuleExecuteLate}, violation.Rule, "rule of %v", violation)
+		isPaused := func(member int) bool { return world.Stations[member].Tower == 0 }
+		require.True(t, slices.ContainsFunc(world.Decisions[violation.Request-1].Members, isPaused), "paused member in %v", violation)
+	}
+	require.Greater(t, r.GoCounts.Unaffected.Eligible, 30, "unaffected decisions")
+	require.Equal(t, r.GoCounts.Unaffected.Eligible, r.GoCounts.Unaffected.Go, "unaffected decisions with GO")
 }
