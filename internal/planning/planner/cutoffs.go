@@ -23,9 +23,11 @@ func (s *schedule) solveCutoffs() (cutoffs prediction.Cutoffs, lossFreeSlack flo
 	}))
 	cutoffs.Slack = max(cutoffs.Slack, s.getStallSlack())
 	// Slack that no stall uses absorbs slow levels, so the step needs less margin.
-	cutoffs.Step = findSmallest(min(minStepRatio*future.Mean, cutoffs.Step), cutoffs.Step, func(step float64) bool {
-		return future.PredictGo(s.rounds, prediction.Cutoffs{Slack: cutoffs.Slack, Step: step, Last: math.Inf(1)}) >= max(stallFreeGo, s.request.MinGo)
-	})
+	if s.isLevelTimeSteady(future) {
+		cutoffs.Step = findSmallest(min(minStepRatio*future.Mean, cutoffs.Step), cutoffs.Step, func(step float64) bool {
+			return future.PredictGo(s.rounds, prediction.Cutoffs{Slack: cutoffs.Slack, Step: step, Last: math.Inf(1)}) >= max(stallFreeGo, s.request.MinGo)
+		})
+	}
 	// A loss-free run has no stall, so its bound may use up half of the slack.
 	cutoffs.Step = max(cutoffs.Step, s.period, min((promised.BoundSum(rounds)-cutoffs.Slack/2)/rounds, promised.BoundMean()))
 	lossFreeSlack = promised.GetBoundSlack(s.rounds, cutoffs.Step) + s.offerCreditTime
@@ -36,6 +38,12 @@ func (s *schedule) solveCutoffs() (cutoffs prediction.Cutoffs, lossFreeSlack flo
 		cutoffs.Slack *= 2
 	}
 	return cutoffs, lossFreeSlack
+}
+
+// isLevelTimeSteady is false where the levels often turn out slower than future: in a surge, in long fades, and on links
+// with too little loss to show such fades yet.
+func (s *schedule) isLevelTimeSteady(future prediction.LevelTime) bool {
+	return s.isLossCertain() && !s.conditions.IsQueueing && future.Stall == 0
 }
 
 // getStallSlack returns the slack for a stall: one failover, more if the deadline has room, and all that costs no wait.
