@@ -86,6 +86,11 @@ They allocate 0.6 objects for a datagram, mostly for the offers and channels of 
 
 Receiving is on one goroutine, and takes 7% of the relay's time. That extrapolates to a limit of 5,500 storm stations, so `fleet check` asks for a relay for each 3,000. No real relay has carried more than 520.
 
+The prototype estimated 14 cores for the storm of 2,000 stations, from 36 µs a datagram, and 0.3 for a cell. The figures above give 5.2, and 0.1.
+
+One engine with the 125 cells of a fleet of 20,000 stations, whose peers never answered, held 200 MB and about 315 links for each cell. Its status took 9 ms, during which it holds the workers
+up for one cell at a time. A reload stops all cells for 150 ms.
+
 ## Clocks
 
 72 stations on 6 towers with 2 wired relays and 100 decisions, with one fault 5 s into the load. The first column of results has one estimator for the process, and otherwise the rules of a field relay.
