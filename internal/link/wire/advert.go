@@ -17,7 +17,7 @@ const (
 	// MaxAnomalies and MaxLostRelays keep an advert within half of a frame.
 	MaxLostRelays  = 8
 	MaxAnomalies   = 12
-	MaxAdvertBytes = 11 + 4*MaxClasses + 4*MaxLostRelays + 13*MaxAnomalies + maxDownLinksBytes
+	MaxAdvertBytes = 12 + 4*MaxClasses + 4*MaxLostRelays + 13*MaxAnomalies + maxDownLinksBytes
 )
 
 // ClassDelay is what has been measured of the stations of one link class, outliers excluded.
@@ -60,6 +60,9 @@ type Anomaly struct {
 // A path has its RemoteDelay in the byte of Sync.
 // An entry of LostRelays has the flags of both, and no further bytes.
 const pathFlags, quietFlags, lostRelayFlags = 4 | 8, 2 | 8, 2 | 4 | 8
+
+// relayFlagsKey, which would be the lost relay zero, precedes a byte of flags that are rarely set.
+const relayFlagsKey = lostRelayFlags
 
 // slowdownSteps is the resolution of Advert.Slowdown. It multiplies the time of all rounds, so a scalar is too coarse.
 const slowdownSteps = 64
@@ -122,9 +125,12 @@ func (a *Advert) Append(out []byte) []byte {
 		return out
 	}
 	out = append(out, compressScalar(a.Loss), compressDuration(a.Fade), compressShare(a.MessageShare),
-		byte(packFlags(a.IsDroppingControl, a.ReportsLiveness)), byte(min(a.PeerCount, 255)), compressScalar(a.Sharing/sharingUnit), compressDuration(a.Period), compressScalar(a.IntervalScale), byte(min(math.Round(a.Slowdown*slowdownSteps), math.MaxUint8)))
+		byte(min(a.PeerCount, 255)), compressScalar(a.Sharing/sharingUnit), compressDuration(a.Period), compressScalar(a.IntervalScale), byte(min(math.Round(a.Slowdown*slowdownSteps), math.MaxUint8)))
 	for _, class := range a.Classes {
 		out = append(out, compressDuration(class.Mean), compressDuration(class.Deviation), compressDuration(class.Sync), byte(min(class.SampleCount, MaxSampleCount)))
+	}
+	if flags := packFlags(a.IsDroppingControl, a.ReportsLiveness); flags != 0 {
+		out = append(out, relayFlagsKey, byte(flags))
 	}
 	for _, relay := range a.LostRelays[:min(len(a.LostRelays), MaxLostRelays)] {
 		out = binary.AppendUvarint(out, uint64(relay)<<4|lostRelayFlags)
@@ -161,8 +167,6 @@ func (a *Advert) Decode(encoded []byte) error {
 	} else if classCount > 0 {
 		a.Loss, a.Fade = min(expandScalar(reader.ReadUint8()), 1), readDuration()
 		a.MessageShare = expandShare(reader.ReadUint8())
-		flags := reader.ReadUint8()
-		a.IsDroppingControl, a.ReportsLiveness = flags&1 != 0, flags&2 != 0
 		a.PeerCount, a.Sharing, a.Period = int(reader.ReadUint8()), sharingUnit*expandScalar(reader.ReadUint8()), readDuration()
 		a.IntervalScale, a.Slowdown, a.Classes = expandScalar(reader.ReadUint8()), float64(reader.ReadUint8())/slowdownSteps, make([]ClassDelay, classCount)
 	}
@@ -171,6 +175,11 @@ func (a *Advert) Decode(encoded []byte) error {
 	}
 	for reader.Len() > 0 && len(a.Classes) > 0 && len(a.Anomalies) < MaxAnomalies {
 		key := reader.ReadUvarint(uint64(fleet.MaxNodeID)<<4 | 15)
+		if key == relayFlagsKey {
+			flags := reader.ReadUint8()
+			a.IsDroppingControl, a.ReportsLiveness = flags&1 != 0, flags&2 != 0
+			continue
+		}
 		if key&15 == lostRelayFlags {
 			if a.LostRelays = append(a.LostRelays, fleet.StationID(key>>4)); len(a.LostRelays) > MaxLostRelays || fleet.StationID(key>>4).IsCell() {
 				reader.Fail(codec.ErrOutOfRange)

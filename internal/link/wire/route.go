@@ -38,39 +38,34 @@ func (r Route) write(w *bitWriter, memberCount int) {
 	}
 }
 
+// writeRelays codes each relay as a station, or as the anchor of a cell node. A zero announces the wired relay of the
+// following ones, which is zero for stations and at the start.
 func (r Route) writeRelays(w *bitWriter) {
-	var process fleet.StationID
+	var lastProcess fleet.StationID
 	for _, assignment := range r {
-		process = writeRelay(w, assignment.Relay, process)
+		process, station := fleet.StationID(0), assignment.Relay
+		if station.IsCell() {
+			process, station = station.GetProcess(), station.GetAnchor()
+		}
+		if process != lastProcess {
+			writeStation(w, 0)
+			writeStation(w, process)
+		}
+		writeStation(w, station)
+		lastProcess = process
 	}
-}
-
-// writeRelay codes a station, or the anchor of a cell node and its process unless that is lastProcess. It returns the
-// lastProcess of the next relay.
-func writeRelay(w *bitWriter, relay, lastProcess fleet.StationID) fleet.StationID {
-	w.writeBool(relay.IsCell())
-	if !relay.IsCell() {
-		writeStation(w, relay)
-		return lastProcess
-	}
-	writeStation(w, relay.GetAnchor())
-	w.writeBool(relay.GetProcess() != lastProcess)
-	if relay.GetProcess() != lastProcess {
-		writeStation(w, relay.GetProcess())
-	}
-	return relay.GetProcess()
 }
 
 func readRelay(r *bitReader, lastProcess fleet.StationID) (relay, process fleet.StationID) {
-	isCell, station := r.readBool(), readStation(r)
-	if !isCell {
-		return station, lastProcess
-	}
-	if process = lastProcess; r.readBool() {
+	if relay, process = readStation(r), lastProcess; relay == 0 {
 		process = readStation(r)
+		relay = readStation(r)
+		r.require(relay != 0)
 	}
-	r.require(station != 0 && process != 0)
-	return fleet.NewCellID(process, station), process
+	if process != 0 {
+		relay = fleet.NewCellID(process, relay)
+	}
+	return relay, process
 }
 
 func readRoute(r *bitReader, memberCount int) Route {
