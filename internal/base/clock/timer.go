@@ -14,6 +14,10 @@ type Timer struct {
 // Timers is a deterministic priority queue of timers. Of two with equal times, the one set first fires first.
 type Timers struct {
 	queue Queue[*Timer]
+	// While isCached, dueAt is the time of the earliest timer and wakeAt is GetNext. A station looks at several
+	// queues in each wake-up, and each heap would be a cache miss.
+	isCached      bool
+	dueAt, wakeAt time.Duration
 }
 
 func setPosition(timer *Timer, index int) { timer.position = index + 1 }
@@ -24,7 +28,7 @@ func (q *Timers) Set(timer *Timer, at time.Duration) { q.SetWithSlack(timer, at,
 // SetWithSlack is Set for a timer that may fire up to slack late. It fires once it is due, like any other, but
 // GetNext asks for a wake-up only at the end of the slack. In a busy process it thus shares a wake-up.
 func (q *Timers) SetWithSlack(timer *Timer, at, slack time.Duration) {
-	switch timer.slack = slack; {
+	switch timer.slack, q.isCached = slack, false; {
 	case at != Never && timer.position == 0:
 		q.queue.onMove = setPosition
 		q.queue.Push(at, timer)
@@ -40,8 +44,8 @@ func (q *Timers) SetWithSlack(timer *Timer, at, slack time.Duration) {
 func (q *Timers) Expedite(timer *Timer, at time.Duration) {
 	if timer.position == 0 || at < q.queue.entries[timer.position-1].at {
 		q.Set(timer, at)
-	} else {
-		timer.slack = min(timer.slack, at-q.GetTime(timer))
+	} else if slack := at - q.GetTime(timer); slack < timer.slack {
+		timer.slack, q.isCached = slack, false
 	}
 }
 
@@ -57,7 +61,12 @@ func (q *Timers) GetTime(timer *Timer) time.Duration {
 func (q *Timers) Len() int { return q.queue.Len() }
 
 // GetNext returns the earliest time by which a timer must fire, or Never.
-func (q *Timers) GetNext() time.Duration { return q.findWakeTime(0, Never) }
+func (q *Timers) GetNext() time.Duration {
+	if !q.isCached {
+		q.dueAt, q.wakeAt, q.isCached = q.queue.GetNextTime(), q.findWakeTime(0, Never), true
+	}
+	return q.wakeAt
+}
 
 // findWakeTime returns the least of limit, and of each time plus slack in the heap's subtree at index.
 func (q *Timers) findWakeTime(index int, limit time.Duration) time.Duration {
@@ -78,11 +87,11 @@ func (q *Timers) findWakeTime(index int, limit time.Duration) time.Duration {
 
 // FireNext stops and fires the earliest timer if it is due by until, and reports whether it was.
 func (q *Timers) FireNext(now Now, until time.Duration) bool {
-	if q.Len() == 0 || q.queue.GetNextTime() > until {
+	if q.Len() == 0 || q.isCached && q.dueAt > until || q.queue.GetNextTime() > until {
 		return false
 	}
 	_, timer := q.queue.Pop()
-	timer.position = 0
+	timer.position, q.isCached = 0, false
 	timer.Fire(now)
 	return true
 }

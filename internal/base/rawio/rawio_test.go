@@ -58,12 +58,12 @@ func TestFileCallsAgreeWithPackageOS(t *testing.T) {
 	require.Equal(t, io.EOF, err)
 	require.Equal(t, "\x00abc", string(buffer[:count]))
 
-	require.ErrorIs(t, ExchangePaths(first, second), os.ErrNotExist)
+	require.ErrorIs(t, ExchangePaths(NewPath(first), NewPath(second)), os.ErrNotExist)
 	require.NoError(t, os.WriteFile(second, nil, 0o600))
-	require.NoError(t, ExchangePaths(first, second))
+	require.NoError(t, ExchangePaths(NewPath(first), NewPath(second)))
 	info, err := file.Stat()
 	require.NoError(t, err)
-	device, inode, err := ReadFileID(second)
+	device, inode, err := ReadFileID(NewPath(second))
 	require.NoError(t, err)
 	require.Equal(t, [2]uint64{info.Sys().(*syscall.Stat_t).Dev, info.Sys().(*syscall.Stat_t).Ino}, [2]uint64{device, inode})
 }

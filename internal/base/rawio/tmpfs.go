@@ -60,28 +60,25 @@ func SyncData(descriptor uintptr) error {
 	return toError(errno)
 }
 
+// Path is a file's path in the form that the kernel takes.
+type Path struct{ bytes *byte }
+
+// NewPath returns a Path for which every call fails if path contains a zero byte.
+func NewPath(path string) Path {
+	pointer, _ := unix.BytePtrFromString(path)
+	return Path{pointer}
+}
+
 // ReadFileID returns the st_dev and st_ino of path.
-func ReadFileID(path string) (device, inode uint64, _ error) {
-	pointer, err := unix.BytePtrFromString(path)
-	if err != nil {
-		return 0, 0, err
-	}
+func ReadFileID(path Path) (device, inode uint64, _ error) {
 	var status unix.Statx_t
-	_, _, errno := unix.RawSyscall6(unix.SYS_STATX, workingDirectory, uintptr(unsafe.Pointer(pointer)), 0, unix.STATX_INO, uintptr(unsafe.Pointer(&status)), 0)
+	_, _, errno := unix.RawSyscall6(unix.SYS_STATX, workingDirectory, uintptr(unsafe.Pointer(path.bytes)), 0, unix.STATX_INO, uintptr(unsafe.Pointer(&status)), 0)
 	return unix.Mkdev(status.Dev_major, status.Dev_minor), status.Ino, toError(errno)
 }
 
 // ExchangePaths is renameat2 with RENAME_EXCHANGE.
-func ExchangePaths(first, second string) error {
-	firstPointer, err := unix.BytePtrFromString(first)
-	if err != nil {
-		return err
-	}
-	secondPointer, err := unix.BytePtrFromString(second)
-	if err != nil {
-		return err
-	}
-	_, _, errno := unix.RawSyscall6(unix.SYS_RENAMEAT2, workingDirectory, uintptr(unsafe.Pointer(firstPointer)), workingDirectory, uintptr(unsafe.Pointer(secondPointer)), unix.RENAME_EXCHANGE, 0)
+func ExchangePaths(first, second Path) error {
+	_, _, errno := unix.RawSyscall6(unix.SYS_RENAMEAT2, workingDirectory, uintptr(unsafe.Pointer(first.bytes)), workingDirectory, uintptr(unsafe.Pointer(second.bytes)), unix.RENAME_EXCHANGE, 0)
 	return toError(errno)
 }
 

@@ -46,6 +46,8 @@ type callReader struct {
 	results    bodyDecoder[client.ResultRequest]
 	heartbeats bodyDecoder[client.Heartbeat]
 
+	// jobs reaches the worker, if that is idle.
+	jobs    chan func()
 	replies chan callReply
 	// pendingCount counts the calls whose reply the event stream has not yet taken from replies.
 	pendingCount atomic.Int32
@@ -53,7 +55,7 @@ type callReader struct {
 
 func (s *server) newCallReader(input io.Reader) *callReader {
 	reader := &callReader{
-		server: s, lines: bufio.NewScanner(input), replies: make(chan callReply, 1),
+		server: s, lines: bufio.NewScanner(input), jobs: make(chan func()), replies: make(chan callReply, 1),
 		votes: newBodyDecoder[client.VoteRequest](s.schemas), results: newBodyDecoder[client.ResultRequest](s.schemas), heartbeats: newBodyDecoder[client.Heartbeat](s.schemas),
 	}
 	reader.lines.Buffer(nil, maxBodyBytes)
@@ -62,6 +64,13 @@ func (s *server) newCallReader(input io.Reader) *callReader {
 
 // serveCalls returns the cause once the input has ended.
 func (r *callReader) serveCalls(ctx context.Context) error {
+	// A new goroutine would have to grow its stack to the engine's depth in every call.
+	defer close(r.jobs)
+	go func() {
+		for job := range r.jobs {
+			job()
+		}
+	}()
 	for {
 		call, err := r.readCall()
 		if err != nil {
@@ -161,14 +170,19 @@ func (r *callReader) startCall(ctx context.Context, call *streamCall) {
 		r.queueReply(ctx, callReply{number: number, body: body}, err)
 		return
 	}
-	go func() {
+	job := func() {
 		reply := callReply{number: number}
 		view, err := handle()
 		if err == nil && !isBrief {
 			reply.body = new(r.convertView(&view))
 		}
 		r.queueReply(ctx, reply, err)
-	}()
+	}
+	select {
+	case r.jobs <- job:
+	default:
+		go job()
+	}
 }
 
 var streamOperations = []string{"vote", "result", "heartbeat", "clock", "get"}

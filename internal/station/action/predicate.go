@@ -82,10 +82,9 @@ func (s *State) FindObstacle(candidate Attempt) Obstacle {
 // isFirstOfAnotherGroup reports whether candidate repeats, with another group, the first request of an action that has had an attempt.
 // That attempt's initiator, which has closed its number, may be no member of candidate, and neither may the quorum that holds its retries.
 func (s *State) isFirstOfAnotherGroup(candidate *Attempt) bool {
-	return candidate.Number == 1 && slices.ContainsFunc(s.FirstGroups, func(group decision.FirstGroup) bool { return !slices.Equal(group.Members, candidate.Members) }) &&
-		slices.ContainsFunc(s.Attempts, func(other Attempt) bool {
-			return other.ID != candidate.ID && other.Status.PermitsOthers() && !other.Endings.IsWithdrawn()
-		})
+	return candidate.Number == 1 && slices.ContainsFunc(s.Attempts, func(other Attempt) bool {
+		return other.ID != candidate.ID && other.Status.PermitsOthers() && !other.Endings.IsWithdrawn()
+	}) && slices.ContainsFunc(s.FirstGroups, func(group decision.FirstGroup) bool { return !slices.Equal(group.Members, candidate.Members) })
 }
 
 // findLatest returns the attempt, other than excluded, that the next retry must name. It is one that is known to have been

@@ -67,7 +67,7 @@ func (g directoryGuard) verifyPaths() error {
 // verifySegment is verifyPath for the path of target.
 func (g directoryGuard) verifySegment(target *segment) error {
 	if target.isOnTmpfs {
-		if device, inode, err := rawio.ReadFileID(target.path); err == nil && (fileID{device, inode}) == g.expected[target.path] {
+		if device, inode, err := rawio.ReadFileID(target.rawPath); err == nil && (fileID{device, inode}) == g.expected[target.path] {
 			return nil
 		}
 	}

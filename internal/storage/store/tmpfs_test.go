@@ -31,7 +31,7 @@ func TestRawSystemCallsKeepTheChecksOfEachWrite(t *testing.T) {
 		require.NoError(t, os.CopyFS(root+"/copy/log", os.DirFS(root+"/data/log")))
 		writeRecords(t, store, records[1])
 		require.IsType(t, &tmpfsFile{}, store.log.segments[0].file)
-		require.True(t, store.marker.isOnTmpfs)
+		require.NotNil(t, store.marker.rawSlotPaths)
 		command := exec.CommandContext(t.Context(), "sh", "-ec", script)
 		command.Dir = root
 		require.NoError(t, command.Run(), script)

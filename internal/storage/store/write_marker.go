@@ -64,7 +64,8 @@ type writeMarker struct {
 	index uint32
 	// hasEqualBirthTimes leaves ranks undefined. Only a copy has that.
 	hasEqualBirthTimes bool
-	isOnTmpfs          bool
+	// rawSlotPaths is nil unless the marker is in use on tmpfs.
+	rawSlotPaths []rawio.Path
 }
 
 func (m *writeMarker) getSlotPath(slot int) string { return m.path + "/" + strconv.Itoa(slot) }
@@ -152,8 +153,8 @@ func (m *writeMarker) setCounter(sequence uint64) error {
 }
 
 func (m *writeMarker) exchangeSlots(first, second int) error {
-	if m.isOnTmpfs {
-		return rawio.ExchangePaths(m.getSlotPath(first), m.getSlotPath(second))
+	if m.rawSlotPaths != nil {
+		return rawio.ExchangePaths(m.rawSlotPaths[first], m.rawSlotPaths[second])
 	}
 	return unix.Renameat2(unix.AT_FDCWD, m.getSlotPath(first), unix.AT_FDCWD, m.getSlotPath(second), unix.RENAME_EXCHANGE)
 }
@@ -207,7 +208,11 @@ func (s *Store) replaceMarker() error {
 		_ = fs.RemoveAll(draftPath) // The next attempt removes it too.
 		return err
 	}
-	marker.path, marker.isOnTmpfs, s.marker = path, rawio.IsPathOnTmpfs(path), marker
+	if marker.path, s.marker = path, marker; rawio.IsPathOnTmpfs(path) {
+		for slot := range markerSlotCount {
+			marker.rawSlotPaths = append(marker.rawSlotPaths, rawio.NewPath(marker.getSlotPath(slot)))
+		}
+	}
 	for index := range s.log.segments {
 		s.log.segments[index].reserveCanary()
 	}
