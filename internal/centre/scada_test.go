@@ -9,6 +9,7 @@ import (
 	"slices"
 	"sync"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/otfabric/go-iec104/asdu"
@@ -17,6 +18,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pelham-grid/gonogo/client"
+	"github.com/pelham-grid/gonogo/internal/base/clock"
 	"github.com/pelham-grid/gonogo/internal/centre/scada"
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
 	"github.com/pelham-grid/gonogo/internal/domain/protocol"
@@ -299,6 +301,76 @@ func TestTerminationIsNegativeUnlessEveryMemberHasSwitched(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestLaterNoGoDoesNotHideTheDecisionThatHeldTheInterlocks(t *testing.T) {
+	for result, expected := range map[decision.Result]struct {
+		termination string
+		state       scada.State
+	}{decision.ResultSwitched: {terminated, scada.StateSwitched}, decision.ResultFailed: {notSwitched, scada.StateFailed}} {
+		t.Run(string(result), func(t *testing.T) {
+			runScadaFleet(t, func(f scadaFleet) {
+				m, slowest := f.connectMaster(f.startServer(0)), f.stations[2]
+				slowest.vote, slowest.result = protocol.VoteNone, result
+				m.sendRequests(newSelectAndExecute(asdu.DoubleOn)...)
+				m.requireResponses(confirmed, confirmed)
+				id := f.findLatestDecision().Spec.ID
+				f.stations[1].vote = protocol.VoteNo
+				f.openDecision(f.centres[0], decision.Request{Members: []string{"s1", "s2", "s3"}, Action: "close tie", Deadline: 10 * time.Second, Rounds: 20})
+				f.runFor(time.Second)
+				m.requireLastValue(closeState, scada.StatePending)
+				slowest.startCall(func(now clock.Now) error {
+					return slowest.engine.CastVote(now, id, decision.Ballot{Vote: protocol.VoteYes})
+				})
+				m.requireResponses(expected.termination)
+				for _, repeater := range []*master{m, f.connectMaster(f.startServer(0))} {
+					repeater.requireLastValue(closeState, expected.state)
+					repeater.sendRequests(newCommand(asdu.DoubleOn, true))
+					repeater.requireResponses(refused)
+				}
+				if result == decision.ResultSwitched {
+					f.runFor(time.Minute)
+					m.sendRequests(newSelectAndExecute(asdu.DoubleOn)...)
+					m.requireResponses(confirmed, confirmed, notSwitched)
+					m.requireLastValue(closeState, scada.StateNoGo)
+				}
+			})
+		})
+	}
+}
+
+func TestConcurrentActionOfTheGroupDoesNotMakeARepeatANewOrder(t *testing.T) {
+	runScadaFleet(t, func(f scadaFleet) {
+		m := f.connectMaster(f.startServer(0))
+		m.sendRequests(newSelectAndExecute(asdu.DoubleOn)...)
+		f.runFor(200 * time.Millisecond)
+		f.openDecision(f.centres[0], decision.Request{Members: []string{"s1", "s2", "s3"}, Action: "close tie 3", Deadline: 5 * time.Second, Rounds: 20})
+		m.requireResponses(confirmed, confirmed, terminated)
+		f.runFor(20 * time.Second)
+		m.sendRequests(newCommand(asdu.DoubleOn, true))
+		m.requireResponses(refused)
+	})
+}
+
+// A paused centre, or one behind a network outage, receives the execute and the end of the connection together.
+func TestExecuteOfAClosedConnectionOpensNothing(t *testing.T) {
+	runScadaFleet(t, func(f scadaFleet) {
+		m := f.connectMaster(f.startServer(0))
+		m.sendRequests(newCommand(asdu.DoubleOn, true))
+		m.requireResponses(confirmed)
+		m.sendRequests(newCommand(asdu.DoubleOn, false))
+		synctest.Wait()
+		require.NoError(t, m.Close())
+		f.runFor(time.Minute)
+		f.requireExecutionCount(0)
+
+		m = f.connectMaster(f.startServer(0))
+		m.sendRequests(newSelectAndExecute(asdu.DoubleOn)...)
+		m.requireResponses(confirmed, confirmed)
+		require.NoError(t, m.Close())
+		f.runFor(time.Minute)
+		f.requireExecutionCount(1)
+	})
 }
 
 func TestOnlyAListedOperatorsSelectedCommandOpensADecision(t *testing.T) {

@@ -21,6 +21,14 @@ A request with no answer is not sent again, since it could open the decision lon
 
 **Found by a test.** Each execute ran on its own goroutine, so a duplicated frame could overtake the first, find no select, and be refused first. Executes of one address now keep their order.
 
+**Found on real processes**, with outstations that count their executes:
+
+| Case | Result before | Rule now |
+|---|---|---|
+| An operator proposes the action while a master's decision is pending, and the interlocks make that NO-GO | It became the latest decision. The state was 4, "nothing has switched", with two of three breakers closed, and a repeat sent every command again | The state and a command's verdict use all decisions back to the last that may have switched |
+| A master commands two actions of one group, reconnects and repeats both | The second counted as a reversal of the first, and its repeat then as one of the second. Both switched twice | Only an action that was opened after the execution can be a reversal |
+| The centre is paused after the select. The master gives up after t1, and opens the tie at the other centre | On resuming, the first centre read the execute and closed the tie | The opening ends with the connection. A select timeout below t1 would also do, but would hurry an operator who confirms by hand |
+
 ## State points
 
 Searching each action's history every second would not scale to thousands of points. Each is searched once, one at a time, and then follows the centre's events.

@@ -7,30 +7,21 @@ import (
 	"fmt"
 	"slices"
 	"strings"
-	"sync"
-	"sync/atomic"
 	"time"
 
-	"github.com/otfabric/go-iec104/asdu"
-
 	"github.com/pelham-grid/gonogo/client"
-	"github.com/pelham-grid/gonogo/internal/centre"
 	"github.com/pelham-grid/gonogo/internal/centre/catalogue"
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
 	"github.com/pelham-grid/gonogo/internal/domain/fleet"
 )
 
 const (
-	// searchPeriod is how far back the latest decision of an action is sought. It covers any that is in progress.
+	// searchPeriod is how far back the decisions of an action are sought. It covers any that is in progress.
 	searchPeriod = 2 * decision.MaxDeadline
-	// searchBatchSize is that of the API's listings.
-	searchBatchSize = 256
 	// repeatPeriod after an action has switched or was cancelled, its command is taken for a repeat. It exceeds a master's usual timeout and reconnection.
 	repeatPeriod = 30 * time.Second
 	// followInterval is that of the reads of a decision in progress.
 	followInterval = 250 * time.Millisecond
-	// groupInterval is that of the checks for a change of an action's group.
-	groupInterval = 5 * time.Second
 	// callerPrefix starts the opened_by of each decision that a master has opened.
 	callerPrefix = "scada:"
 )
@@ -41,14 +32,8 @@ type actionPoint struct {
 	server *Server
 	// turn is held by the one command that looks for the latest decision and opens the next.
 	turn chan struct{}
-	// observed has the newest decision of an event that may be the action's, until followState takes it.
-	observed chan decision.ID
-	// group is nil while the catalogue has none.
-	group atomic.Pointer[group]
-
-	mutex sync.Mutex
-	// endedID is the newest decision whose end the state point has shown.
-	endedID decision.ID
+	// statePoint is nil if State is 0.
+	statePoint *statePoint
 }
 
 // group is in order of ID.
@@ -88,34 +73,6 @@ func (p *actionPoint) findGroup() (*group, error) {
 	return found, nil
 }
 
-// isAttempt excludes the decisions that leave their idempotency key to another one.
-func isAttempt(view *decision.View) bool {
-	return !view.Spec.Test && view.Reason != decision.ReasonRefused && view.Reason != decision.ReasonDuplicate
-}
-
-// findLatest returns the action's newest decision in searchPeriod, or nil. isSuperseded means that the group has had GO for another action since.
-func (p *actionPoint) findLatest(members *group) (latest *decision.View, isSuperseded bool, err error) {
-	text, since := catalogue.NormalizeAction(p.Action.Action), p.server.readClock().Add(-searchPeriod)
-	for from := (decision.ID{}); ; {
-		views, err := p.server.centre.ListWithHint(centre.Hint{Members: members.ids[:1]}, from, searchBatchSize, true)
-		for index := range views {
-			switch view := &views[index]; {
-			case view.Spec.ID.CreatedAt().Before(since):
-				return nil, false, nil
-			case !isAttempt(view) || !slices.Equal(view.Spec.Members, members.ids):
-			case catalogue.NormalizeAction(view.Spec.Action) == text:
-				return view, isSuperseded, nil
-			default:
-				isSuperseded = isSuperseded || view.Status == decision.StatusGo
-			}
-		}
-		if err != nil || len(views) < searchBatchSize {
-			return nil, false, err
-		}
-		from = views[len(views)-1].Spec.ID
-	}
-}
-
 // commandPlan is what an execute does: it joins a decision in progress, or else sends request.
 type commandPlan struct {
 	joined  *decision.View
@@ -131,31 +88,25 @@ func (p *actionPoint) planCommand(ctx context.Context, master *Master) (plan com
 	if err != nil {
 		return plan, err
 	}
-	latest, isSuperseded, err := p.findLatest(members)
+	views, otherGoOpenedAt, err := p.searchHistory(members)
 	if err != nil {
 		return plan, err
 	}
+	// The reports lag behind the members.
+	for index := range views {
+		if index == 0 || classifyView(&views[index], p.server.readClock()) != StateNoGo {
+			if views[index], err = p.server.centre.Get(ctx, views[index].Spec.ID); err != nil {
+				return plan, err
+			}
+		}
+	}
 	now := p.server.readClock()
+	if plan.joined, err = views.judgeCommand(now, otherGoOpenedAt); err != nil || plan.joined != nil {
+		return plan, err
+	}
 	predecessor := now.Truncate(decision.MaxDeadline).UTC().Format(time.RFC3339)
-	if latest != nil {
-		// The reports lag behind the members.
-		current, err := p.server.centre.Get(ctx, latest.Spec.ID)
-		if err != nil {
-			return plan, err
-		}
-		switch state := classifyView(&current, now); {
-		case state.isInProgress() && strings.HasPrefix(current.OpenedBy, callerPrefix):
-			return commandPlan{joined: &current}, nil
-		case state.isInProgress():
-			return plan, fmt.Errorf("decision %s, which no master has opened, is in progress", current.Spec.ID)
-		case state == StateFailed || state == StateUnknown:
-			return plan, fmt.Errorf("decision %s has to be resolved first", current.Spec.ID)
-		case state == StateSwitched && !isSuperseded && now.Sub(current.ExecuteAt()) < repeatPeriod:
-			return plan, fmt.Errorf("decision %s has switched in the last %v, so this may be a repeat", current.Spec.ID, repeatPeriod)
-		case state == StateNoGo && current.CancelledBy != "" && now.Sub(current.ChangedAt) < repeatPeriod:
-			return plan, fmt.Errorf("decision %s was cancelled in the last %v, and this may be a repeat", current.Spec.ID, repeatPeriod)
-		}
-		predecessor = current.Spec.ID.String()
+	if len(views) > 0 {
+		predecessor = views[0].Spec.ID.String()
 	}
 	// Every centre and process that lacks the report of a newer decision derives that decision's key.
 	digest := sha256.Sum256(fmt.Appendf(nil, "%q %d %s", catalogue.NormalizeAction(p.Action.Action), members.ids, predecessor))
@@ -192,7 +143,7 @@ func (p *actionPoint) startOperation(ctx context.Context, master *Master, mayOpe
 		return operation{}, errors.New("no select precedes the execute")
 	}
 	if ctx.Err() != nil {
-		return operation{}, errors.New("the command has waited too long to be opened")
+		return operation{}, errors.New("the command has waited too long to be opened, or its connection has ended")
 	}
 	started := operation{key: plan.request.IdempotencyKey, startedAt: p.server.readClock()}
 	view, isRepeat, err := p.server.centre.Open(ctx, plan.request)
@@ -237,87 +188,6 @@ func (p *actionPoint) waitForEnd(ctx context.Context, started operation) (decisi
 			return id, StateUnknown
 		}
 	}
-}
-
-// observeView takes a decision with the action's text. It never blocks.
-func (p *actionPoint) observeView(view *decision.View) {
-	if members := p.group.Load(); members == nil || view.Spec.Test || !slices.Equal(view.Spec.Members, members.ids) {
-		return
-	}
-	for id := view.Spec.ID; ; {
-		select {
-		case p.observed <- id:
-			return
-		case waiting := <-p.observed:
-			id = slices.MaxFunc([]decision.ID{id, waiting}, decision.CompareIDs)
-		}
-	}
-}
-
-// followState keeps the state point current until ctx ends. It searches the history only when the group changes, and otherwise follows events.
-func (p *actionPoint) followState(ctx context.Context) {
-	var latest decision.ID
-	for needsSearch, needsRead := true, true; ; {
-		members, err := p.findGroup()
-		if previous := p.group.Swap(members); members == nil || previous == nil || !slices.Equal(previous.ids, members.ids) {
-			needsSearch = true
-		}
-		if err == nil && needsSearch {
-			latest, err = p.searchLatest(ctx, members)
-			needsSearch, needsRead = err != nil, true
-		}
-		state := StateNone
-		if err == nil && needsRead && !latest.IsZero() {
-			var view decision.View
-			view, err = p.server.centre.Get(ctx, latest)
-			if state = classifyView(&view, p.server.readClock()); err == nil && !isAttempt(&view) {
-				needsSearch = true
-				continue
-			}
-		}
-		if needsRead || err != nil {
-			p.publishState(latest, state, err == nil)
-		}
-		needsRead = err != nil || state.isInProgress()
-		interval := groupInterval
-		if state.isInProgress() {
-			interval = followInterval
-		}
-		select {
-		case id := <-p.observed:
-			latest, needsRead = slices.MaxFunc([]decision.ID{id, latest}, decision.CompareIDs), true
-		case <-time.After(interval):
-		case <-ctx.Done():
-			return
-		}
-	}
-}
-
-// publishState has two callers, so it ignores a reading that the end of the same or a newer decision has overtaken.
-func (p *actionPoint) publishState(id decision.ID, state State, isValid bool) {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	order := decision.CompareIDs(id, p.endedID)
-	if p.State == 0 || isValid && (order < 0 || order == 0 && state.isInProgress()) {
-		return
-	}
-	if isValid && !state.isInProgress() {
-		p.endedID = id
-	}
-	p.server.setValue(asdu.IOA(p.State), pointValue{isValid: isValid, number: int16(state)})
-}
-
-// searchLatest waits for the searches of other actions, so that a start with thousands of them takes one processor.
-func (p *actionPoint) searchLatest(ctx context.Context, members *group) (decision.ID, error) {
-	if err := p.server.searches.Acquire(ctx, 1); err != nil {
-		return decision.ID{}, err
-	}
-	defer p.server.searches.Release(1)
-	latest, _, err := p.findLatest(members)
-	if latest == nil {
-		return decision.ID{}, err
-	}
-	return latest.Spec.ID, nil
 }
 
 func sleep(ctx context.Context, duration time.Duration) error {

@@ -43,7 +43,7 @@ type Server struct {
 	logger    *slog.Logger
 	// pointsByCommand and pointsByText are constant.
 	pointsByCommand map[commandKey]*actionPoint
-	pointsByText    map[string][]*actionPoint
+	pointsByText    map[string][]*statePoint
 	searches        *semaphore.Weighted
 	tasks           sync.WaitGroup
 	// sessions maps each *server.Session to its *session.
@@ -59,13 +59,14 @@ type Server struct {
 func New(config Config, served *centre.Centre, readClock func() time.Time, logger *slog.Logger) *Server {
 	s := &Server{
 		config: config, centre: served, readClock: readClock, logger: logger.With("component", "scada"), searches: semaphore.NewWeighted(1),
-		pointsByCommand: map[commandKey]*actionPoint{}, pointsByText: map[string][]*actionPoint{}, values: map[asdu.IOA]pointValue{}, changed: make(chan struct{}),
+		pointsByCommand: map[commandKey]*actionPoint{}, pointsByText: map[string][]*statePoint{}, values: map[asdu.IOA]pointValue{}, changed: make(chan struct{}),
 	}
 	for _, action := range config.Actions {
-		point := &actionPoint{Action: action, server: s, turn: make(chan struct{}, 1), observed: make(chan decision.ID, 1)}
+		point := &actionPoint{Action: action, server: s, turn: make(chan struct{}, 1)}
 		s.pointsByCommand[action.getCommandKey()] = point
 		if text := catalogue.NormalizeAction(action.Action); action.State != 0 {
-			s.pointsByText[text], s.values[asdu.IOA(action.State)] = append(s.pointsByText[text], point), pointValue{}
+			point.statePoint = &statePoint{action: point, wake: make(chan struct{}, 1)}
+			s.pointsByText[text], s.values[asdu.IOA(action.State)] = append(s.pointsByText[text], point.statePoint), pointValue{}
 		}
 	}
 	for _, address := range config.Alarms {

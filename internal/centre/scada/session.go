@@ -182,7 +182,8 @@ func (s *session) handleCommand(request *asdu.ASDU) {
 		return
 	}
 	err := s.checkCommand(request, received)
-	ctx, cancel := context.WithTimeout(s.serverCtx, openTimeout)
+	// A master that has closed the connection has given the command up, and may since have ordered its reverse at the other centre.
+	ctx, cancel := context.WithTimeout(s.link.Context(), openTimeout)
 	switch {
 	case err != nil:
 	case received.isSelect:
@@ -229,8 +230,9 @@ func (s *session) terminateCommand(request *asdu.ASDU, point *actionPoint, start
 	}
 	s.logger.Info("terminated a command", "action", point.Action.Action, "decision", id.String(), "state", state)
 	// The master learns the state before the termination.
-	if !id.IsZero() {
-		point.publishState(id, state, true)
+	if !id.IsZero() && point.statePoint != nil {
+		point.statePoint.observeDecision(id)
+		point.statePoint.updateState(s.serverCtx)
 		s.sendValues(asdu.CauseSpontaneous)
 	}
 	s.reply(request, asdu.CauseActivationTerm, state == StateSwitched)

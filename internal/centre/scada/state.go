@@ -7,7 +7,7 @@ import (
 	"github.com/pelham-grid/gonogo/internal/domain/protocol"
 )
 
-// State is the value of an action's state point, which describes its latest decision. The numbers are documented.
+// State is the value of an action's state point. The numbers are documented.
 type State int16
 
 // States.
@@ -30,6 +30,10 @@ const (
 const resultTimeout = 12 * time.Minute
 
 func (s State) isInProgress() bool { return s == StatePending || s == StateGo }
+
+func (s State) needsResolution() bool { return s == StateFailed || s == StateUnknown }
+
+func (s State) mayHaveSwitched() bool { return s != StateNone && s != StatePending && s != StateNoGo }
 
 // classifyView returns StateSwitched only if every member has switched and nothing puts that in doubt.
 func classifyView(view *decision.View, now time.Time) State {

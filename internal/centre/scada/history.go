@@ -1,0 +1,121 @@
+package scada
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/pelham-grid/gonogo/internal/centre"
+	"github.com/pelham-grid/gonogo/internal/centre/catalogue"
+	"github.com/pelham-grid/gonogo/internal/domain/decision"
+)
+
+// searchBatchSize is that of the API's listings.
+const searchBatchSize = 256
+
+// history has decisions of one action and group, newest first. The newest alone does not describe the action:
+// while one decision holds the interlocks, each further one ends in NO-GO.
+type history []decision.View
+
+// isAttempt excludes the decisions that leave their idempotency key to another one.
+func isAttempt(view *decision.View) bool {
+	return !view.Spec.Test && view.Reason != decision.ReasonRefused && view.Reason != decision.ReasonDuplicate
+}
+
+// searchHistory returns the action's decisions in searchPeriod, back to the last that may have switched.
+// otherGoOpenedAt is when the newest GO of another action of the group in that time was opened, or zero.
+func (p *actionPoint) searchHistory(members *group) (found history, otherGoOpenedAt time.Time, err error) {
+	text, now := catalogue.NormalizeAction(p.Action.Action), p.server.readClock()
+	for from := (decision.ID{}); ; {
+		views, err := p.server.centre.ListWithHint(centre.Hint{Members: members.ids[:1]}, from, searchBatchSize, true)
+		for index := range views {
+			switch view := &views[index]; {
+			case now.Sub(view.Spec.ID.CreatedAt()) > searchPeriod:
+				return found, otherGoOpenedAt, nil
+			case !isAttempt(view) || !slices.Equal(view.Spec.Members, members.ids):
+			case catalogue.NormalizeAction(view.Spec.Action) == text:
+				if found = append(found, *view); classifyView(view, now).mayHaveSwitched() {
+					return found, otherGoOpenedAt, nil
+				}
+			case view.Status == decision.StatusGo && otherGoOpenedAt.IsZero():
+				otherGoOpenedAt = view.Spec.ID.CreatedAt()
+			}
+		}
+		if err != nil || len(views) < searchBatchSize {
+			return found, otherGoOpenedAt, err
+		}
+		from = views[len(views)-1].Spec.ID
+	}
+}
+
+// keepRelevant returns the pending decisions, the newest NO-GO, and the last that may have switched. No other can affect findState again.
+func (h history) keepRelevant(now time.Time) (kept history) {
+	hasNoGo := false
+	for index := range h {
+		state := classifyView(&h[index], now)
+		if !isAttempt(&h[index]) || state == StateNone || state == StateNoGo && hasNoGo {
+			continue
+		}
+		if kept, hasNoGo = append(kept, h[index]), hasNoGo || state == StateNoGo; state.mayHaveSwitched() {
+			break
+		}
+	}
+	return kept
+}
+
+// findState takes the result of keepRelevant. It returns StateNoGo only if that decision was opened after every result of the one before it.
+func (h history) findState(now time.Time) State {
+	if len(h) == 0 {
+		return StateNone
+	}
+	last := &h[len(h)-1]
+	switch lastState := classifyView(last, now); {
+	case lastState == StateGo || lastState.needsResolution():
+		return lastState
+	case slices.ContainsFunc(h, func(view decision.View) bool { return classifyView(&view, now) == StatePending }):
+		return StatePending
+	case len(h) > 1 && h[0].Spec.ID.CreatedAt().After(findEndTime(last)):
+		return StateNoGo
+	default:
+		return lastState
+	}
+}
+
+// findEndTime returns the time of the last result or of the resolution.
+func findEndTime(view *decision.View) time.Time {
+	times := []time.Time{view.ExecuteAt()}
+	for _, member := range view.Members {
+		times = append(times, member.ResultAt)
+	}
+	if view.Resolution != nil {
+		times = append(times, view.Resolution.At)
+	}
+	return slices.MaxFunc(times, time.Time.Compare)
+}
+
+// judgeCommand returns the decision that a command joins, or why it is refused. With neither, the command opens a decision.
+func (h history) judgeCommand(now, otherGoOpenedAt time.Time) (joined *decision.View, refusal error) {
+	for index := range h {
+		view := &h[index]
+		switch state := classifyView(view, now); {
+		case !isAttempt(view):
+		case state.isInProgress() && strings.HasPrefix(view.OpenedBy, callerPrefix):
+			// Of two, the earlier one usually gets the interlocks.
+			joined = view
+		case state.isInProgress():
+			refusal = fmt.Errorf("decision %s, which no master has opened, is in progress", view.Spec.ID)
+		case state.needsResolution():
+			refusal = fmt.Errorf("decision %s has to be resolved first", view.Spec.ID)
+		// An action that was opened before the execution ran beside this one, so it has other devices and cannot have reversed it.
+		case state == StateSwitched && !otherGoOpenedAt.After(view.ExecuteAt()) && now.Sub(view.ExecuteAt()) < repeatPeriod:
+			refusal = fmt.Errorf("decision %s has switched in the last %v, so this may be a repeat", view.Spec.ID, repeatPeriod)
+		case state == StateNoGo && view.CancelledBy != "" && now.Sub(view.ChangedAt) < repeatPeriod:
+			refusal = fmt.Errorf("decision %s was cancelled in the last %v, and this may be a repeat", view.Spec.ID, repeatPeriod)
+		}
+	}
+	if joined != nil {
+		return joined, nil
+	}
+	return nil, refusal
+}
