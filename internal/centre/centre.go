@@ -95,6 +95,9 @@ func New(config Config) *Centre {
 		refreshes: map[decision.ID]*refresh{},
 	}
 	c.contacts.restoreSilence(c.db.GetStationAlarms())
+	if err := c.db.ScanActions(c.catalogue.RestoreActions); err != nil {
+		config.Logger.Error("cannot read the stored actions; the catalogue lacks those of silent stations", "error", err)
+	}
 	return c
 }
 
@@ -112,6 +115,7 @@ func (c *Centre) Run(ctx context.Context) {
 	maintenance.Go(func() { c.deliverResolutions(ctx) })
 	maintenance.Go(func() { c.repeatTask(ctx, stationAlarmInterval, "save the stations' alarms", c.saveStationAlarms) })
 	maintenance.Go(func() { c.repeatTask(ctx, diskCheckInterval, "use the disk", c.checkDisk) })
+	maintenance.Go(func() { c.repeatTask(ctx, actionSaveInterval, "save the stations' actions", c.saveActions) })
 	maintenance.Go(func() { c.indexMigratedHistory(ctx) })
 	maintenance.Go(func() {
 		for checks := rate.NewLimiter(rate.Every(pauseCheckInterval), 1); checks.Wait(ctx) == nil; {

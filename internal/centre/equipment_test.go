@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
 	"github.com/pelham-grid/gonogo/client"
@@ -67,6 +68,42 @@ func TestCentresConvergeOnTheEquipmentDespiteLossAndRestarts(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestTextWithTwoGroupsStaysAmbiguousAfterARestartWhileOneIsSilent(t *testing.T) {
+	runVirtualFleet(t, 4, func(f *virtualFleet) {
+		disk, node := vfs.NewCrashableMem(), f.nodes[len(f.nodes)-1]
+		restartCentre := func() {
+			disk = disk.CrashClone(vfs.CrashCloneCfg{})
+			node.startProcess()
+			f.startCentreOnDisk(node, disk)
+		}
+		findGroup := func() ([]string, error) {
+			return catalogue.FindGroup("close tie", node.centre.GetCatalogue().ListActions(f.fleet, client.CatalogueRequest{Action: "close tie", Limit: 10}))
+		}
+		restartCentre()
+		groups := [][]string{{"s1", "s2"}, {"s3", "s4"}}
+		for index, station := range f.stations {
+			station.reportEquipment(client.EquipmentReport{Actions: []client.ActionTemplate{{Action: "close tie", Members: groups[index/2]}}})
+		}
+		f.runFor(20 * time.Second)
+		for _, station := range f.stations[:2] {
+			station.cutLink(20 * time.Second)
+		}
+		restartCentre()
+		f.runFor(15 * time.Second)
+		_, err := findGroup()
+		require.ErrorContains(t, err, "several groups")
+
+		for _, station := range f.stations[:2] {
+			station.reportEquipment(client.EquipmentReport{})
+		}
+		f.runFor(time.Minute)
+		restartCentre()
+		members, err := findGroup()
+		require.NoError(t, err)
+		require.Equal(t, groups[1], members)
+	})
 }
 
 func TestOnlyChangesOfEquipmentAreSentAndOnlyAFaultAddsAReport(t *testing.T) {

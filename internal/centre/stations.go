@@ -21,12 +21,16 @@ const (
 	silenceTimeout = 2 * feed.HeartbeatInterval
 	// stationAlarmInterval is half the interval at which a station polls its health.
 	stationAlarmInterval = 500 * time.Millisecond
+	// actionSaveInterval is how long a new action may be in memory only.
+	actionSaveInterval = time.Second
 	// spreadTimeout is the time that a published revision gets, so that it does not raise an alarm about every station.
 	spreadTimeout = time.Minute
 )
 
-// GetCatalogue returns what the controllers have reported of their equipment since the centre's start.
+// GetCatalogue returns what the controllers have reported of their equipment.
 func (c *Centre) GetCatalogue() *catalogue.Catalogue { return &c.catalogue }
+
+func (c *Centre) saveActions(context.Context) error { return c.catalogue.SaveActions(c.db.SaveActions) }
 
 // HasController reports whether a current report of station shows a controller.
 func (c *Centre) HasController(station fleet.StationID) bool {

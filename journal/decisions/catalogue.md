@@ -15,7 +15,8 @@ A station makes about 550 decisions an hour, and each changes a position. The mo
 Removing an item starts a new base, and everything is sent again. That happens only after an edit of the controller's file, and saves tombstones.
 The first plan relied on the receipt series to notice a restarted centre. A flag in the acknowledgement also covers a gap from any other cause, so it is the only mechanism.
 
-The centre keeps the catalogue in memory. Storing it would keep the actions of silent stations across a restart, but the other members of each action supply its group.
+The centre first kept the catalogue in memory only, since the other members of each action supply its group. That was wrong for a text that two groups use. With one group silent at the centre's restart,
+`propose` and a SCADA point switched the other one, on real processes, where both had refused before. So the actions are now stored. Refusing until every station has reported was rejected: a large fleet always has a silent one.
 It shows a set only once it is whole, or every start would raise warnings about missing actions.
 
 The cause of a failure belongs to the action and not to the decision's record. That needs no change of the stored formats, and the interlock keeps an action from failing again before its incident is resolved. Older causes are only in the controller's log.

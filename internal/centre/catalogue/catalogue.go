@@ -1,9 +1,11 @@
 // Package catalogue holds the actions and devices that controllers have reported, and finds where the members of an action disagree.
-// It is in memory only: stations send everything again to a centre that lacks it.
+// Stations send everything again to a centre that has restarted. Only the actions are stored, so that a text with several groups
+// does not seem to have one while the others are silent.
 package catalogue
 
 import (
 	"maps"
+	"reflect"
 	"slices"
 	"strings"
 	"sync"
@@ -47,6 +49,8 @@ type Catalogue struct {
 	stations map[fleet.StationID]*stationRecord
 	// holders has the stations that show each action.
 	holders map[string][]fleet.StationID
+	// unsaved has the stations whose actions have changed since SaveActions.
+	unsaved map[fleet.StationID]bool
 }
 
 // ApplyUpdate takes feed.Report.Equipment, which may be nil, and returns feed.Acknowledgement.NeedsEquipment.
@@ -59,7 +63,7 @@ func (c *Catalogue) ApplyUpdate(station fleet.StationID, update *feed.EquipmentU
 		return record == nil || record.process == 0
 	}
 	if c.stations == nil {
-		c.stations, c.holders = map[fleet.StationID]*stationRecord{}, map[string][]fleet.StationID{}
+		c.stations, c.holders, c.unsaved = map[fleet.StationID]*stationRecord{}, map[string][]fleet.StationID{}, map[fleet.StationID]bool{}
 	}
 	if record == nil {
 		record = &stationRecord{}
@@ -90,10 +94,17 @@ func (c *Catalogue) ApplyUpdate(station fleet.StationID, update *feed.EquipmentU
 }
 
 func (c *Catalogue) showChanges(station fleet.StationID, record *stationRecord) {
+	for key, item := range record.changes {
+		if key.Kind == feed.ItemAction && !reflect.DeepEqual(item, record.shown[key]) {
+			c.unsaved[station] = true
+		}
+	}
 	if record.isReplacement {
 		for key := range record.shown {
 			if key.Kind != feed.ItemAction {
 				continue
+			} else if _, isKept := record.changes[key]; !isKept {
+				c.unsaved[station] = true
 			}
 			if c.holders[key.Name] = slices.DeleteFunc(c.holders[key.Name], func(id fleet.StationID) bool { return id == station }); len(c.holders[key.Name]) == 0 {
 				delete(c.holders, key.Name)

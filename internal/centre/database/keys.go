@@ -13,6 +13,8 @@ import (
 const (
 	// alarmPrefix + alarm.Type + ID is the index of open alarms.
 	alarmPrefix = 'a'
+	// actionsPrefix + station maps to storedActions.
+	actionsPrefix = 'b'
 	// statePrefix + day + formatState + stateTerminator + ID is the index by state.
 	statePrefix = 'c'
 	// summaryPrefix + ID maps to a Summary. IDs sort by creation time, so this is also the time index.

@@ -52,7 +52,8 @@ type Item struct {
 	Decision decision.ID
 }
 
-func (i *Item) codeFields(c *codec.Coder) {
+// CodeFields is part of the wire format, and for ItemAction of the centre's database too.
+func (i *Item) CodeFields(c *codec.Coder) {
 	codec.Unsigned(c, &i.Kind, uint64(ItemFailure))
 	c.Text(&i.Name, MaxItemNameBytes)
 	switch i.Kind {
@@ -89,7 +90,7 @@ func (u *EquipmentUpdate) codeFields(c *codec.Coder) {
 		codec.Unsigned(c, version, math.MaxUint32)
 	}
 	c.Flags(&u.IsLast)
-	codec.Slice(c, &u.Items, updateBytes, func(item *Item) { item.codeFields(c) })
+	codec.Slice(c, &u.Items, updateBytes, func(item *Item) { item.CodeFields(c) })
 }
 
 type versionedItem struct {
@@ -135,7 +136,7 @@ func (t *equipmentTable) replaceItems(items []Item) {
 	}
 	t.items = t.items[:0]
 	for _, item := range items {
-		current := versionedItem{Item: item, encoding: string(codec.Encode(item.codeFields))}
+		current := versionedItem{Item: item, encoding: string(codec.Encode(item.CodeFields))}
 		earlier, isKnown := previous[item.ItemKey]
 		if current.version = earlier.version; current.encoding != earlier.encoding {
 			t.version++
