@@ -73,7 +73,21 @@ I expected no change. An 8 s pause of one member's machine was started every 50 
 | Stalled until 1.2 s before T(K) | 0.25 s | 1.05 s |
 
 A member that is paused while it waits for level K+1 finds it in the socket and executes at once. A clock sample needs a new acknowledgement, so that frame cannot show the pause.
-Every such switch raised an alarm. A round trip before each execution would close the gap, and add about a level time to every wait that the skew does not cap. I did not build that.
+Every such switch raised an alarm. A stall of the member's own sync of level K+1 was worse, since the sync ends during the pause and precedes every datagram. It needs no loss, and a snapshot can cause both faults.
+
+| Option | Result |
+|---|---|
+| A round trip before each early execution | Not built: it adds about a level time to every wait that the skew does not cap |
+| Require a clock sample from the last second | Not built: the pause does not age a sample by the member's own clock, so on a busy link it is always fresh |
+| **A round trip only if over 0.5 s pass from level K to the sync of level K+1** | Chosen. The span is at most that time, and the usual level pays nothing |
+
+| Stall until 1.2 s before T(K) | Starts that end in a late switch, without the round trip | With it |
+|---|---|---|
+| Another member's level K | 1.05 s | 0.25 s |
+| The own level K+1 | 1.2 s | 0 |
+| The same, with no datagram lost | 0.85 s | 0 |
+
+In the small storm (seeds 31 and 32) the round trip added at most 0.02 s to the mean wait, and raised the 99th percentile of the spread from 0.12 to 0.22 s. With a deadline of 14.5 s those were 0.03 s and 0.38 s.
 
 ## Smaller choices
 

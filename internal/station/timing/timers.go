@@ -90,6 +90,9 @@ type Timers struct {
 	progress Progress
 	// probedUntil is the time up to which probeSchedule has run, or clock.Never if it does not apply.
 	probedUntil time.Duration
+	// dueChangedAt is when progress.DueAge last changed, as it does with each level. lateSkewAt, unless zero, is when a
+	// skew moved it with no time left for probeSchedule, and over maxUnprobedLevelTime after the change before.
+	dueChangedAt, lateSkewAt time.Duration
 
 	// createdAt is the latest possible creation, and margin shortens the window by what that may be too late.
 	createdAt, margin time.Duration
@@ -191,7 +194,13 @@ func (t *Timers) loadRecord(now clock.Now, record *decision.Record) bool {
 // SetProgress takes the member's state.
 func (t *Timers) SetProgress(now clock.Now, progress Progress) {
 	before := t.progress
-	t.progress = progress
+	if t.progress = progress; progress.DueAge != before.DueAge {
+		if progress.Skew > 0 && now.Mono-t.dueChangedAt > maxUnprobedLevelTime && now.Mono >= t.getDueAt()-exchangeTime {
+			t.lateSkewAt = now.Mono
+			t.monitor.probePeers(now.Mono)
+		}
+		t.dueChangedAt = now.Mono
+	}
 	if progress.Stage == StageAllGo && t.probedUntil == clock.Never && now.Mono < t.getDueAt()-exchangeTime && !t.isTest {
 		t.probedUntil = now.Mono
 	} else if progress.DueAge == before.DueAge || t.state == stateTrusted && t.probedUntil == clock.Never {
@@ -261,6 +270,9 @@ func (t *Timers) CheckWait(now clock.Now) bool {
 		return true
 	case t.lagFoundAt != 0 && (!m.probePeers(t.lagFoundAt) || t.checkedAt < t.lagFoundAt && m.clocks.GetWallLag(t.readClock(now)) > m.maxError):
 		// A sample that waited in the socket shows only part of a pause, and a peer that is new since then shows it only by its wall clock.
+		return true
+	case t.lateSkewAt != 0 && now.Mono < t.lateSkewAt+exchangeTime && !m.probePeers(t.lateSkewAt):
+		// A message or a sync that ended during a pause is the first event after it.
 		return true
 	case t.state != stateDoubted:
 		return false

@@ -43,6 +43,9 @@ const (
 	probeTimerSlack, verificationTimerSlack = 40 * time.Millisecond, 100 * time.Millisecond
 	// lastCheckLead is when a member whose probes cannot rule out a pause asks another member.
 	lastCheckLead = exchangeTime / 2
+	// maxUnprobedLevelTime is the longest time from level K to the sync of level K+1 after which an early execution waits for no
+	// probe, and so the span in which a pause can start unnoticed. It exceeds nearly all such times in a storm.
+	maxUnprobedLevelTime = exchangeTime / 2
 	// restartWindowReserve is the end of the window, in which a restarted member no longer waits for a reply.
 	restartWindowReserve = 500 * time.Millisecond
 	// remoteResultTimeout is how long a member waits for a remote result before it asks. It covers the window and a failover.

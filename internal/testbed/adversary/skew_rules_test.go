@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/pelham-grid/gonogo/internal/base/clock"
@@ -36,6 +37,9 @@ func startSkewRun(t *testing.T, isEarly bool) (r *run, victim int, latestAt time
 	return r, victim, latestAt
 }
 
+// getOtherMember returns a member that is neither the victim, the initiator nor a relay.
+func (r *run) getOtherMember() int { return r.listMembers(false)[1] }
+
 func (r *run) listEventsAt(station int, eventTypes ...decision.EventType) []observedEvent {
 	return slices.DeleteFunc(slices.Clone(r.events), func(e observedEvent) bool { return e.station != station || !slices.Contains(eventTypes, e.Type) })
 }
@@ -43,11 +47,20 @@ func (r *run) listEventsAt(station int, eventTypes ...decision.EventType) []obse
 // requireExecuteAt requires one execute, within tolerance after expected, whose window opens no earlier.
 func (r *run) requireExecuteAt(station int, expected, tolerance time.Duration) {
 	r.t.Helper()
+	r.requireWindowAt(station, expected, tolerance, 0)
+}
+
+// probeTime covers a round trip to the relay, which precedes an early execution after a slow last level.
+const probeTime = 200 * time.Millisecond
+
+// requireWindowAt is requireExecuteAt for an execute that may take executeDelay longer than its window.
+func (r *run) requireWindowAt(station int, expected, tolerance, executeDelay time.Duration) {
+	r.t.Helper()
 	events := r.listEventsAt(station, decision.EventExecute)
 	require.Len(r.t, events, 1, "executes at station %d", station)
 	view := &events[0].View
 	windowStart := view.ExecuteAt().Sub(sim.Epoch)
-	require.True(r.t, slices.IsSorted([]time.Duration{expected, windowStart, events[0].at, expected + tolerance}),
+	require.True(r.t, slices.IsSorted([]time.Duration{expected, windowStart, max(windowStart, events[0].at-executeDelay), expected + tolerance}) && windowStart <= events[0].at,
 		"station %d executed at %v in a window from %v, expected %v", station, events[0].at, windowStart, expected)
 	final := r.getView(station)
 	require.Equal(r.t, view.ExecuteAt(), final.ExecuteAt(), "final execute_at at station %d", station)
@@ -72,18 +85,18 @@ func TestRule16OnlyLevelAboveThresholdExecutesEarly(t *testing.T) {
 }
 
 func TestRule16SlowSyncMovesTheWindow(t *testing.T) {
-	for _, lead := range []time.Duration{100 * time.Millisecond, -time.Second} {
+	for lead, executeDelay := range map[time.Duration]time.Duration{100 * time.Millisecond: probeTime, -time.Second: 0} {
 		r, victim, latestAt := startSkewRun(t, true)
 		r.stallWrite(victim, faultLevel+1, func() time.Duration { return latestAt - lead })
 		r.finishRun()
-		r.requireExecuteAt(victim, latestAt-max(lead, 0), 20*time.Millisecond)
+		r.requireWindowAt(victim, latestAt-max(lead, 0), 20*time.Millisecond, executeDelay)
 	}
 }
 
 // The victim's relay has the others' results before it can deliver level K+1.
 func TestRule16ResultsDoNotReplaceTheLastLevel(t *testing.T) {
 	r, victim := startRuleRun(t, skewTerms, faultLevel)
-	slowMember := r.listMembers(false)[1]
+	slowMember := r.getOtherMember()
 	// The others then execute as soon as they have level K+1.
 	r.stallWrite(slowMember, faultLevel, func() time.Duration { return r.getEndTime(faultLevel) - maxSkew })
 	latestAt := r.getEndTime(faultLevel)
@@ -92,7 +105,7 @@ func TestRule16ResultsDoNotReplaceTheLastLevel(t *testing.T) {
 	healedAt := latestAt - 1500*time.Millisecond
 	r.dropInbound(victim, healedAt)
 	r.finishRun()
-	r.requireExecuteAt(victim, healedAt, 300*time.Millisecond)
+	r.requireWindowAt(victim, healedAt, 300*time.Millisecond, probeTime)
 }
 
 func TestRule16RestartedMemberTakesAResultBeforeTheLatestTime(t *testing.T) {
@@ -183,6 +196,36 @@ func TestRule16MachinePauseIsNeverSilent(t *testing.T) {
 					require.True(t, !isEarly || lead < 1100*time.Millisecond, "a pause of %v that began %v before the window was not found in time", duration, lead)
 				}
 			}
+		}
+	}
+}
+
+// A machine that is paused while the last level stalls finds level K+1 in its socket, or on its disk, with no sign of the pause.
+func TestRule16MachinePausedInAStalledLastLevelDoesNotExecuteLate(t *testing.T) {
+	t.Parallel()
+	const pauseDuration, stallEndLead = 8 * time.Second, 1200 * time.Millisecond
+	for _, isOwnStall := range []bool{false, true} {
+		for lead := 1800 * time.Millisecond; lead > stallEndLead; lead -= 200 * time.Millisecond {
+			terms := skewTerms
+			if isOwnStall {
+				terms.RideThrough = time.Second
+			}
+			r, victim := startRuleRun(t, terms, faultLevel)
+			slowMember, slowLevel := r.getOtherMember(), protocol.Level(faultLevel)
+			if isOwnStall {
+				slowMember, slowLevel = victim, faultLevel+1
+			}
+			r.stallWrite(slowMember, slowLevel, func() time.Duration { return r.getEndTime(faultLevel) - stallEndLead })
+			pausedAt := r.getEndTime(faultLevel) - lead
+			r.advanceTo(pausedAt)
+			r.PauseMachine(victim, pauseDuration)
+			// Later datagrams in the socket would prove the pause.
+			r.advanceTo(pausedAt + time.Second)
+			r.dropInbound(victim, pausedAt+pauseDuration)
+			r.advanceTo(pausedAt + 2*pauseDuration)
+			description := fmt.Sprintf("a pause from %v before T(K), with isOwnStall=%t", lead, isOwnStall)
+			assert.Zero(t, len(r.listEventsAt(victim, decision.EventExecute)), "executes after %s", description)
+			assert.Equal(t, decision.ExecutionMissed, r.getView(victim).Execution, description)
 		}
 	}
 }
