@@ -73,15 +73,15 @@ func (t *memberStateSets) provesAllNoGo(all protocol.MemberSet) bool {
 	return t.savedNoGo.Covers(all) && (t.abstained == 0 || t.farBelowThreshold.Covers(all))
 }
 
-// hasStartedBeforeClose reports whether this process started before a member at the threshold closes. No earlier
-// process has then reported GO or executed, whatever a rollback has removed from the disk.
+// hasStartedBeforeClose reports whether this process started before a member at the threshold closes, less max_skew.
+// No earlier process has then executed, whatever a rollback has removed from the disk.
 func (r *Reconciler) hasStartedBeforeClose(now clock.Now, record *decision.Record) bool {
 	spec := &record.Spec
 	if !r.hasTimersOfThisBoot(record) || r.predatesLoss(spec.ID) || record.Threshold == 0 || spec.CutoffSpan > 0 && record.FirstCutoff == 0 {
 		return false
 	}
 	// A pause of the machine can stop either clock, so the earliest date counts.
-	createdAt, closeTime := min(record.Timers.CreatedAt, r.host.EstimateCreationTime(now, spec)), spec.CloseAt-record.GetLead()
+	createdAt, closeTime := min(record.Timers.CreatedAt, r.host.EstimateCreationTime(now, spec)), spec.CloseAt-record.GetLead()-spec.GetMaxSkew()
 	return r.startedAt+2*r.config.MaxClockError < createdAt+closeTime && r.config.JoinAfter.Before(spec.ID.CreatedAt().Add(closeTime))
 }
 

@@ -64,6 +64,29 @@ func TestRestartBeforeTheCloseProvesAnAbstention(t *testing.T) {
 	}
 }
 
+// Both members may have switched from max_skew before the close on, and been rolled back.
+func TestRestartWithinMaxSkewOfTheCloseProvesNoAbstention(t *testing.T) {
+	const bootID = 7
+	for lead, expected := range map[time.Duration]string{1500 * time.Millisecond: "uncertain", 3500 * time.Millisecond: "all_no_go"} {
+		c := newTestCluster(t, 2, 1)
+		spec := c.newSpec(c.stations...)
+		spec.CutoffSpan = 4 * time.Second
+		spec.SetMaxSkew(decision.MaxSkewLimit)
+		open := newOpenRecord(spec, k-1)
+		open.FirstCutoff, open.Timers = 3*time.Second, decision.SavedTimers{ClockID: bootID, CreatedAt: c.mono}
+		c.runFor(spec.CloseAt - open.GetLead() - lead)
+		for _, s := range c.stations {
+			s.disk.records[spec.ID] = open
+			s.start()
+			s.reconciler.config.ClockID = bootID
+		}
+		c.runFor(time.Minute)
+		for _, s := range c.stations {
+			s.assertAnswer(spec.ID, "abstained/"+expected+"/")
+		}
+	}
+}
+
 func TestProvenAbstentionIsAnnouncedAfterAnotherRestart(t *testing.T) {
 	c := newTestCluster(t, 3, 1)
 	spec := c.newSpec(c.stations...)
