@@ -50,6 +50,8 @@ type controller struct {
 	recheckedIDs sync.Map
 	// cancelledIDs holds the pending holders whose cancellation the station has answered. Each further one would count against the action's retries.
 	cancelledIDs sync.Map
+	// recoveringIDs holds the holders that the station could not describe when this process started.
+	recoveringIDs sync.Map
 	// stream is nil until the station has answered.
 	stream atomic.Pointer[client.Stream]
 	// disconnectedAt is when the event stream last failed.

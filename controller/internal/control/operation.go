@@ -30,7 +30,10 @@ func (c *controller) startOperation(ctx context.Context, event client.Event, rec
 		c.file.update(recordEvent)
 		return
 	}
-	started, isRunning := operation{DecisionID: decision.ID, Action: decision.Action, IsReadOnly: event.Type != client.EventExecute && event.Type != eventInterrupted}, false
+	// adoptUnrecordedOperations could not tell whether the previous process had an execute.
+	_, wasRecovering := c.recoveringIDs.LoadAndDelete(decision.ID)
+	isReadOnly := event.Type != client.EventExecute && event.Type != eventInterrupted && !wasRecovering
+	started, isRunning := operation{DecisionID: decision.ID, Action: decision.Action, IsReadOnly: isReadOnly}, false
 	started.Targets, _ = c.switchgear.findAction(decision.ID, decision.Action) // findTargets returns the error.
 	c.file.update(func(s *state) {
 		recordEvent(s)

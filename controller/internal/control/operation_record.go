@@ -48,6 +48,9 @@ func (c *controller) adoptUnrecordedOperations(ctx context.Context, stream clien
 	for _, holder := range holders {
 		eventID := holder.ID + "." + string(client.EventExecute)
 		_, isHandled := stream.HandledExecutes[eventID]
+		if holder.Outcome == client.OutcomeRecovering && !isHandled {
+			c.recoveringIDs.Store(holder.ID, true)
+		}
 		wasDelivered := holder.Execution == client.ExecutionExecuted || holder.Execution == client.ExecutionUnknown
 		openedAt := holder.ExecuteAt
 		if holder.Execution == client.ExecutionUnknown {

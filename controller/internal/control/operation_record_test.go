@@ -95,6 +95,18 @@ func TestNextProcessEndsAnUnrecordedPulseBeforeItReleasesTheInterlock(t *testing
 	require.Zero(t, s.server.getUnit(1).commandCount)
 }
 
+func TestUnrecordedPulseEndsOnceTheStationHasRecoveredItsDecision(t *testing.T) {
+	s := startSubstation(t, "50ms")
+	s.acceptAction("close 1")
+	s.server.updateState(func(state *serverState) { state.units[1].coils[addressClosed] = true })
+	s.updateDecision("close 1", func(d *client.Decision) { d.Outcome = client.OutcomeRecovering })
+	_, err := s.adoptUnrecordedOperations(s.ctx, client.StreamState{})
+	require.NoError(t, err)
+	s.reviewHolder(s.ctx, client.Decision{ID: "close 1", Action: "close 1", Outcome: client.OutcomeGo, Execution: client.ExecutionUnknown}, scriptedTime, false)
+	s.waitUntil("the pulse has ended", func() bool { return !s.server.getUnit(1).coils[addressClosed] })
+	require.Zero(t, s.server.getUnit(1).commandCount)
+}
+
 func TestKnownIssueUnrecordedPulseStaysSetWhileTheStationIsDown(t *testing.T) {
 	s := startSubstation(t, "50ms")
 	s.server.updateState(func(state *serverState) { state.units[1].coils[addressClosed] = true })
