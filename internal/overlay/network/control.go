@@ -107,7 +107,10 @@ func (n *Network) receiveEnvelope(now clock.Now, l *transport.Link, message []by
 		return n.rpc.Receive(now, envelope.Source, envelope.Body) == nil
 	case !n.placement.CanRelay(n.config.Self.ID):
 	case !n.allowForwarding(now, &envelope, len(message)):
-		n.budgets.droppingUntil = now.Mono + controlBurst
+		// A lower rate delays recovery, which is worth it only for the decisions of a field relay that has replaced wired ones.
+		if (*host)(n).HasWiredTower() && n.node.CountActive() > 0 {
+			n.budgets.droppingUntil = now.Mono + controlBurst
+		}
 	default:
 		// A relay passes a message on only toward its own cell or from it, so none can circle.
 		if destination := n.placement.FindAreaCell(envelope.Destination); envelope.Source == sender || destination != nil && destination == n.home {
