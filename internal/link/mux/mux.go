@@ -23,8 +23,8 @@ import (
 // maxStreamCount bounds the streams that one peer can create. Two wired relays with 256 cells each stay within it.
 const maxStreamCount = 1 << 17
 
-// ErrUnknownNode is the result of a frame for a cell node at a station that runs none.
-var ErrUnknownNode = errors.New("frame is for a node that this process does not run")
+// ErrUnknownNode is the result of a frame from or for a cell node of a station that is no wired relay.
+var ErrUnknownNode = errors.New("frame names a cell node that its process cannot run")
 
 // Delivery is one input of a node: a frame, a step of a handshake, a restart, or the error of a datagram.
 type Delivery struct {
@@ -48,6 +48,8 @@ func (d *Delivery) IsRestart() bool { return d.Kind == 0 && d.Err == nil }
 // peer is another process. Mux.mutex guards all its fields.
 type peer struct {
 	id fleet.StationID
+	// isWiredRelay is as of the current fleet. No other process may send as a cell node, which peers trust as a relay.
+	isWiredRelay bool
 	// generation counts the incarnations that have ended.
 	generation uint64
 	// streams is in order of creation.
@@ -105,16 +107,19 @@ func (m *Mux) EnableCells() {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	m.hasCells = true
-	m.updateBundling()
+	m.updatePeers()
 }
 
-func (m *Mux) isBundled(p *peer) bool {
-	station := m.fleet.FindByID(p.id)
-	return m.hasCells && station != nil && station.RelayOnly
+func (m *Mux) isBundled(p *peer) bool { return m.hasCells && p.isWiredRelay }
+
+func (m *Mux) isWiredRelay(id fleet.StationID) bool {
+	station := m.fleet.FindByID(id)
+	return station != nil && station.RelayOnly
 }
 
-func (m *Mux) updateBundling() {
+func (m *Mux) updatePeers() {
 	for _, p := range m.peers {
+		p.isWiredRelay = m.isWiredRelay(p.id)
 		for _, s := range p.streams {
 			s.isBundled = m.isBundled(p)
 		}
@@ -135,14 +140,14 @@ func (m *Mux) SetFleet(f *fleet.Fleet, key fleet.PrivateKey) (dropped []fleet.St
 			}
 		}
 	}
-	m.updateBundling()
+	m.updatePeers()
 	return dropped
 }
 
 func (m *Mux) ensurePeer(id fleet.StationID) *peer {
 	p := m.peers[id]
 	if p == nil {
-		p = &peer{id: id, byAnchor: map[session.Stream]*stream{}}
+		p = &peer{id: id, isWiredRelay: m.isWiredRelay(id), byAnchor: map[session.Stream]*stream{}}
 		m.peers[id] = p
 	}
 	return p
@@ -184,12 +189,21 @@ func (m *Mux) Receive(now time.Duration, from netip.AddrPort, datagram []byte) [
 		m.splitPayload(p, delivery)
 	case received.Kind == session.KindResponse && p.initiator != nil:
 		m.addDelivery(p.initiator, delivery)
-	case received.Stream.Local != 0 && !m.hasCells:
-		m.addDelivery(m.ensureStream(p, session.Stream{Remote: received.Stream.Remote}), delivery)
 	default:
-		m.addDelivery(m.ensureStream(p, received.Stream), delivery)
+		m.addDelivery(m.ensureStream(p, m.restrictAnchors(p, received.Stream)), delivery)
 	}
 	return m.deliveries
+}
+
+// restrictAnchors returns anchors with the station itself at each end that cannot have a cell node.
+func (m *Mux) restrictAnchors(p *peer, anchors session.Stream) session.Stream {
+	if !m.hasCells {
+		anchors.Local = 0
+	}
+	if !p.isWiredRelay {
+		anchors.Remote = 0
+	}
+	return anchors
 }
 
 func (m *Mux) addDelivery(s *stream, d Delivery) {
@@ -203,7 +217,7 @@ func (m *Mux) splitPayload(p *peer, datagram Delivery) {
 	reader, overhead := newPayloadReader(&datagram.Received), session.Overhead
 	for reader.hasEntry() {
 		e, entryBytes, err := reader.readEntry()
-		if err == nil && (e.anchors.Local != 0 && !m.hasCells || len(p.streams) >= maxStreamCount && p.byAnchor[e.anchors] == nil) {
+		if err == nil && (m.restrictAnchors(p, e.anchors) != e.anchors || len(p.streams) >= maxStreamCount && p.byAnchor[e.anchors] == nil) {
 			err = ErrUnknownNode
 		}
 		if err != nil {
