@@ -50,6 +50,10 @@ func parseBody(body []byte) (*Fleet, error) {
 	if err != nil {
 		return nil, err
 	}
+	declared.signerLists = findSignerLists(body)
+	if _, err := parseSignerLists(declared.signerLists); err != nil {
+		return nil, fmt.Errorf("line 1: %w", err)
+	}
 	stationCount := declared.stationCount
 	stations, problems := make([]Station, 0, stationCount), &problemList{lines: make([]int, 0, stationCount)}
 	labels := map[string]string{}

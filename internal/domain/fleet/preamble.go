@@ -113,9 +113,7 @@ func (p *preamble) parseAttributes(cells []string) (err error) {
 	nextID, idErr := values.parseNumber("next_id", 1, uint64(MaxStationID)+1)
 	serial, serialErr := values.parseNumber("serial", 0, math.MaxInt64)
 	p.stationCount, p.nextID, p.serial = int(stationCount), StationID(nextID), Serial(serial)
-	p.signerLists = values["signers"]
-	_, signersErr := parseSignerLists(p.signerLists)
-	return cmp.Or(countErr, idErr, serialErr, signersErr, p.parseRemovedStations(values["removed"]))
+	return cmp.Or(countErr, idErr, serialErr, p.parseRemovedStations(values["removed"]))
 }
 
 func (p *preamble) parseRemovedStations(values []string) error {

@@ -66,6 +66,16 @@ func getSignerListMessage(earlierLists []string, keys string) []byte {
 	return getSignedMessage(signerListContext, []byte(strings.Join(earlierLists, ",")+","+keys))
 }
 
+// findSignerLists returns the values of the signers attributes in a file's text. Verify and Parse must both use it: if a list
+// counted for a successor's check but not for its signature, as a quoted cell could, a replaced key would be trusted again.
+func findSignerLists(text []byte) (values []string) {
+	for _, rest := range bytes.SplitN(bytes.TrimSuffix(getFirstLine(text), []byte("\r")), []byte(signersAttribute), maxSignerLists+2)[1:] {
+		value, _, _ := bytes.Cut(rest, []byte(","))
+		values = append(values, string(value))
+	}
+	return values
+}
+
 func parseSignerLists(values []string) ([]signerList, error) {
 	if len(values) > maxSignerLists {
 		return nil, fmt.Errorf("more than the limit of %d signers attributes", maxSignerLists)
@@ -132,11 +142,7 @@ func (s *SignedFile) Verify(trusted []Signer) error {
 	if s == nil {
 		return ErrUnsigned
 	}
-	values := strings.SplitN(string(getFirstLine(s.Body)), signersAttribute, maxSignerLists+2)[1:]
-	for index := range values {
-		values[index], _, _ = strings.Cut(values[index], ",")
-	}
-	lists, err := parseSignerLists(values)
+	lists, err := parseSignerLists(findSignerLists(s.Body))
 	if err != nil {
 		return fmt.Errorf("%w: %w", ErrBadSignature, err)
 	}

@@ -115,7 +115,9 @@ func FuzzSignedFile(f *testing.F) {
 	f.Add([]byte(first))
 	f.Add([]byte(second))
 	f.Fuzz(func(t *testing.T, content []byte) {
-		_, _ = Parse(bytes.NewReader(content))
+		if parsed, err := Parse(bytes.NewReader(content)); err == nil && parsed.signed != nil {
+			require.Equal(t, findSignerLists(parsed.signed.Body), parsed.signerLists)
+		}
 		if file := SplitSignature(content); file.Verify(getSigners("A")) == nil {
 			require.Contains(t, []string{first, second}, string(file.Encode()))
 		}
