@@ -32,6 +32,7 @@ func codeHistory(c *codec.Coder, steps *[]step, target *digest) {
 	codec.Slice(c, steps, maxSteps, func(s *step) {
 		c.Fixed(s.base[:])
 		codeBytes(c, &s.patch, maxUpdateBytes)
+		codec.Unsigned(c, &s.resultBytes, fleet.MaxFileBytes)
 		codec.Slice(c, &s.replaced, fleet.MaxStations, func(contact *Contact) {
 			codec.Unsigned(c, &contact.Station, uint64(fleet.MaxStationID))
 			address := []byte(contact.Address.String())

@@ -44,7 +44,7 @@ func (m *member) advanceNode(now clock.Now) {
 	for ; output.Update != nil; output = m.node.Advance(now) {
 		if snapshot, err := output.Update.Apply(); err != nil {
 			m.refusals = append(m.refusals, GetReason(err))
-			m.node.RefuseUpdate(output.Update)
+			m.node.RefuseUpdate(now, output.Update)
 		} else {
 			m.node.SetSnapshot(now, snapshot)
 		}
@@ -131,6 +131,18 @@ func TestFalseUpdateIsRefusedAndDoesNotBlockTheTrueOne(t *testing.T) {
 			require.Equal(t, next.digest, m.node.snapshot.digest)
 		})
 	}
+}
+
+func TestPeerCannotKeepANodeVerifying(t *testing.T) {
+	base := newSnapshot(t, 12)
+	m := startMember(t, base)
+	m.startServer(relayID, acceptRevision(t, base, 0), func(r *reply) { r.page[len(r.page)-1] ^= 1 })
+	for range 600 {
+		m.node.compareSerial(relayID, 9)
+		m.advanceNode(m.Now)
+		m.RunFor(time.Second)
+	}
+	require.InDelta(t, 15, len(m.refusals), 5)
 }
 
 func TestLongUpdateIsFetchedOnceAndSurvivesTheLossOfItsServer(t *testing.T) {

@@ -1,15 +1,18 @@
 package fleetsync
 
 import (
+	"bufio"
 	"bytes"
+	"cmp"
 	"compress/flate"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"io"
 	"iter"
+	"math"
 
 	"github.com/pelham-grid/gonogo/internal/base/codec"
-	"github.com/pelham-grid/gonogo/internal/domain/fleet"
 )
 
 // A patch turns one text into another, so it carries columns and attributes that this build does not know. It is a DEFLATE
@@ -62,6 +65,10 @@ func computePatch(oldText, newText []byte) []byte {
 	if doneBytes < len(newText) {
 		instructions = appendInstruction(instructions, newText[doneBytes:], 0, 0)
 	}
+	return compressInstructions(instructions)
+}
+
+func compressInstructions(instructions []byte) []byte {
 	var patch bytes.Buffer
 	// The level is valid, and a bytes.Buffer returns no error.
 	writer, _ := flate.NewWriter(&patch, flate.DefaultCompression)
@@ -74,28 +81,34 @@ func appendInstruction(out, literal []byte, offset, length int) []byte {
 	return binary.AppendUvarint(binary.AppendUvarint(codec.AppendBytes(out, literal), uint64(offset)), uint64(length))
 }
 
-// applyPatch takes untrusted input. Its errors are a *Refusal.
-func applyPatch(oldText, patch []byte) (newText []byte, err error) {
-	errOversized := &Refusal{ReasonOversized, fmt.Errorf("it expands beyond the limit of %d MiB", fleet.MaxFileBytes>>20)}
-	instructions, err := io.ReadAll(io.LimitReader(flate.NewReader(bytes.NewReader(patch)), fleet.MaxFileBytes+1))
-	if len(instructions) > fleet.MaxFileBytes {
-		return nil, errOversized
-	}
-	reader := codec.NewReader(instructions)
-	if err != nil {
-		reader.Fail(err)
-	}
-	for newText = make([]byte, 0, len(oldText)); reader.Len() > 0; {
-		literal := reader.ReadBytes(reader.Len())
-		offset := reader.ReadUvarint(uint64(len(oldText)))
-		copied := oldText[offset:][:reader.ReadUvarint(uint64(len(oldText))-offset)]
-		if len(newText)+len(literal)+len(copied) > fleet.MaxFileBytes {
-			return nil, errOversized
+// applyPatch takes untrusted input, and does work in proportion to its result, which is at most maxBytes long. Its errors are a *Refusal.
+func applyPatch(oldText, patch []byte, maxBytes int) (newText []byte, err error) {
+	instructions := bufio.NewReader(flate.NewReader(bytes.NewReader(patch)))
+	readNumber := func(limit int) int {
+		number, readErr := binary.ReadUvarint(instructions)
+		if err = cmp.Or(err, readErr); err == nil && number > uint64(limit) {
+			err = codec.ErrOutOfRange
 		}
-		newText = append(append(newText, literal...), copied...)
+		if err != nil {
+			return 0
+		}
+		return int(number)
 	}
-	if reader.Err() != nil {
-		return nil, &Refusal{ReasonMalformed, fmt.Errorf("its patch is damaged: %w", reader.Err())}
+	var text bytes.Buffer
+	for _, err = instructions.Peek(1); !errors.Is(err, io.EOF); _, err = instructions.Peek(1) {
+		previousBytes := text.Len()
+		literalBytes := readNumber(math.MaxInt32)
+		_, copyErr := io.CopyN(&text, instructions, int64(min(literalBytes, maxBytes+1-text.Len())))
+		if err = cmp.Or(err, copyErr); text.Len() <= maxBytes {
+			offset := readNumber(len(oldText))
+			text.Write(oldText[offset:][:readNumber(len(oldText)-offset)])
+		}
+		switch {
+		case text.Len() > maxBytes:
+			return nil, &Refusal{ReasonOversized, fmt.Errorf("it expands beyond the limit of %d bytes", maxBytes)}
+		case err != nil || text.Len() == previousBytes:
+			return nil, &Refusal{ReasonMalformed, fmt.Errorf("its patch is damaged: %w", cmp.Or(err, errors.New("an instruction is empty")))}
+		}
 	}
-	return newText, nil
+	return text.Bytes(), nil
 }

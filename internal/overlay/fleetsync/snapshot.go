@@ -28,6 +28,8 @@ type Contact struct {
 type step struct {
 	base  digest
 	patch []byte
+	// resultBytes is the length of the text that patch gives.
+	resultBytes int
 	// replaced has the addresses that the change has replaced.
 	replaced []Contact
 }
@@ -86,13 +88,18 @@ func buildSnapshot(f *fleet.Fleet, signers []fleet.Signer, steps []step) *Snapsh
 	return s
 }
 
-// findUpdate returns the shortest update for a node whose file has the digest base.
+// findUpdate returns the shortest update that a node whose file has the digest base accepts.
 func (s *Snapshot) findUpdate(base digest) []byte {
+	expandedBytes := 0
+	for _, step := range s.steps {
+		expandedBytes += step.resultBytes
+	}
 	for index, rest := 0, codec.NewReader(s.log); index < len(s.steps); index++ {
-		if s.steps[index].base == base && rest.Len() < len(s.complete) {
+		if s.steps[index].base == base && rest.Len() < len(s.complete) && expandedBytes <= maxExpandedBytes {
 			return s.log[len(s.log)-rest.Len():]
 		}
 		rest.ReadBytes(rest.Len())
+		expandedBytes -= s.steps[index].resultBytes
 	}
 	return s.complete
 }
@@ -130,16 +137,18 @@ func (s *Snapshot) acceptUpdate(update []byte) (*Snapshot, error) {
 	copy(file.Signature[:], update[patchBytes:])
 	var steps []step
 	var previousBody []byte
+	remainingBytes := maxExpandedBytes
 	for reader := codec.NewReader(update[:patchBytes]); reader.Len() > 0 || len(steps) == 0; {
 		patch := reader.ReadBytes(reader.Len())
 		if reader.Err() != nil || len(steps) == maxSteps {
 			return nil, &Refusal{ReasonMalformed, fmt.Errorf("it is not 1 to %d whole patches and a signature", maxSteps)}
 		}
-		body, err := applyPatch(file.Body, patch)
+		body, err := applyPatch(file.Body, patch, min(remainingBytes, fleet.MaxFileBytes))
 		if err != nil {
 			return nil, err
 		}
-		steps = append(steps, step{base: computeDigest(file.Body), patch: patch})
+		remainingBytes -= len(body)
+		steps = append(steps, step{base: computeDigest(file.Body), patch: patch, resultBytes: len(body)})
 		previousBody, file.Body = file.Body, body
 	}
 	if err := verifySignature(file, s.signers); err != nil {
@@ -165,7 +174,7 @@ func (s *Snapshot) acceptVerified(file *fleet.SignedFile, previousBody []byte, e
 	if err := s.Fleet.CheckSuccessor(next); err != nil {
 		return nil, &Refusal{ReasonOutdated, err}
 	}
-	last := step{base: computeDigest(previousBody), patch: computePatch(previousBody, file.Body)}
+	last := step{base: computeDigest(previousBody), patch: computePatch(previousBody, file.Body), resultBytes: len(file.Body)}
 	for _, station := range s.Fleet.Stations() {
 		if moved := next.FindByID(station.ID); moved != nil && moved.Address != station.Address {
 			last.replaced = append(last.replaced, Contact{station.ID, station.Address})

@@ -2,9 +2,11 @@ package fleetsync
 
 import (
 	"bytes"
+	"crypto/ed25519"
 	"crypto/sha256"
 	"fmt"
 	"net/netip"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -78,7 +80,7 @@ func TestPatchGivesTheNewText(t *testing.T) {
 	lines := rapid.SliceOf(rapid.SampledFrom([]string{"a,", "removed=12345678,", "\n", "a row of some length\n", "another,row,of,some,length\n", "x"}))
 	rapid.Check(t, func(t *rapid.T) {
 		oldText, newText := strings.Join(lines.Draw(t, "old"), ""), strings.Join(lines.Draw(t, "new"), "")
-		result, err := applyPatch([]byte(oldText), computePatch([]byte(oldText), []byte(newText)))
+		result, err := applyPatch([]byte(oldText), computePatch([]byte(oldText), []byte(newText)), len(newText))
 		require.NoError(t, err)
 		require.Equal(t, newText, string(result))
 	})
@@ -127,6 +129,13 @@ func TestBadRevisionsAreRefusedWithTheirReason(t *testing.T) {
 	require.NoError(t, err)
 	valid := signFleet(t, reviseFleet(t, base.Fleet, 0), secondKey)
 	withOldSigners := reviseFleet(t, reviseFleet(t, older.Fleet, 0), 0)
+	// A CSV reader still finds the signer lists in quoted cells.
+	quotedBody := regexp.MustCompile(`,(signers=[^,\n]*)`).ReplaceAll(valid.GetSignedFile().Body, []byte(`,"$1"`))
+	quotedDigest := sha256.Sum256(quotedBody)
+	signature := ed25519.Sign(ed25519.NewKeyFromSeed(firstKey[:]), append([]byte("gonogo fleet file\x00"), quotedDigest[:]...))
+	withQuotedSigners, err := (&fleet.SignedFile{Body: quotedBody, Signature: fleet.Signature(signature)}).Parse()
+	require.NoError(t, err)
+	require.NoError(t, withQuotedSigners.GetSignedFile().Verify(trustedSigners))
 	for name, test := range map[string]struct {
 		revision *fleet.Fleet
 		expected Reason
@@ -134,6 +143,7 @@ func TestBadRevisionsAreRefusedWithTheirReason(t *testing.T) {
 		"foreign key":                 {signFleet(t, valid, foreignKey), ReasonSignature},
 		"replaced key":                {signFleet(t, valid, firstKey), ReasonSignature},
 		"replaced key, previous list": {signFleet(t, withOldSigners, firstKey, secondKey), ReasonSignature},
+		"replaced key, quoted lists":  {withQuotedSigners, ReasonSignature},
 		"replay":                      {oldest.Fleet, ReasonOutdated},
 		"same serial number":          {signFleet(t, reviseFleet(t, older.Fleet, 1), secondKey, firstKey), ReasonOutdated},
 	} {
@@ -155,6 +165,28 @@ func TestBadRevisionsAreRefusedWithTheirReason(t *testing.T) {
 	require.Equal(t, ReasonOversized, GetReason(err))
 	_, err = base.acceptUpdate(append(codec.AppendBytes(nil, computePatch(nil, huge)), make([]byte, len(fleet.Signature{}))...))
 	require.Equal(t, ReasonOversized, GetReason(err))
+}
+
+func TestWorkForAnUpdateIsBoundedAndNoNodeServesMore(t *testing.T) {
+	base := newSnapshot(t, 200)
+	next := acceptRevision(t, base, 0)
+	// The first patch repeats the text up to over half of the limit of a file, and the last one gives that of next.
+	repeatCount := fleet.MaxFileBytes/2/len(base.body) + 1
+	large := bytes.Repeat(base.body, repeatCount)
+	first, last := computePatch(base.body, large), computePatch(base.body, next.body)
+	identity := compressInstructions(appendInstruction(nil, nil, 0, len(large)))
+	buildUpdate := func(largeCount int) []byte {
+		return slices.Concat(codec.AppendBytes(nil, first), bytes.Repeat(codec.AppendBytes(nil, identity), largeCount-1),
+			codec.AppendBytes(nil, last), next.Fleet.GetSignedFile().Signature[:])
+	}
+	_, err := base.acceptUpdate(buildUpdate(maxSteps - 1))
+	require.Equal(t, ReasonOversized, GetReason(err))
+
+	server, err := base.acceptUpdate(buildUpdate(2))
+	require.NoError(t, err)
+	require.Less(t, len(server.findUpdate(base.digest)), len(server.complete))
+	server.steps[0].resultBytes = maxExpandedBytes
+	require.Equal(t, server.complete, server.findUpdate(base.digest))
 }
 
 func FuzzUpdate(f *testing.F) {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/pelham-grid/gonogo/internal/base/clock"
 	"github.com/pelham-grid/gonogo/internal/domain/fleet"
@@ -49,6 +50,8 @@ func (t *transfer) isComplete() bool {
 type refusalRecord struct {
 	count  int
 	update updateID
+	// retryAt is the earliest time of the next fetch, so that a peer cannot keep the node verifying.
+	retryAt time.Duration
 }
 
 func (n *Node) findTransfer(peer fleet.StationID) *transfer {
@@ -105,6 +108,8 @@ func (n *Node) advanceTransfers(now clock.Now) {
 			n.verifying = &Update{Peer: t.peer, Base: n.snapshot, Content: string(t.content), err: t.err}
 			n.output.Update = n.verifying
 			return
+		case now.Mono < n.refusals[t.peer].retryAt:
+			n.output.WakeAt = min(n.output.WakeAt, n.refusals[t.peer].retryAt)
 		case t.update.length == 0:
 			n.requestPage(now, t)
 		case next == nil || cmp.Or(countFailures(t)-countFailures(next), t.update.length-len(t.content)-(next.update.length-len(next.content))) < 0:
@@ -166,11 +171,12 @@ func (n *Node) GetProgress() (receivedBytes, totalBytes int) {
 }
 
 // RefuseUpdate takes an Output.Update that has failed to verify or to apply.
-func (n *Node) RefuseUpdate(update *Update) {
+func (n *Node) RefuseUpdate(now clock.Now, update *Update) {
 	if update != n.verifying {
 		return
 	}
 	t := n.findTransfer(update.Peer)
-	n.verifying, n.refusals[t.peer] = nil, refusalRecord{n.refusals[t.peer].count + 1, t.update}
+	count := n.refusals[t.peer].count + 1
+	n.verifying, n.refusals[t.peer] = nil, refusalRecord{count, t.update, now.Mono + min(time.Duration(count)*refusalDelay, maxRefusalDelay)}
 	n.removeTransfer(t)
 }

@@ -6,6 +6,9 @@ import "time"
 const (
 	// maxUpdateBytes is three times the compressed file of the largest fleet.
 	maxUpdateBytes = 16 << 20
+	// maxExpandedBytes bounds the sum of the texts that the patches of one update give, and so the work before its signature is
+	// checked, at about 1 s. It covers 40 revisions of 20,000 stations.
+	maxExpandedBytes = 128 << 20
 	// A snapshot keeps its last maxSteps steps, but no older one once they have maxHistoryBytes, which is about the
 	// complete update of 20,000 stations.
 	maxSteps        = 256
@@ -37,6 +40,8 @@ const (
 	// A transfer ends after maxPageTimeouts in a row. Each lets another transfer go first.
 	pageTimeout     = 15 * time.Second
 	maxPageTimeouts = 4
+	// Each refused update of a peer delays the next fetch from it by refusalDelay more, up to maxRefusalDelay.
+	refusalDelay, maxRefusalDelay = 5 * time.Second, time.Minute
 	// A relay repeats its announcement to a silent member for announcementTimeout, so that a dark one learns of it on its return.
 	announcementTimeout = 24 * time.Hour
 	// A secondary relay announces after secondaryDelay, when most members have the revision and fetch nothing twice.

@@ -200,7 +200,7 @@ func (b *bootstrap) fetchRevision(ctx context.Context, provisional *fleet.Fleet,
 				return member, nil
 			}
 			b.logger.Error("refused the relay's fleet file; waiting for another revision", "error", err)
-			node.RefuseUpdate(output.Update)
+			node.RefuseUpdate(now, output.Update)
 		}
 		datagrams, wakeAt := layers.Transmit(now)
 		for _, datagram := range datagrams {

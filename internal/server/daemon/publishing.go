@@ -87,8 +87,8 @@ func (p *publisher) applyUpdate(update *fleetsync.Update) {
 		}
 	} else if !errors.Is(err, api.ErrStopping) {
 		d.logger.Error("refused a published fleet file", "peer_id", update.Peer, "reason", fleetsync.GetReason(err), "error", err)
-		_ = d.driver.callEngine(func(clock.Now) error { // It fails only after stop.
-			d.driver.engine.FleetSync().RefuseUpdate(update)
+		_ = d.driver.callEngine(func(now clock.Now) error { // It fails only after stop.
+			d.driver.engine.FleetSync().RefuseUpdate(now, update)
 			return nil
 		})
 	}

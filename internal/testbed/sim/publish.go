@@ -114,7 +114,7 @@ func (st *station) applyFleetUpdate(update *fleetsync.Update) bool {
 	apply, _ := st.sim.publishing.results.LoadOrStore(updateKey{update.Base, update.Content}, sync.OnceValues(update.Apply))
 	snapshot, err := apply.(func() (*fleetsync.Snapshot, error))()
 	if err != nil || st.setSnapshot(snapshot) != nil {
-		st.engine.(fleetEngine).FleetSync().RefuseUpdate(update)
+		st.engine.(fleetEngine).FleetSync().RefuseUpdate(st.readClock(), update)
 	}
 	return true
 }
