@@ -143,9 +143,10 @@ func (c *Config) Validate() error {
 			claimAddress(key+".state", action.State)
 		}
 		require(action.MaxRisk >= 0 && action.MaxRisk <= 1, key+".max_risk", "%v is outside 0 to 1", action.MaxRisk)
-		for name, duration := range map[string]time.Duration{"deadline": action.Deadline, "vote_time": action.VoteTime, "max_skew": action.MaxSkew} {
+		for name, duration := range map[string]time.Duration{"deadline": action.Deadline, "vote_time": action.VoteTime} {
 			require(duration >= 0 && duration <= decision.MaxDeadline, key+"."+name, "%v is outside 0s to %v", duration, decision.MaxDeadline)
 		}
+		require(action.MaxSkew >= 0 && action.MaxSkew <= decision.MaxSkewLimit, key+".max_skew", "%v is outside 0s to %v", action.MaxSkew, decision.MaxSkewLimit)
 		require(slices.Contains([]decision.Priority{"", decision.PriorityNormal, decision.PriorityUrgent}, decision.Priority(strings.ToLower(action.Priority))),
 			key+".priority", "expected normal or urgent, got %q", action.Priority)
 	}

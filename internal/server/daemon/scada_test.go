@@ -38,6 +38,7 @@ func TestScadaFileErrorsNameTheCause(t *testing.T) {
 		{"command: 1001, value: off", "value: off", "the address 0 is outside"},
 		{"priority: urgent", "priority: high", "expected normal or urgent"},
 		{"priority: urgent", "deadline: 2h", "deadline: 2h0m0s is outside"},
+		{"priority: urgent", "max_skew: 3s", "max_skew: 3s is outside 0s to 2s"},
 		{"split:", "splits:", "alarms.splits: is not the name of an alarm"},
 	} {
 		require.Contains(t, string(shipped), test.old)
