@@ -30,11 +30,11 @@ type itemSet map[feed.ItemKey]feed.Item
 
 // stationRecord is one station's part of a Catalogue.
 type stationRecord struct {
-	// shown is nil until a whole set has arrived.
-	shown itemSet
-	// faults describes the devices of shown that cannot be read.
+	// current is nil until a whole set has arrived.
+	current itemSet
+	// faults describes the devices of current that cannot be read.
 	faults string
-	// changes has what has arrived since shown was updated. With isReplacement it takes the place of shown.
+	// changes has what has arrived since current was updated. With isReplacement it takes the place of current.
 	changes       itemSet
 	isReplacement bool
 	// process is 0 while the station has to start again.
@@ -95,12 +95,12 @@ func (c *Catalogue) ApplyUpdate(station fleet.StationID, update *feed.EquipmentU
 
 func (c *Catalogue) showChanges(station fleet.StationID, record *stationRecord) {
 	for key, item := range record.changes {
-		if key.Kind == feed.ItemAction && !reflect.DeepEqual(item, record.shown[key]) {
+		if key.Kind == feed.ItemAction && !reflect.DeepEqual(item, record.current[key]) {
 			c.unsaved[station] = true
 		}
 	}
 	if record.isReplacement {
-		for key := range record.shown {
+		for key := range record.current {
 			if key.Kind != feed.ItemAction {
 				continue
 			} else if _, isKept := record.changes[key]; !isKept {
@@ -110,18 +110,18 @@ func (c *Catalogue) showChanges(station fleet.StationID, record *stationRecord) 
 				delete(c.holders, key.Name)
 			}
 		}
-		record.shown = itemSet{}
+		record.current = itemSet{}
 	}
 	for key, item := range record.changes {
-		_, isKnown := record.shown[key]
-		if !isKnown && len(record.shown) >= maxItemCount {
+		_, isKnown := record.current[key]
+		if !isKnown && len(record.current) >= maxItemCount {
 			continue
 		}
-		if record.shown[key] = item; !isKnown && key.Kind == feed.ItemAction {
+		if record.current[key] = item; !isKnown && key.Kind == feed.ItemAction {
 			c.holders[key.Name] = append(c.holders[key.Name], station)
 		}
 	}
-	record.changes, record.isReplacement, record.faults = nil, false, describeFaults(record.shown)
+	record.changes, record.isReplacement, record.faults = nil, false, describeFaults(record.current)
 }
 
 // listItems returns those of one kind, in order of name.
@@ -147,7 +147,7 @@ func describeFaults(items itemSet) string {
 // getItems requires the mutex.
 func (c *Catalogue) getItems(station fleet.StationID) itemSet {
 	if record := c.stations[station]; record != nil {
-		return record.shown
+		return record.current
 	}
 	return nil
 }

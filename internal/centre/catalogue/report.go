@@ -12,18 +12,18 @@ import (
 
 // ConvertReport returns the items of report, with its descriptive texts cut to their limit.
 func ConvertReport(stations *fleet.Fleet, report client.EquipmentReport) (items []feed.Item, err error) {
-	cutText := func(text string) string { return feed.TruncateText(text, feed.MaxItemTextBytes) }
+	truncateText := func(text string) string { return feed.TruncateText(text, feed.MaxItemTextBytes) }
 	for _, device := range report.Devices {
 		items = append(items, feed.Item{
-			ItemKey: feed.ItemKey{Kind: feed.ItemDevice, Name: device.Name}, Position: cutText(device.Position), NotReady: cutText(device.NotReady), Fault: cutText(device.Fault),
+			ItemKey: feed.ItemKey{Kind: feed.ItemDevice, Name: device.Name}, Position: truncateText(device.Position), NotReady: truncateText(device.NotReady), Fault: truncateText(device.Fault),
 		})
 	}
 	for _, template := range report.Actions {
-		action := feed.Item{ItemKey: feed.ItemKey{Kind: feed.ItemAction, Name: NormalizeAction(template.Action)}, Text: cutText(template.Description)}
+		action := feed.Item{ItemKey: feed.ItemKey{Kind: feed.ItemAction, Name: NormalizeAction(template.Action)}, Text: truncateText(template.Description)}
 		for _, name := range template.Members {
 			if member := stations.FindByName(name); member != nil {
 				action.Members = append(action.Members, member.ID)
-			} else if action.UnknownMember = cutText(name); name == "" {
+			} else if action.UnknownMember = truncateText(name); name == "" {
 				return nil, decision.NewError(decision.CodeInvalid, "actions", "%.64q has a member with no name", template.Action)
 			}
 		}
@@ -37,7 +37,7 @@ func ConvertReport(stations *fleet.Fleet, report client.EquipmentReport) (items 
 			if err != nil {
 				return nil, decision.NewError(decision.CodeInvalid, "actions", "last_failure of %.64q: %v", template.Action, err)
 			}
-			items = append(items, feed.Item{ItemKey: feed.ItemKey{Kind: feed.ItemFailure, Name: action.Name}, Decision: id, Text: cutText(failure.Cause)})
+			items = append(items, feed.Item{ItemKey: feed.ItemKey{Kind: feed.ItemFailure, Name: action.Name}, Decision: id, Text: truncateText(failure.Cause)})
 		}
 	}
 	isListed := map[feed.ItemKey]bool{}

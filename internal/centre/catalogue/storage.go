@@ -25,7 +25,7 @@ func (c *Catalogue) SaveActions(save func(map[fleet.StationID][]feed.Item) error
 		if len(changed) == maxStationsPerSave {
 			break
 		}
-		changed[station] = c.stations[station].shown.listItems(feed.ItemAction)
+		changed[station] = c.stations[station].current.listItems(feed.ItemAction)
 		delete(c.unsaved, station)
 	}
 	c.mutex.Unlock()

@@ -94,8 +94,8 @@ func findEndTime(view *decision.View) time.Time {
 	return slices.MaxFunc(times, time.Time.Compare)
 }
 
-// judgeCommand returns the decision that a command joins, or why it is refused. With neither, the command opens a decision.
-func (h history) judgeCommand(now, otherGoOpenedAt time.Time) (joined *decision.View, refusal error) {
+// evaluateCommand returns the decision that a command joins, or why it is refused. With neither, the command opens a decision.
+func (h history) evaluateCommand(now, otherGoOpenedAt time.Time) (joined *decision.View, refusal error) {
 	for index := range h {
 		view := &h[index]
 		switch state := classifyView(view, now); {

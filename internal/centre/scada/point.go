@@ -101,7 +101,7 @@ func (p *actionPoint) planCommand(ctx context.Context, master *Master) (plan com
 		}
 	}
 	now := p.server.readClock()
-	if plan.joined, err = views.judgeCommand(now, otherGoOpenedAt); err != nil || plan.joined != nil {
+	if plan.joined, err = views.evaluateCommand(now, otherGoOpenedAt); err != nil || plan.joined != nil {
 		return plan, err
 	}
 	predecessor := now.Truncate(decision.MaxDeadline).UTC().Format(time.RFC3339)

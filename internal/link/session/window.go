@@ -1,6 +1,7 @@
 package session
 
-// windowBits is how far a datagram may be reordered: 10 s at 100 datagrams a second.
+// windowBits is how far a datagram may be reordered: 10 s at 100 datagrams a second. All streams of a session share the
+// window, so between busy wired relays it covers less time, and a datagram that is delayed for longer counts as lost.
 const windowBits = 1024
 
 // replayWindow remembers which of the windowBits counters below next were received.

@@ -166,11 +166,11 @@ func (n *Node) announceRevision(now clock.Now, previous *fleet.Fleet) {
 		n.config.RPC.Cancel(call)
 	}
 	n.announcements = nil
-	self, before, after, isTold := n.config.Self, getTopology(previous), getTopology(n.snapshot.Fleet), map[fleet.StationID]bool{n.config.Self: true}
+	self, before, after, isNotified := n.config.Self, getTopology(previous), getTopology(n.snapshot.Fleet), map[fleet.StationID]bool{n.config.Self: true}
 	announce := func(now clock.Now, peers []fleet.StationID, timeout time.Duration, isDirect bool) {
 		for _, peer := range peers {
-			if !isTold[peer] && n.snapshot.Fleet.FindByID(peer) != nil {
-				isTold[peer] = true
+			if !isNotified[peer] && n.snapshot.Fleet.FindByID(peer) != nil {
+				isNotified[peer] = true
 				n.announcements = append(n.announcements, n.startCall(now, request{}, rpc.Call{Peers: []fleet.StationID{peer}, Timeout: timeout, IsDirect: isDirect}))
 			}
 		}
@@ -179,7 +179,7 @@ func (n *Node) announceRevision(now clock.Now, previous *fleet.Fleet) {
 	announce(now, after.dependents[self], announcementTimeout, !n.snapshot.Fleet.FindByID(self).RelayOnly)
 	announce(now, before.dependents[self], announcementTimeout, true)
 	if n.snapshot.Fleet.FindByID(self).IsCentre {
-		announce(now, listOrphans(previous, n.snapshot.Fleet), announcementTimeout, true)
+		announce(now, listDependentsOfRemovedKeys(previous, n.snapshot.Fleet), announcementTimeout, true)
 	}
 	if later := slices.Concat(after.secondaryDependents[self], before.secondaryDependents[self]); len(later) > 0 {
 		n.announcementTimer.Fire = func(now clock.Now) { announce(now, later, secondaryTimeout, true) }

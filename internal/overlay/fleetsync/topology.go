@@ -78,12 +78,12 @@ func (s *Snapshot) ListSources(station fleet.StationID) (sources []*fleet.Statio
 	return sources
 }
 
-// listOrphans returns the dependents in previous of each node whose key next lacks. Such a node never gets next.
-func listOrphans(previous, next *fleet.Fleet) (orphans []fleet.StationID) {
+// listDependentsOfRemovedKeys returns the dependents in previous of each node whose key next lacks. Such a node never gets next.
+func listDependentsOfRemovedKeys(previous, next *fleet.Fleet) (dependents []fleet.StationID) {
 	for _, station := range previous.Stations() {
 		if kept := next.FindByID(station.ID); kept == nil || kept.PublicKey != station.PublicKey {
-			orphans = append(orphans, getTopology(previous).dependents[station.ID]...)
+			dependents = append(dependents, getTopology(previous).dependents[station.ID]...)
 		}
 	}
-	return orphans
+	return dependents
 }
