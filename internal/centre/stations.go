@@ -44,7 +44,7 @@ func (c *Centre) describeFleet(stations *fleet.Fleet) client.Fleet {
 	self, stored, isFaulty := c.GetSelf(), c.db.ListStations(), c.db.GetFault() != nil
 	result := client.Fleet{
 		Centre: self.Name, CanOperate: self.CanOperate, FleetRevision: stations.GetRevision().String(),
-		Time: decision.TruncateTime(c.config.ReadClock()), Stations: []client.StationState{},
+		Time: decision.TruncateTime(c.config.ReadClock()), Stations: make([]client.StationState, 0, len(stations.Stations())),
 	}
 	month, isSpreading, savedAlarms := feed.GetMonth(result.Time), c.isSpreading(stations), c.db.GetStationAlarms()
 	isOnSilentTower := c.findStationsOfSilentTowers(stations)

@@ -5,6 +5,7 @@ import (
 	"net/http"
 
 	"github.com/danielgtaylor/huma/v2"
+	"github.com/klauspost/compress/gzhttp"
 
 	"github.com/pelham-grid/gonogo/client"
 	"github.com/pelham-grid/gonogo/internal/centre"
@@ -27,6 +28,8 @@ func (s *server) addPage(next http.Handler) http.Handler {
 	}
 	routes := http.NewServeMux()
 	page.AddRoutes(routes)
+	// The page polls this list, which has megabytes in a large fleet.
+	routes.Handle("GET /v1/stations", gzhttp.GzipHandler(next))
 	routes.Handle("/", next)
 	return routes
 }
