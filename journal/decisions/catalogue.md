@@ -26,4 +26,8 @@ The cause of a failure belongs to the action and not to the decision's record. T
 The controller read devices only for decisions, since [a dead unit holds a serial bus](../bugs/controller/dead-unit-holds-serial-bus.md). An alarm needs a read. So it polls each 10 s, a dead device each 30 s,
 and never near a vote, a last check or any time at which an operation can start. A proposal that arrives during the poll of a dead unit can still wait for the gateway's timeout.
 
+That wait first counted against the vote's `request_timeout`, and the polls of several dead units queued up in the gateway. On real processes with six dead units, a gateway timeout of 1 s and the default `request_timeout`,
+17 of 29 decisions on a healthy unit were NO-GO. Now no poll follows an unanswered one for 2 s, and any other read outside a window gets the rest of that time added to its timeout.
+A longer timeout for the polls themselves was rejected: behind a gateway that never answers for a dead unit, votes would wait for nothing.
+
 **Tests.** `TestCentresConvergeOnTheEquipmentDespiteLossAndRestarts`, `TestOnlyChangesOfEquipmentAreSentAndOnlyAFaultAddsAReport`, `TestCentreShowsTheCatalogueAFailureCauseAndADeadOutstation`.

@@ -104,7 +104,7 @@ func (c *controller) pollDevices(ctx context.Context, priority equipment.Priorit
 }
 
 func (c *controller) pollDevice(ctx context.Context, priority equipment.Priority, last client.DeviceState) {
-	priority.DueAt = time.Now().Add(time.Hour)
+	priority.DueAt, priority.IsPoll = time.Now().Add(time.Hour), true
 	var err error
 	for range pollAttempts {
 		if _, err = c.switchgear.readState(ctx, last.Name, priority, true); err == nil || ctx.Err() != nil {

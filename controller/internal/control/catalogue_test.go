@@ -33,6 +33,28 @@ func TestPollReportsAFaultOnlyAfterTwoFailedReads(t *testing.T) {
 	}
 }
 
+func TestPollOfADeadUnitCostsAnotherUnitNoVote(t *testing.T) {
+	s := startSubstation(t, "50ms")
+	settings := writeSubstationConfig(t, s.directory, s.server.address, "50ms")
+	for _, entry := range settings.Equipment {
+		entry.Modbus.RequestTimeout = 500 * time.Millisecond
+	}
+	s.switchgear = newSwitchgear(settings)
+	// The gateway holds its bus for longer than request_timeout.
+	s.server.setInterceptor(func(_ *serverState, request serverRequest) byte {
+		if request.unit != 2 {
+			return 0
+		}
+		time.Sleep(1200 * time.Millisecond)
+		return modbus.ExceptionCodeGatewayTargetDeviceFailedToRespond
+	})
+	s.pollDevice(s.ctx, equipment.Priority{}, client.DeviceState{Name: "Q2"})
+	dead, _ := s.switchgear.states.getState("Q2")
+	require.Contains(t, dead.Fault, "no response")
+	_, err := s.switchgear.checkAction(s.ctx, getVotePriority(), s.switchgear.actions["close 1"])
+	require.NoError(t, err)
+}
+
 func TestNoPollWhileAnEarliestDecisionCanExecute(t *testing.T) {
 	s := startSubstation(t, "50ms")
 	s.stationClock.Store(&clockSample{scriptedTime, time.Now()})

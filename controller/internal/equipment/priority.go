@@ -35,6 +35,8 @@ type Priority struct {
 	OnSend func()
 	// IsAfterCommit lets a request of UrgencyBackground use the server's last IP address if its name does not resolve.
 	IsAfterCommit bool
+	// IsPoll means that no decision needs the request, so it must not make another one time out.
+	IsPoll bool
 	// FailsIfPreempted leaves it to the caller when to repeat a request that has yielded to a more urgent one.
 	FailsIfPreempted bool
 	// ShouldDefer, if set, is called once a repeatable request has the connection. If it returns true, the request waits and queues again.

@@ -27,6 +27,8 @@ const (
 	repeatInterval = 20 * time.Millisecond
 	// slowSetupTime is the set-up time above which a new connection for each command may exceed the plan.
 	slowSetupTime = 20 * time.Millisecond
+	// maxGatewayTimeout is how long a gateway is assumed to hold its bus for a poll that has timed out. It is the limit of request_timeout.
+	maxGatewayTimeout = 2 * time.Second
 	// maxConnectionErrors is how many connections one repeatable request may find closed.
 	maxConnectionErrors = 3
 )
@@ -101,6 +103,8 @@ type connection struct {
 	busHeldUntil time.Time
 	// abandonedUntil is the timeout of the last request that got no response. A gateway may go on serving it, also after a preempted check.
 	abandonedUntil time.Time
+	// pollHeldUntil is how long a gateway may still be busy with a poll that has timed out. Any response clears it.
+	pollHeldUntil time.Time
 	// startedAt is the start of the active request.
 	startedAt time.Time
 	// socket may be nil. idleTimer, unless nil, closes it.
@@ -177,6 +181,11 @@ func (c *connection) sendRequest(ctx context.Context, request request) (frame, e
 	defer c.queue.ReleaseTurn(queued)
 	if shouldDefer := request.priority.ShouldDefer; shouldDefer != nil && shouldDefer(c.times.Address, request.timeout) {
 		return frame{}, errDeferred
+	}
+	if heldTime := time.Until(c.pollHeldUntil); heldTime > 0 && request.priority.IsPoll {
+		return frame{}, errDeferred
+	} else if heldTime > 0 && request.priority.Urgency == equipment.UrgencyBackground {
+		request.timeout += heldTime
 	}
 	if request.checkTurn != nil {
 		if err := request.checkTurn(); err != nil {
@@ -286,10 +295,13 @@ func (c *connection) sendInTurn(ctx context.Context, request request, queued *eq
 	mayBeSlowSetup := !isReused && !c.followsSilentUnit
 	c.followsSilentUnit = unit.IsSilent.Load()
 	if isAnswered {
-		c.busHeldUntil, c.abandonedUntil, c.lastResponseAt = time.Time{}, time.Time{}, response.receivedAt
+		c.busHeldUntil, c.abandonedUntil, c.pollHeldUntil, c.lastResponseAt = time.Time{}, time.Time{}, time.Time{}, response.receivedAt
 		return response, err
 	}
 	c.abandonedUntil = startedAt.Add(request.timeout)
+	if request.priority.IsPoll && queued.IsUnanswered {
+		c.pollHeldUntil = startedAt.Add(maxGatewayTimeout)
+	}
 	if errors.Is(context.Cause(ctx), errPreempted) && (request.priority.Urgency != equipment.UrgencyCheck || mayBeSlowSetup) {
 		c.busHeldUntil = c.abandonedUntil
 	}
