@@ -28,6 +28,7 @@ type controller struct {
 	switchgear  *switchgear
 	interlocks  *client.Interlocks
 	file        *stateFile
+	recordToken *recordToken
 	releasePath string
 	logger      *slog.Logger
 	// needsFirstReview means that the station has yet to be asked about the interlocks that were saved before the start.
@@ -75,7 +76,12 @@ func Run(ctx context.Context, station *client.Client, settings *config.Config, l
 	if err != nil {
 		return err
 	}
+	if c.recordToken, err = openRecordToken(settings.Directory); err != nil {
+		return err
+	}
+	defer c.recordToken.close()
 	if c.file.isNew {
+		c.recordToken.remove()
 		if err := c.waitForStation(ctx); err != nil {
 			return err
 		}

@@ -10,7 +10,7 @@ import (
 )
 
 // The record of an operation keeps the next process from repeating its commands. A disk that fails after commit_at must not cost the
-// commands, so they wait for the record only for a while. A process that starts later than that asks the station what the record would say.
+// commands, so they wait for the record only for a while. A process that starts later than that, and finds no recordToken, asks the station what the record would say.
 
 // minRecordWait is the least time after an execute for which its commands wait for an unsaved record. The window has that much to spare.
 const minRecordWait = commandMargin
@@ -23,7 +23,10 @@ func (c *controller) saveOperationRecord(window context.Context) error {
 	ctx, cancel := context.WithTimeout(window, minRecordWait+2*c.file.writeTimes.GetConfirmedLatest(0))
 	defer cancel()
 	for {
-		if err := c.file.save(ctx); err == nil || sleep(ctx, readBackInterval) != nil {
+		if err := c.file.save(ctx); err == nil {
+			return nil
+		} else if sleep(ctx, readBackInterval) != nil {
+			c.recordToken.remove()
 			return err
 		}
 	}
@@ -32,6 +35,9 @@ func (c *controller) saveOperationRecord(window context.Context) error {
 // adoptUnrecordedOperations treats as interrupted each execute that the previous process may have obeyed with no record.
 // It must precede the stream, which would repeat that execute, and returns the state for the stream.
 func (c *controller) adoptUnrecordedOperations(ctx context.Context, stream client.StreamState) (client.StreamState, error) {
+	if c.recordToken.isPresent() {
+		return stream, ctx.Err()
+	}
 	stream.HandledExecutes = maps.Collect(maps.All(stream.HandledExecutes))
 	holderIDs := c.interlocks.ListHolders()
 	holders := make([]client.Decision, len(holderIDs))
@@ -45,10 +51,12 @@ func (c *controller) adoptUnrecordedOperations(ctx context.Context, stream clien
 	// The previous process had ended before this reading.
 	stationClock, _ := repeatRequest(ctx, func() (client.ClockReading, error) { return c.station.ReadClock(ctx) })
 	requests.Wait()
+	mayLackRecord := false
 	for _, holder := range holders {
 		eventID := holder.ID + "." + string(client.EventExecute)
 		_, isHandled := stream.HandledExecutes[eventID]
 		if holder.Outcome == client.OutcomeRecovering && !isHandled {
+			mayLackRecord = true
 			c.recoveringIDs.Store(holder.ID, true)
 		}
 		wasDelivered := holder.Execution == client.ExecutionExecuted || holder.Execution == client.ExecutionUnknown
@@ -59,9 +67,12 @@ func (c *controller) adoptUnrecordedOperations(ctx context.Context, stream clien
 		}
 		isTooEarly := !stationClock.Time.IsZero() && stationClock.Time.Sub(openedAt) < minRecordWait
 		if wasDelivered && !isHandled && !isTooEarly && holder.Result == "" {
-			stream.HandledExecutes[eventID] = time.Now()
+			stream.HandledExecutes[eventID], mayLackRecord = time.Now(), true
 			c.startOperation(ctx, client.Event{Type: eventInterrupted, Decision: holder}, func(*state) {})
 		}
+	}
+	if !mayLackRecord && ctx.Err() == nil {
+		c.recordToken.insert()
 	}
 	return stream, ctx.Err()
 }

@@ -1,6 +1,7 @@
 package control
 
 import (
+	"log/slog"
 	"os"
 	"syscall"
 	"testing"
@@ -64,18 +65,54 @@ func TestNextProcessRepeatsNoCommandThatMayLackItsRecord(t *testing.T) {
 	}
 }
 
-// The previous process was paused before it read execute, and then killed. The station reports the same after an unrecorded command.
-func TestKnownIssueLateStandbySendsNoCommandForAnUnreadExecute(t *testing.T) {
-	s := startSubstation(t, "50ms")
-	s.acceptAction("close 1")
-	s.updateDecision("close 1", func(d *client.Decision) {
-		d.Outcome, d.Execution, d.ExecuteAt = client.OutcomeGo, client.ExecutionExecuted, scriptedTime.Add(-2*minRecordWait)
-	})
-	stream, err := s.adoptUnrecordedOperations(s.ctx, client.StreamState{})
-	require.NoError(t, err)
-	require.Contains(t, stream.HandledExecutes, "close 1.execute", "the issue is fixed: expect one command, and remove its row")
-	s.requireResult("close 1", client.ResultFailed)
-	require.Zero(t, s.server.getUnit(1).commandCount)
+// The station reports the same for an execute that a paused process has not read as after an unrecorded command.
+func TestLateStandbyTakesAnExecuteUnlessACommandMayLackItsRecord(t *testing.T) {
+	for name, hasUnrecordedCommand := range map[string]bool{"unread execute": false, "unrecorded command": true} {
+		t.Run(name, func(t *testing.T) {
+			s := startSubstation(t, "50ms")
+			isAdoptedByNewProcess := func() bool {
+				var err error
+				s.recordToken, err = openRecordToken(s.directory)
+				require.NoError(t, err)
+				stream, err := s.adoptUnrecordedOperations(s.ctx, client.StreamState{})
+				require.NoError(t, err)
+				return len(stream.HandledExecutes) > 0
+			}
+			active, err := LockDirectory(s.ctx, s.directory, s.logger)
+			require.NoError(t, err)
+			require.False(t, isAdoptedByNewProcess())
+			log, standby := make(logLines, 1), make(chan *DirectoryLock)
+			go func() {
+				lock, _ := LockDirectory(s.ctx, s.directory, slog.New(slog.NewTextHandler(log, nil)))
+				standby <- lock
+			}()
+			require.Contains(t, <-log, "on standby")
+
+			s.acceptAction("close 1")
+			s.updateDecision("close 1", func(d *client.Decision) {
+				d.Outcome, d.Execution, d.ExecuteAt = client.OutcomeGo, client.ExecutionExecuted, scriptedTime.Add(-2*minRecordWait)
+			})
+			if hasUnrecordedCommand {
+				require.NoError(t, os.Symlink("/dev/full", s.file.path+".tmp"))
+				s.file.update(func(*state) {})
+				require.Error(t, s.saveOperationRecord(s.ctx))
+			}
+			s.recordToken.close()
+			require.NoError(t, active.Close())
+			defer (<-standby).Close()
+			require.Equal(t, hasUnrecordedCommand, isAdoptedByNewProcess())
+			// The next standby must not trust a process whose adoption may be unsaved.
+			require.Equal(t, !hasUnrecordedCommand, s.recordToken.isPresent())
+			s.recordToken.close()
+		})
+	}
+}
+
+type logLines chan string
+
+func (l logLines) Write(line []byte) (int, error) {
+	l <- string(line)
+	return len(line), nil
 }
 
 func TestNextProcessEndsAnUnrecordedPulseBeforeItReleasesTheInterlock(t *testing.T) {

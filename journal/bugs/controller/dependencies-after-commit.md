@@ -39,11 +39,11 @@ An independent model's test found them, on real processes. 4e98aa9 has none of t
 | Votes used the last IP address too, for good if the name server takes over 100 ms or has dropped the name. After the gateway had moved, the controller closed the breaker of the server at the old address, with `completed` | Only requests after `commit_at` fall back |
 | After a crash in an unrecorded pulse, a `release` file freed the interlock before the next process had adopted the operation. The close coil stayed set, with no alarm left | The first review waits for the adoption |
 | With the station down too, that coil stays set until the station answers | None. Only the station knows of the command, and a write of 0 to every reserved device at each start would also reach locked-out ones (`TestKnownIssueUnrecordedPulseStaysSetWhileTheStationIsDown`) |
-| A controller that is paused at `execute` and killed 0.4 s later leaves its standby no command, with `failed` | None: it is the cost above. A marker in shared memory could tell the two cases apart, but not across containers |
+| A controller that is paused at `execute` and killed 0.4 s later leaves its standby no command, with `failed` | A token in a named pipe, described below |
 
 Killing the station with the controller after an unrecorded command, also with both on the full disk, repeated no command.
 
-The last row stays open, with `TestKnownIssueLateStandbySendsNoCommandForAnUnreadExecute`. The standby needs proof that no command was sent, and the first process must be able to void that proof with a hung disk. None of these was built:
+For the last row the standby needs proof that no command was sent, and the first process must be able to void that proof with a hung disk.
 
 | Option | Verdict |
 |---|---|
@@ -51,6 +51,9 @@ The last row stays open, with `TestKnownIssueLateStandbySendsNoCommandForAnUnrea
 | Trust the missing record if the standby's own disk works | The disk may have recovered |
 | A marker in shared memory that says "no unrecorded command" | Its absence is safe, but it goes stale once a process in another container has run, and a full disk cannot record that |
 | The controller acknowledges `execute` to the station before an unrecorded command | Sound, and only a failed disk pays for the request. It needs a new durable field at the station and in its API |
+| **A byte in a named pipe in the directory, which the active process reads before an unrecorded command** | Chosen. A read with `O_NOATIME` needs no disk, every process of the directory shares the pipe, and its absence is safe. It lasts only while a process has the pipe open, so a restart with no standby keeps the cost above |
+
+On real processes the late standby then switched in 2 of 2 runs, and one that took over after a command on a full disk repeated none in 3 (`TestLateStandbyTakesAnExecuteUnlessACommandMayLackItsRecord`).
 
 ## What remains
 
