@@ -15,7 +15,6 @@ import (
 func editResponse[Body any](edit func(*Body)) interceptor {
 	return func(writer http.ResponseWriter, request *http.Request, next http.Handler) {
 		response, body := httptest.NewRecorder(), new(Body)
-		request.Header.Del("Accept-Encoding")
 		if next.ServeHTTP(response, request); json.NewDecoder(response.Body).Decode(body) == nil {
 			edit(body)
 			_ = json.NewEncoder(writer).Encode(body) // The page may have closed.

@@ -63,6 +63,8 @@ func startPageFixture(t *testing.T, viewport browsertest.Viewport) *pageFixture 
 func (f *pageFixture) interceptRequests(pattern string, intercept interceptor) {
 	f.interceptor.Store(new(interceptor(func(writer http.ResponseWriter, request *http.Request, next http.Handler) {
 		if strings.Contains(request.Method+" "+request.URL.Path, pattern) {
+			// An interceptor may edit the body.
+			request.Header.Del("Accept-Encoding")
 			intercept(writer, request, next)
 		} else {
 			next.ServeHTTP(writer, request)

@@ -27,7 +27,8 @@ The controller read devices only for decisions, since [a dead unit holds a seria
 and never near a vote, a last check or any time at which an operation can start. A proposal that arrives during the poll of a dead unit can still wait for the gateway's timeout.
 
 That wait first counted against the vote's `request_timeout`, and the polls of several dead units queued up in the gateway. On real processes with six dead units, a gateway timeout of 1 s and the default `request_timeout`,
-17 of 29 decisions on a healthy unit were NO-GO. Now no poll follows an unanswered one for 2 s, and any other read outside a window gets the rest of that time added to its timeout.
+9 of 22 decisions on a healthy unit were NO-GO, and 13 of 24 with a timeout of 1.5 s. Now no poll follows an unanswered one for 2 s, and any other read outside a window gets the rest of that time added to its timeout. None of 32 was then NO-GO.
+These runs began 30 s after the controller's start, whose own reads still queue up that way.
 A longer timeout for the polls themselves was rejected: behind a gateway that never answers for a dead unit, votes would wait for nothing.
 
 **Tests.** `TestCentresConvergeOnTheEquipmentDespiteLossAndRestarts`, `TestOnlyChangesOfEquipmentAreSentAndOnlyAFaultAddsAReport`, `TestCentreShowsTheCatalogueAFailureCauseAndADeadOutstation`.

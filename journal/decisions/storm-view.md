@@ -29,6 +29,7 @@ They are a separate list in the API, so that `counts` and the alerts still end w
 At 20,000 stations the dots merged into one area, with 500 outlines and names over it. One dot for each 11 pixels keeps the shape of the fleet, and the worst station of a square decides its colour.
 The first version drew a silent tower's name under its own red dots. Those names are now placed like the stations', and first.
 
-**Not changed.** The page fetches every station each 1.5 s, which is several megabytes at that size.
+The page fetches every station each 1.5 s. With a real centre and 20,000 stations that had never reported, that was 3.6 MB, and is 0.53 MB with gzip. The centre then took 0.25 to 0.55 cores of a busy machine, with or without the page,
+mostly to compare 20,500 open alarms twice a second. The page's longest task took 0.29 s.
 
 **Tests.** `TestOneAlarmNamesADarkTowerWithin30Seconds`, `TestAcknowledgedIncidentStaysListedAtBothCentresUntilItIsResolved`, `TestPageRanksAndGroupsAStormOf20000Stations`.
