@@ -16,7 +16,8 @@ type recordToken struct{ descriptor int }
 
 // openRecordToken returns nil if directory has no such pipe and cannot get one.
 func openRecordToken(directory string) (*recordToken, error) {
-	path := filepath.Join(directory, "standby.pipe")
+	// A hidden name keeps it out of a backup by cp directory/*, which would block on it.
+	path := filepath.Join(directory, ".standby.pipe")
 	_ = unix.Mkfifo(path, 0o600) // The next call sees the effect of any error.
 	if info, err := os.Lstat(path); errors.Is(err, fs.ErrNotExist) || err == nil && info.Mode().Type() != fs.ModeNamedPipe {
 		return nil, nil
