@@ -1,37 +1,33 @@
 # What to merge, split and delete next
 
-This entry is a plan, from reading the code after the [actions](actions.md), the [timing component](pause-verification.md) and the
-[RPC layer](rpc-layer.md) had landed. Counts are measured, without tests. Savings are estimates, and none has been tried.
+This entry is a plan, from reading the code. Counts are measured, without tests. Savings are estimates, and none has been tried.
 
 ## The problem
 
-The three redesigns were expected to shorten the source by about 5,000 lines. Together with that round's bug fixes it grew from 85,200 lines to about 89,300.
-The aim of at most about 60 methods for a type is also far off:
+Wired relays, early execution, backup links, fleet publishing, IEC 104, the catalogue and SCADA took the source from 89,300 lines at 742104a to about 102,900.
+The aim of at most about 60 methods for a type is further off:
 
-| Type | Methods before | Now | Largest groups |
+| Type | Methods at 742104a | Now | Largest groups |
 |---|---|---|---|
-| `recovery.Reconciler` | 258 | 195 | History check 25; lookup and fleet sweep 21; catch-up and evidence of a lost disk 21; records for actions 13; reads 10 |
-| `engine.Engine` | 168 | 125 | Calls, opening and spec search 30; review of actions 11; timing 11 |
-| `transport.Link` | 74 | 90 | Liveness 21; wake-up and bursts 11 |
-| `database.Database` | 80 | 86 | Faults, instance, names and retention 27; earlier formats 8 |
-| `engine.liveDecision` | 146 | 85 | Claims, start and route 24; confirmation and publication 13 |
-| `centre.Centre` | 93 | 79 | Disk and completeness 13; calls and RPC 9 |
-| `store.Store` | 70 | 78 | Losses and their recovery 27; maintenance 11 |
-| `linkstate.Monitor` | 74 | 75 | Secondary relay 13 |
-| `control.controller` | 67 | 72 | Supervision 12; state after a restart 15 |
+| `recovery.Reconciler` | 195 | 195 | History check 24; lookup 18; records for actions 13; catch-up 11 |
+| `engine.Engine` | 125 | 141 | Review of actions 11; calls 10; spec search 9; centre 9; wired relay and fleet sync 11 |
+| `transport.Link` | 90 | 94 | Liveness 20; wake-up and bursts 11 |
+| `centre.Centre` | 79 | 92 | Disk and completeness 13; calls and RPC 9 |
+| `linkstate.Monitor` | 75 | 90 | Ranks of relays 11; secondary relay 10; roles of links 8 |
+| `database.Database` | 86 | 89 | Faults, instance, names and retention 27; earlier formats 8 |
+| `dissemination.relay` | 53 | 86 | It absorbed the exchange of levels, and is also the secondary relay and the hub |
+| `engine.liveDecision` | 85 | 86 | Claims, start and route 24; confirmation and publication 13 |
+| `store.Store` | 78 | 78 | Losses and their recovery 27; maintenance 11 |
+| `control.controller` | 72 | 77 | Supervision 12; state after a restart 15 |
+| `api.server` | 60 | 73 | One handler for each call, which is acceptable |
+| `timing.Timers` | 60 | 62 | 12 states and 4 scopes |
 
-## Why the estimates were wrong
+Earlier redesigns ([actions](actions.md), [timing](pause-verification.md), [RPC](rpc-layer.md)) were expected to save 5,000 lines and saved none. Each kept
+every distinction of the code that it replaced, and left the cause alone: a record has two owners. `liveDecision` holds it until its results are gathered,
+and `recovery.entry` afterwards. Each new rule needs one path for each, and early execution was written twice for that reason.
+So each step below must name what it deletes, and one that leaves the source longer should not land.
 
-- **Actions.** The estimate was 650 lines for the rules and 850 for the rest. The rules have 945, `actionsync` has 690, and the engine's driver about 1,630
-  (`open_call`, `open_key`, `action_calls`, `action_review`, `predicate`, `calls`, `spec_search`). The model had neither keys nor specs, and assumed that a node
-  holds what it is asked about. Finding a key's decision or a spec takes over 600 lines, and the upgrade of stored attempts about 370.
-- **Timing.** The component replaced the request loops but kept every distinction of the earlier checks, and added the dating of pauses. It has 12 states, 4 scopes and
-  7 sets of members for each decision, in 2,260 lines.
-- **RPC.** The layer has about 1,000 lines, and each of its users still decides whom to ask and when to ask again.
-- **The cause that none of them touched:** a record has two owners. `liveDecision` holds it until its results are gathered, and `recovery.entry` afterwards.
-  Each new rule needs one path for each, and a test of `e.live[id]` to choose.
-
-## One owner of each record
+## First: one owner of each record
 
 | Logic | For a live decision | For an entry |
 |---|---|---|
@@ -60,22 +56,37 @@ These steps can each land alone, and each should leave the simulated history of 
 | 6. One search for a spec. `spec_search.go` and `lookup.go` both ask the initiator, the neighbours and the centres, and `findSpec` polls the second through `Get` | 150 | 10 |
 | 7. Move the calls to `station/operations`, which gets the table of records and `actionsync`. Make `Get`, `CastVote` and `ReportResult` calls too, so that `ErrPending` no longer replays whole requests | 100 | 30 of `Engine` |
 
-That is about 1,000 lines. `Reconciler` would still have about 80 methods, so lookups must then become a type too. `Engine` would have about 80, most of them one-line inputs.
+That is about 1,000 lines. `Reconciler` would still have about 80 methods, so lookups must then become a type too. `Engine` would have about 95, most of them one-line inputs.
 
-Early execution changes step 5's code, because a member may then report a result before the others execute. Steps 4 and 5 should precede it, or it is written twice.
+Steps 4 and 5 remove the most, so they should come as early as the read queue of step 1 allows.
 
-## Other changes
+## Then, in order of value
 
 | Change | Lines that go | Condition |
 |---|---|---|
 | One storage layer under the store's archive and the centre's database: opening, faults, repair, names and retention | 400 | None |
-| Delete the keys of disk format 1 from the opening call: `checkFormat1Keys`, the tag in `specRequest`, the second action ID in `store/side_values.go` | 150 | Only once no supported upgrade can bring a format 1 record that is within retention. Until then, move them to one file |
-| Drop the search for renamed members from a refusal, and answer `timeout` for a possible repeat that names an unknown station | 40 | A misspelt name with a caller's key would no longer give `invalid`, which operators may not accept |
+| One takeover in `linkstate`. `secondary_relay.go` replaces a field relay, and `lost_relays.go` a wired one by ranks. A field secondary relay is one more rank | 150 | Compare the outage families first: a field secondary relay only measures, and does not serve |
+| A `NodeID` type apart from `fleet.StationID`, and one place that says what a peer is. 17 packages test `RelayOnly`, and 10 test `IsCell` | 50 | None. The shared type once let any station send as a cell node |
+| Run a wired relay without an `Engine`, from `network`, `fleetsync`, the feed and `cellhost`. That removes `wired_relay.go`, `HasCellWorkers`, and the second network loop in `daemon/bootstrap.go` | 150 | The simulator needs a node interface that is smaller than `sim.Engine` |
+| One way to accept a fleet. `accepted_fleet.go` and `signed_fleet.go` each choose between a file and the accepted copy. An unsigned fleet is a revision without signers | 80 | None |
+| Delete the raw writes for tmpfs (`store/tmpfs.go`, `rawio/tmpfs.go`). A station in service has a disk, so they speed up only the testbed | 190 | State the CPU figures without them |
+| Delete the keys of disk format 1 from the opening call: `checkFormat1Keys`, the tag in `specRequest`, the second action ID in `store/side_values.go` | 150 | Only once no supported upgrade can bring a format 1 record that is within retention |
+| Merge `scopeTowers` and `scopeIsolated` into `scopeAll` in `timing`, and let `clockoffset.Estimator` count domains only, with a peer as a domain of one | 150 | Measure the messages after a cut first |
+| Make the choice of a source address (`transport/source.go`) a choice among paths, and liveness, wake-up and bursts parts of a `Path` | 60 | None |
 | One encoding of a spec for the disk, the feed and control messages. There are four, and a centre's lacks `SettleAt`, `CloseAt` and the extensions, so `Centre.FindSpec` invents two times | 80 | The old decoders stay for stored data, so the gain is that a new field is added once |
-| Make liveness, wake-up and bursts parts of a `Path`, and not methods of `Link` | 0 | Before a second path |
-| Merge `scopeTowers` and `scopeIsolated` into `scopeAll` in `timing` | 100 | Measure the messages after a cut first. Wired relays may make the scopes unnecessary, since one clock then covers many towers |
+| Encode an advert's optional parts as `codec.Fields`. They are now disguised as anomalies with impossible flags | 30 | A new wire version |
+| Drop the search for renamed members from a refusal, and answer `timeout` for a possible repeat that names an unknown station | 40 | A misspelt name with a caller's key would no longer give `invalid`, which operators may not accept |
 
-A search for repeated lines and for unreachable functions found almost nothing: import blocks, and single functions. The duplication above is of logic, not of text.
+With the first part that is about 2,500 lines. A search for repeated lines and for unreachable functions found almost nothing. The duplication is of logic, not of text.
+
+## Bounds that are loose
+
+These come from reading, and none has been reproduced.
+
+- A station with a valid key can make a wired relay create up to 8,192 cells. They are never removed, and a cell that is assigned after that does not start.
+- The catalogue is bounded for each station, at 2,500 items, and not in total.
+- All streams between two wired relays share one replay window of 1,024 datagrams, so reordering counts as loss sooner as their rate rises.
+- One summary that cannot be decoded fails the whole group commit at a centre.
 
 ## Rules that the code relies on and no type enforces
 
