@@ -253,6 +253,21 @@ func TestMemberPaysNoBytesForItsCell(t *testing.T) {
 	}
 }
 
+// A duplicate shows its link that a second path works.
+func TestDuplicateReachesTheNodeOfItsOriginal(t *testing.T) {
+	c := newCluster(t)
+	c.connect(member, homeCell)
+	for _, ends := range [][2]fleet.StationID{{member, homeCell}, {homeCell, member}} {
+		c.sendFrame(ends[0], ends[1])
+		sent := c.inFlight[0]
+		c.settle()
+		deliveries := c.processes[sent.to].Receive(c.now, netip.AddrPort{}, sent.payload)
+		require.Len(t, deliveries, 1)
+		require.ErrorIs(t, deliveries[0].Err, session.ErrReplay)
+		require.Equal(t, ends, [2]fleet.StationID{deliveries[0].Peer, deliveries[0].Node}, "sender and receiver of the duplicate")
+	}
+}
+
 func TestSecondNodeSharesTheSession(t *testing.T) {
 	c := newCluster(t)
 	c.connect(member, homeCell)

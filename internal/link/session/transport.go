@@ -57,7 +57,7 @@ func (m *Manager) acceptTransport(now time.Duration, from netip.AddrPort, s *ses
 	p := s.peer
 	m.lastPeer = p
 	if p.isEstablishedWith(s) && !p.window.isFresh(counter) {
-		return Received{Peer: p.id, Kind: KindTransport, Counter: counter, Payload: payload}, ErrReplay
+		return Received{Peer: p.id, Kind: KindTransport, Counter: counter, Payload: payload, Stream: s.stream}, ErrReplay
 	}
 	restarted := false
 	if s.state == statePending {
