@@ -7,6 +7,7 @@ import (
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
 	"github.com/pelham-grid/gonogo/internal/domain/fleet"
 	"github.com/pelham-grid/gonogo/internal/domain/protocol"
+	"github.com/pelham-grid/gonogo/internal/overlay/rpc"
 )
 
 // updateRequests makes the outstanding requests of e those to e.targets, with the saved state.
@@ -16,11 +17,16 @@ func (r *Reconciler) updateRequests(now clock.Now, e *entry) {
 		r.cancelRequest(member, spec.ID)
 	}
 	e.requested = e.targets
+	priority, timeout := rpc.PriorityBulk, clock.Never
+	if urgentUntil := e.dueAt + urgentRequestTime; r.isOpenSinceBeforeStart(&e.latest) && !e.isFetched && !r.predatesLoss(spec.ID) && now.Mono < urgentUntil {
+		// The outcome of an open record is due within reportTimeout, however many alarms the station is reconciling.
+		priority, timeout = rpc.PriorityUrgent, urgentUntil-now.Mono
+	}
 	for _, member := range spec.ListMembers(e.targets) {
 		request := r.buildStateItem(now, e, member, &item{})
 		lacksFirstCutoff := isSpecFromCentre(spec) && spec.CutoffSpan > 0 && e.latest.FirstCutoff == 0
 		request.needsSpec, request.needsTimes = e.latest.Threshold == 0 || lacksFirstCutoff, now.Mono < e.inspectUntil
-		r.sendRequest(now, member, request, clock.Never, encodeFlag(request.needsSpec, specAnswerBytes))
+		r.sendRequest(now, member, request, priority, timeout, encodeFlag(request.needsSpec, specAnswerBytes))
 	}
 }
 

@@ -4,6 +4,7 @@ import (
 	"github.com/pelham-grid/gonogo/internal/base/clock"
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
 	"github.com/pelham-grid/gonogo/internal/domain/protocol"
+	"github.com/pelham-grid/gonogo/internal/overlay/rpc"
 )
 
 // A member with GO keeps a decision live while its route gathers the results. The Reconciler writes
@@ -30,7 +31,7 @@ func (r *Reconciler) AskLiveResults(now clock.Now, id decision.ID) {
 		targets = initiator | r.drawMembers(missing, 1)
 	}
 	for _, station := range spec.ListMembers(targets) {
-		r.sendRequest(now, station, r.buildStateItem(now, e, station, &item{}), liveRequestTimeout, 0)
+		r.sendRequest(now, station, r.buildStateItem(now, e, station, &item{}), rpc.PriorityBulk, liveRequestTimeout, 0)
 	}
 }
 

@@ -34,12 +34,12 @@ type stateRequest struct {
 
 // sendRequest asks station until it answers, or replaces the content of the outstanding request. If the endpoint is full, the
 // next round tries again.
-func (r *Reconciler) sendRequest(now clock.Now, station fleet.StationID, request item, timeout time.Duration, replyBytes int) {
+func (r *Reconciler) sendRequest(now clock.Now, station fleet.StationID, request item, priority rpc.Priority, timeout time.Duration, replyBytes int) {
 	key, body := stateRequest{station, request.id}, encodeStateRequest(&request)
 	if call, isOutstanding := r.requests[key]; isOutstanding {
 		r.config.RPC.SetBody(call, body)
 	} else if call, err := r.config.RPC.Start(now, rpc.Call{
-		Kind: rpc.KindDecisionState, Peers: []fleet.StationID{station}, Body: body, Priority: rpc.PriorityBulk, Timeout: timeout, ReplyBytes: replyBytes, Owner: key,
+		Kind: rpc.KindDecisionState, Peers: []fleet.StationID{station}, Body: body, Priority: priority, Timeout: timeout, ReplyBytes: replyBytes, Owner: key,
 	}); err == nil {
 		r.requests[key] = call
 	}
@@ -47,7 +47,7 @@ func (r *Reconciler) sendRequest(now clock.Now, station fleet.StationID, request
 
 // requestSpec is sendRequest for a station that has no state to send.
 func (r *Reconciler) requestSpec(now clock.Now, station fleet.StationID, id decision.ID, replyBytes int) {
-	r.sendRequest(now, station, item{id: id, kind: itemForgotten, needsSpec: true}, exchangeTimeout, replyBytes)
+	r.sendRequest(now, station, item{id: id, kind: itemForgotten, needsSpec: true}, rpc.PriorityBulk, exchangeTimeout, replyBytes)
 }
 
 func (r *Reconciler) hasRequest(station fleet.StationID, id decision.ID) bool {
