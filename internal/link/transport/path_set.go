@@ -104,7 +104,8 @@ func (s *pathSet) recordNewest(now time.Duration, a arrival, distance uint64, is
 	}
 }
 
-// recordCopy takes each copy of the frame that is age below the highest counter.
+// recordCopy takes each copy of the frame that is age below the highest counter. A replayed datagram passes for a copy, and can
+// only delay a change of path: it sets no address, and confirms no frame of this station.
 func (s *pathSet) recordCopy(now time.Duration, a arrival, age uint64, isFirstCopy bool) {
 	if !s.hasBackup() {
 		return
@@ -162,6 +163,12 @@ func (s *pathSet) recordReport(now time.Duration, section *wire.Paths) {
 func (s *pathSet) isActiveRoundTrip(sentOn wire.PathSet, ack arrival, section *wire.Paths) bool {
 	active := wire.PathSet(0).With(s.active.id)
 	return !s.hasBackup() || ack.path == s.active.id && (sentOn == active || sentOn.Has(s.active.id) && section.HeardChange^wire.PrimaryPathSet == active)
+}
+
+// isActiveRepresentative reports whether the delay of the active path may count for the class of the peer's primary link.
+// That of another path does only for want of any other sample.
+func (s *pathSet) isActiveRepresentative() bool {
+	return s.active == s.all[0] || s.all[0].undisturbedCount == 0
 }
 
 // hasUsedOtherPath reports whether a datagram has arrived on another path than that of a since the given time.

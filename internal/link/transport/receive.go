@@ -234,5 +234,6 @@ func (l *Link) sampleRoundTrip(now clock.Now, from arrival, frame *wire.Frame, l
 	if sample.IsUndisturbed {
 		l.path.undisturbedCount++
 	}
+	sample.IsUndisturbed = sample.IsUndisturbed && l.paths.isActiveRepresentative()
 	return t.host.RecordRoundTrip(now, l, sample)
 }
