@@ -12,6 +12,7 @@ func TestDecisionsOutlastTheLossOfOneLink(t *testing.T) {
 	for name, overrides := range map[string][]string{
 		"dark tower":         {"faults=[{kind: tower_outage, at: 4s, for: 1m}]"},
 		"dark primary links": {"faults=[{kind: station_outage, at: 4s, for: 1m, count: 20, link: primary}]"},
+		"wired relays":       {"faults=[{kind: tower_outage, at: 4s, for: 1m}]", "fleet.wired_relays=2", "fleet.backup_links=[{nat_timeout: 30s}]"},
 		"backups behind NAT": {"faults=[{kind: tower_outage, at: 4s, for: 1m}]", "fleet.backup_links=[{nat_timeout: 30s}]"},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -35,12 +36,13 @@ func TestLossOfBothLinksAffectsAMember(t *testing.T) {
 
 // The planner chooses the deadline here, so it shows what the plans expect of the fades.
 func TestPlansFollowTheNumberOfWorkingLinks(t *testing.T) {
+	var goRates []float64
 	getDeadline := func(overrides ...string) float64 {
 		r, _ := runProductionEngines(t, 1, append([]string{
 			"network={loss: 0.2, burst: 400ms}", "duration=30s",
 			"load={rate: [{at: 0s, rate: 0.5}, {at: 10s, rate: 2}], group_size: {min: 8, max: 12}, rounds: 20}",
 		}, overrides...)...)
-		require.Greater(t, *r.GoRate, 0.93)
+		goRates = append(goRates, *r.GoRate)
 		return r.DeadlineP50S
 	}
 	const backups = "fleet.backup_links=[{class: cellular}]"
@@ -52,4 +54,6 @@ func TestPlansFollowTheNumberOfWorkingLinks(t *testing.T) {
 	} {
 		require.Greater(t, getDeadline(backups, "faults=["+fault+"]"), 1.2*withTwoLinks, fault)
 	}
+	// One run has about 40 decisions, too few for a rate.
+	require.Greater(t, (goRates[0]+goRates[1]+goRates[2]+goRates[3])/4, 0.95, "mean of the GO rates %v", goRates)
 }
