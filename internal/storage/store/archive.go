@@ -127,10 +127,11 @@ func openDatabase(disk vfs.FS, directory string, hooks archiveHooks, mode openMo
 		DisableTableStats:   true,
 		MemTableSize:        256 << 10,
 		CacheSize:           1 << 20,
-		LBaseMaxBytes:       4 << 20,
 		MaxManifestFileSize: 32 << 10,
 		MaxOpenFiles:        128,
-		Logger:              pebbleLogger{logger},
+		// Every flush spans all keys, so each compaction of level 0 rewrites the whole base level.
+		LBaseMaxBytes: 512 << 10,
+		Logger:        pebbleLogger{logger},
 		EventListener: &pebble.EventListener{
 			DataCorruption: func(info pebble.DataCorruptionInfo) {
 				isDamaged.Store(true)
