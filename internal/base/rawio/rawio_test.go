@@ -5,8 +5,6 @@ import (
 	"math/rand/v2"
 	"net"
 	"os"
-	"path/filepath"
-	"syscall"
 	"testing"
 	"time"
 
@@ -42,28 +40,4 @@ func TestConnectionTransfersMoreThanItsBuffersAndKeepsDeadlines(t *testing.T) {
 	received, err := io.ReadAll(receiver)
 	require.NoError(t, err)
 	require.True(t, string(sent) == string(received), "equality of %d bytes sent and %d received", len(sent), len(received))
-}
-
-func TestFileCallsAgreeWithPackageOS(t *testing.T) {
-	directory := t.TempDir()
-	first, second := filepath.Join(directory, "first"), filepath.Join(directory, "second")
-	file, err := os.Create(first)
-	require.NoError(t, err)
-	defer file.Close()
-	_, err = WriteAt(file.Fd(), []byte("abc"), 2)
-	require.NoError(t, err)
-	require.NoError(t, SyncData(file.Fd()))
-	buffer := make([]byte, 5)
-	count, err := ReadAt(file.Fd(), buffer, 1)
-	require.Equal(t, io.EOF, err)
-	require.Equal(t, "\x00abc", string(buffer[:count]))
-
-	require.ErrorIs(t, ExchangePaths(NewPath(first), NewPath(second)), os.ErrNotExist)
-	require.NoError(t, os.WriteFile(second, nil, 0o600))
-	require.NoError(t, ExchangePaths(NewPath(first), NewPath(second)))
-	info, err := file.Stat()
-	require.NoError(t, err)
-	device, inode, err := ReadFileID(NewPath(second))
-	require.NoError(t, err)
-	require.Equal(t, [2]uint64{info.Sys().(*syscall.Stat_t).Dev, info.Sys().(*syscall.Stat_t).Ino}, [2]uint64{device, inode})
 }

@@ -1,4 +1,4 @@
-// Package rawio makes system calls that cannot block without entering the Go scheduler.
+// Package rawio reads and writes a non-blocking socket without entering the Go scheduler.
 //
 // An ordinary system call wakes the runtime's monitor thread, which polls once and sleeps again. In a process that is mostly
 // idle, those two context switches cost more than the call. See journal/decisions/member-cpu.md.
@@ -79,4 +79,11 @@ func transferBytes(trap, descriptor uintptr, buffer []byte) (int, syscall.Errno)
 			return 0, errno
 		}
 	}
+}
+
+func toError(errno syscall.Errno) error {
+	if errno == 0 {
+		return nil
+	}
+	return errno
 }

@@ -17,7 +17,7 @@ type Options struct {
 	// Clock defaults to ReadSystemClock. Its Mono must advance at the real rate. It is called
 	// concurrently, and once for every wakeup.
 	Clock func() clock.Now
-	// FS defaults to store.DefaultFS. A wrapper must pass File.Fd through, by which the store detects a
+	// FS defaults to vfs.Default. A wrapper must pass File.Fd through, by which the store detects a
 	// restored copy. The hot path is File.WriteAt and File.SyncData on files from FS.OpenReadWrite.
 	FS vfs.FS
 	// Logger defaults to what Config.Log describes.

@@ -7,8 +7,6 @@ import (
 	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
-
-	"github.com/pelham-grid/gonogo/internal/base/rawio"
 )
 
 // ErrDirectoryLost means that the next start would not find what the store has written.
@@ -62,16 +60,6 @@ func (g directoryGuard) verifyPaths() error {
 		}
 	}
 	return nil
-}
-
-// verifySegment is verifyPath for the path of target.
-func (g directoryGuard) verifySegment(target *segment) error {
-	if target.isOnTmpfs {
-		if device, inode, err := rawio.ReadFileID(target.rawPath); err == nil && (fileID{device, inode}) == g.expected[target.path] {
-			return nil
-		}
-	}
-	return g.verifyPath(target.path)
 }
 
 func (g directoryGuard) verifyPath(path string) error {

@@ -8,7 +8,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/pelham-grid/gonogo/internal/base/durable"
-	"github.com/pelham-grid/gonogo/internal/base/rawio"
 )
 
 // segmentBytes is the initial size of a segment file, and the step in which a large checkpoint extends it.
@@ -21,9 +20,6 @@ type segment struct {
 	sectorCodec
 	path string
 	file vfs.File
-	// isOnTmpfs permits raw system calls on rawPath.
-	isOnTmpfs bool
-	rawPath   rawio.Path
 	// formattedBytes is the length of the prefix in which every sector is valid and synced.
 	formattedBytes int
 }
@@ -66,7 +62,7 @@ func openSegments(fs vfs.FS, directory string, names [2]string, salt uint32) (*w
 		if err != nil {
 			return nil, errors.Join(err, log.close())
 		}
-		log.segments[index] = segment{sectorCodec: newSectorCodec(salt, index), path: path, file: file, isOnTmpfs: isOnTmpfs(file), rawPath: rawio.NewPath(path)}
+		log.segments[index] = segment{sectorCodec: newSectorCodec(salt, index), path: path, file: file}
 	}
 	return log, nil
 }

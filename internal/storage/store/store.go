@@ -45,7 +45,7 @@ type Options struct {
 	Station   fleet.StationID
 	// Retention is the age at which finished records are deleted, by both Now and the uptime. Zero keeps them for ever.
 	Retention time.Duration
-	// FS, Now and Logger default to DefaultFS, time.Now and no log.
+	// FS, Now and Logger default to vfs.Default, time.Now and no log.
 	FS     vfs.FS
 	Now    func() time.Time
 	Logger *slog.Logger
@@ -102,7 +102,7 @@ type Store struct {
 // those two steps it works on a full disk, which GetFailure then reports.
 func Open(options Options) (*Store, decision.Recovered, error) {
 	if options.FS == nil {
-		options.FS = DefaultFS
+		options.FS = vfs.Default
 	}
 	if options.Now == nil {
 		options.Now = time.Now
@@ -198,7 +198,7 @@ func (s *Store) writePayload(isCheckpoint bool) error {
 	}
 	// Only a check after the sync shows that the payload went where the next start will read it.
 	// Maintenance verifies the other paths.
-	if err := s.guard.verifySegment(&s.log.segments[s.log.active]); err != nil {
+	if err := s.guard.verifyPath(s.log.segments[s.log.active].path); err != nil {
 		return err
 	}
 	return s.updateMarker(isCheckpoint)

@@ -16,7 +16,6 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/pelham-grid/gonogo/internal/base/durable"
-	"github.com/pelham-grid/gonogo/internal/base/rawio"
 )
 
 // A tool can put an earlier log over the existing files, and leave their inodes, times and canaries as a write would.
@@ -64,8 +63,6 @@ type writeMarker struct {
 	index uint32
 	// hasEqualBirthTimes leaves ranks undefined. Only a copy has that.
 	hasEqualBirthTimes bool
-	// rawSlotPaths is nil unless the marker is in use on tmpfs.
-	rawSlotPaths []rawio.Path
 }
 
 func (m *writeMarker) getSlotPath(slot int) string { return m.path + "/" + strconv.Itoa(slot) }
@@ -141,7 +138,7 @@ func (m *writeMarker) setCounter(sequence uint64) error {
 	for slot, rank := range decodePermutation(m.getIndex(sequence)) {
 		if m.ranks[slot] != rank {
 			other := slices.Index(m.ranks[:], rank)
-			if err := m.exchangeSlots(slot, other); err != nil {
+			if err := unix.Renameat2(unix.AT_FDCWD, m.getSlotPath(slot), unix.AT_FDCWD, m.getSlotPath(other), unix.RENAME_EXCHANGE); err != nil {
 				m.index = encodePermutation(m.ranks)
 				return err
 			}
@@ -150,13 +147,6 @@ func (m *writeMarker) setCounter(sequence uint64) error {
 	}
 	m.index = m.getIndex(sequence)
 	return nil
-}
-
-func (m *writeMarker) exchangeSlots(first, second int) error {
-	if m.rawSlotPaths != nil {
-		return rawio.ExchangePaths(m.rawSlotPaths[first], m.rawSlotPaths[second])
-	}
-	return unix.Renameat2(unix.AT_FDCWD, m.getSlotPath(first), unix.AT_FDCWD, m.getSlotPath(second), unix.RENAME_EXCHANGE)
 }
 
 // advanceCounter reports whether the counter has reached sequence. A crash leaves it at an earlier frame.
@@ -208,11 +198,7 @@ func (s *Store) replaceMarker() error {
 		_ = fs.RemoveAll(draftPath) // The next attempt removes it too.
 		return err
 	}
-	if marker.path, s.marker = path, marker; rawio.IsPathOnTmpfs(path) {
-		for slot := range markerSlotCount {
-			marker.rawSlotPaths = append(marker.rawSlotPaths, rawio.NewPath(marker.getSlotPath(slot)))
-		}
-	}
+	marker.path, s.marker = path, marker
 	for index := range s.log.segments {
 		s.log.segments[index].reserveCanary()
 	}

@@ -7,11 +7,11 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/pelham-grid/gonogo/internal/base/clock"
 	"github.com/pelham-grid/gonogo/internal/server/daemon"
-	"github.com/pelham-grid/gonogo/internal/storage/store"
 	"github.com/pelham-grid/gonogo/internal/testbed/scenario"
 )
 
@@ -37,7 +37,7 @@ func RunNode(configPath, faultTablePath string, station int) error {
 		Signals: signals,
 		Clock:   slot.readClock,
 		OnSync:  func(duration time.Duration) { slot.syncTime.Add(int64(duration)) },
-		FS:      errorfs.Wrap(store.DefaultFS, errorfs.InjectorFunc(slot.injectDiskFault)),
+		FS:      errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(slot.injectDiskFault)),
 	})
 }
 
