@@ -107,6 +107,7 @@ func openReadOnlyArchive(fs vfs.FS, directory string, hooks archiveHooks) (*arch
 
 // openWithoutTicker replaces pebble's compaction scheduler, which wakes the process ten times a second to see whether
 // more compactions may run at once. That limit is always one here, and the end of a compaction starts the next.
+// Pebble v2.1.7 exports its scheduler without the ticker only under a name for tests. TestArchiveCompactsWithoutATicker checks it.
 func openWithoutTicker(directory string, options *pebble.Options) (*pebble.DB, error) {
 	options.CompactionConcurrencyRange = func() (lower, upper int) { return 1, 1 }
 	options.Experimental.CompactionScheduler = pebble.NewConcurrencyLimitSchedulerWithNoPeriodicGrantingForTest()
