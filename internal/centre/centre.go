@@ -67,6 +67,7 @@ type Centre struct {
 	alarmReports       chan ReceivedReport
 	otherReports       chan ReceivedReport
 	requests           chan rpc.Event
+	livenessRequests   chan rpc.Event
 	contacts           contactLog
 	acknowledged       acknowledgedIDs
 	catalogue          catalogue.Catalogue
@@ -91,8 +92,9 @@ func New(config Config) *Centre {
 	c := &Centre{
 		Node: config.Node, config: config, db: config.Database, startedAt: config.ReadClock(),
 		alarmReports: make(chan ReceivedReport, maxQueuedReports), otherReports: make(chan ReceivedReport, maxQueuedReports),
-		requests:  make(chan rpc.Event, maxQueuedRequests),
-		refreshes: map[decision.ID]*refresh{},
+		requests:         make(chan rpc.Event, maxQueuedRequests),
+		livenessRequests: make(chan rpc.Event, maxQueuedRequests),
+		refreshes:        map[decision.ID]*refresh{},
 	}
 	c.contacts.restoreSilence(c.db.GetStationAlarms())
 	if err := c.db.ScanActions(c.catalogue.RestoreActions); err != nil {
@@ -110,6 +112,7 @@ func (c *Centre) Run(ctx context.Context) {
 	maintenance.Go(func() { c.greetStations(ctx) })
 	maintenance.Go(func() { c.findAcknowledgedAlarms(ctx) })
 	maintenance.Go(func() { c.serveRequests(ctx.Done()) })
+	maintenance.Go(func() { c.serveLiveness(ctx) })
 	maintenance.Go(func() { c.watchOverdue(ctx) })
 	maintenance.Go(func() { c.watchUnsaved(ctx) })
 	maintenance.Go(func() { c.deliverResolutions(ctx) })

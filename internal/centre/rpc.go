@@ -12,8 +12,10 @@ func (c *Centre) HandleEvent(event rpc.Event) {
 		replies.addEvent(&event)
 	} else if event.Type == rpc.EventRequest && event.Kind == rpc.KindReport {
 		c.queueReport(&event)
+	} else if event.Type == rpc.EventRequest && event.Kind == rpc.KindLiveness {
+		queueRequest(c.livenessRequests, event)
 	} else if event.Type == rpc.EventRequest {
-		c.queueRequest(event)
+		queueRequest(c.requests, event)
 	}
 }
 
@@ -39,9 +41,9 @@ func (c *Centre) queueReport(event *rpc.Event) {
 }
 
 // queueRequest drops a request that finds the queue full. Its caller repeats it.
-func (c *Centre) queueRequest(event rpc.Event) {
+func queueRequest(queue chan<- rpc.Event, event rpc.Event) {
 	select {
-	case c.requests <- event:
+	case queue <- event:
 	default:
 	}
 }

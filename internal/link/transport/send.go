@@ -96,6 +96,8 @@ func (l *Link) updateSendAt(now time.Duration, isEstablished bool) (sendAt, spac
 			silence /= 2 * probeBackoffDivisor
 		}
 		return min(max(sendAt, l.getSlot(silence)), probeAt, l.ackAt), spacing
+	case l.role.NATRefresh > 0:
+		return min(sendAt, probeAt, l.ackAt, l.lastSentAt+l.role.NATRefresh), spacing
 	default:
 		return min(sendAt, probeAt, l.ackAt), spacing
 	}

@@ -61,7 +61,7 @@ type Anomaly struct {
 // An entry of LostRelays has the flags of both, and no further bytes.
 const pathFlags, quietFlags, lostRelayFlags = 4 | 8, 2 | 8, 2 | 4 | 8
 
-// relayFlagsKey, which would be the lost relay zero, precedes a byte of flags that are rarely set.
+// relayFlagsKey, which would be the lost relay zero, precedes a byte of flags that a field relay rarely sets.
 const relayFlagsKey = lostRelayFlags
 
 // slowdownSteps is the resolution of Advert.Slowdown. It multiplies the time of all rounds, so a scalar is too coarse.
@@ -82,6 +82,8 @@ type Advert struct {
 	IsDroppingControl bool
 	// ReportsLiveness means that every centre takes the relay's word for its members being alive.
 	ReportsLiveness bool
+	// IsIdle means that a wired cell has so few decisions that its members may send their keepalives rarely.
+	IsIdle bool
 	// Loss leaves out outages and full queues.
 	Loss float64
 	// Fade is the mean length of a loss burst, or zero for independent loss.
@@ -129,7 +131,7 @@ func (a *Advert) Append(out []byte) []byte {
 	for _, class := range a.Classes {
 		out = append(out, compressDuration(class.Mean), compressDuration(class.Deviation), compressDuration(class.Sync), byte(min(class.SampleCount, MaxSampleCount)))
 	}
-	if flags := packFlags(a.IsDroppingControl, a.ReportsLiveness); flags != 0 {
+	if flags := packFlags(a.IsDroppingControl, a.ReportsLiveness, a.IsIdle); flags != 0 {
 		out = append(out, relayFlagsKey, byte(flags))
 	}
 	for _, relay := range a.LostRelays[:min(len(a.LostRelays), MaxLostRelays)] {
@@ -177,7 +179,7 @@ func (a *Advert) Decode(encoded []byte) error {
 		key := reader.ReadUvarint(uint64(fleet.MaxNodeID)<<4 | 15)
 		if key == relayFlagsKey {
 			flags := reader.ReadUint8()
-			a.IsDroppingControl, a.ReportsLiveness = flags&1 != 0, flags&2 != 0
+			a.IsDroppingControl, a.ReportsLiveness, a.IsIdle = flags&1 != 0, flags&2 != 0, flags&4 != 0
 			continue
 		}
 		if key&15 == lostRelayFlags {

@@ -92,6 +92,8 @@ func pollNetwork(now clock.Now, n *network.Network) {
 	for event, found := n.RPC().TakeEvent(); found; event, found = n.RPC().TakeEvent() {
 		if event.Type == rpc.EventRequest {
 			n.RPC().Reject(now, event.Request)
+		} else if event.Kind == rpc.KindLiveness {
+			n.HandleLivenessEvent(&event)
 		}
 	}
 }

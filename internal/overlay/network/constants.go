@@ -47,6 +47,12 @@ const (
 	// such peers are down, and the handshakes would fill a dark tower on its return.
 	directAttemptInterval = 2 * time.Second
 	directAttemptBurst    = 4
+	// A cell node reports its live members in each livenessInterval. A reply counts for livenessLifetime, after which their own
+	// heartbeats still reach the centre within the 20 s that it waits for a tower.
+	livenessInterval, livenessLifetime = 10 * time.Second, 15 * time.Second
+	livenessRetryInterval              = time.Second
+	// It reports only if some member has been heard within maxTowerSilence.
+	maxTowerSilence = 5 * time.Second
 	// maxControlBacklog bounds the messages that wait on one link.
 	maxControlBacklog = 16 << 10
 )

@@ -62,6 +62,12 @@ func (n *Network) routeEnvelope(now clock.Now, envelope *wire.Envelope) {
 	}
 	hops, isOwn := n.listHops(source, destination), source.ID == n.config.Self.ID
 	n.sendEnvelope(now, envelope, hops, isOwn && (source.IsCentre || destination.IsCentre))
+	// A station whose relay reports its liveness keeps no path to the centre open.
+	if cell := n.placement.FindAreaCell(destination.ID); isOwn && source.IsCentre && cell != nil && cell.IsWired() && !destination.RelayOnly {
+		if l := n.transport.EnsureLink(destination.ID); l.IsReachable() && l.GetSilence(now.Mono) > directPathLifetime {
+			n.sendEnvelope(now, envelope, hops[1:], false)
+		}
+	}
 	if isOwn && hops[0].ID != destination.ID && n.needsDirectCopy(now, destination.ID) {
 		n.sendEnvelope(now, envelope, []*fleet.Station{destination}, false)
 	}

@@ -59,6 +59,7 @@ type Network struct {
 	// dispatchTimer fires when the next decision in the gate's queue may invite its members.
 	dispatchTimer clock.Timer
 	budgets       controlBudgets
+	liveness      livenessReporter
 	controlPaths  map[fleet.StationID]*controlPath
 	// directAttemptAt is the earliest time at which a silent peer is next tried directly.
 	directAttemptAt time.Duration
@@ -85,6 +86,7 @@ func New(now clock.Now, config Config) *Network {
 		AddLoad: n.addLoad,
 	})
 	n.gate, n.dispatchTimer.Fire = admission.NewGate(n.linkState.GetConditions(), n.scheduler, config.Random.Float64()), n.dispatchInvitations
+	n.liveness.timer.Fire, n.liveness.acceptedUntil = n.reportLiveness, map[fleet.StationID]time.Duration{}
 	n.applyPlacement(now, placement.Get(config.Fleet))
 	return n
 }
@@ -108,7 +110,7 @@ func (n *Network) SetFleet(now clock.Now, self *fleet.Station, f *fleet.Fleet, r
 
 func (n *Network) addLoad(now time.Duration, advert *wire.Advert) {
 	n.gate.AddLoad(now, advert)
-	advert.IsDroppingControl = now < n.budgets.droppingUntil
+	advert.IsDroppingControl, advert.ReportsLiveness = now < n.budgets.droppingUntil, n.isLivenessAccepted(now)
 }
 
 // followLostRelays takes over the placement that the loss or the return of a wired relay has caused, if any.
@@ -133,6 +135,9 @@ func (n *Network) applyPlacement(now clock.Now, p *placement.Placement) {
 	n.scheduler.SetCapacity(p.GetCapacity(self))
 	n.gate.SetFleet(now.Mono, self, n.config.Fleet, p.GetCapacity(self))
 	n.linkState.SetFleet(now, self, p)
+	if n.cell != nil && n.cell.IsWired() {
+		n.timers.Expedite(&n.liveness.timer, now.Mono+clock.Scale(livenessRetryInterval, n.config.RPCRandom.Float64()))
+	}
 }
 
 // IsMeasured reports whether plans can rest on measurements, or waiting for them has timed out.

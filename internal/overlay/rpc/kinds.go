@@ -23,6 +23,8 @@ const (
 	KindReport Kind = 8
 	// KindCentreStart tells a station that a centre has started, so that it need not wait for its next heartbeat.
 	KindCentreStart Kind = 9
+	// KindLiveness carries a cell node's list of its live members to a centre.
+	KindLiveness Kind = 10
 	// KindSpec asks for the spec of a decision.
 	KindSpec Kind = 16
 	// KindFleet compares the serial numbers of two fleet files, and fetches the newer one.

@@ -18,6 +18,7 @@ func (s *Monitor) isCongested() bool { return s.lostCapacity > loadStep }
 func (s *Monitor) listOwnAnomalies() (anomalies []wire.Anomaly) {
 	s.lostCapacity += (1 - s.config.Scheduler.GetCapacityShare() - s.lostCapacity) * capacityGain
 	if s.isTowerDark() {
+		s.probeUntil = max(s.probeUntil, s.updatedAt+lossConfirmationTime) // Keepalives would show its return late.
 		return []wire.Anomaly{{Station: s.self.ID, IsCellWide: true, IsUnreachable: true}}
 	}
 	cellExcess := s.getCellExcess()

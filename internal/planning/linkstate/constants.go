@@ -9,6 +9,13 @@ const (
 	maxKeepaliveInterval = 25 * time.Second
 	keepaliveShare       = 0.03
 	keepaliveBytes       = 100
+	// A wired cell is idle below minBusyRouteRate decisions a second over routeRateWindow. Its links then have the longest keepalive,
+	// since the monthly traffic counts more than fresh measurements and a quick takeover.
+	minBusyRouteRate = 0.05
+	routeRateWindow  = time.Minute
+	// Below maxIdleLoss, the link to its secondary cell node has an answered keepalive only in each secondaryKeepaliveInterval.
+	maxIdleLoss                = 0.03
+	secondaryKeepaliveInterval = 5 * time.Minute
 	// A link may shorten it to minKeepaliveInterval, within that share, to keep a modem awake.
 	minKeepaliveInterval = time.Second
 	// For probingTime after a new slow link, a relay uses all of keepaliveShare, with at least
@@ -17,6 +24,8 @@ const (
 	minProbeInterval = 250 * time.Millisecond
 	// maxWarmPeers other relays keep a session with a relay while it is idle.
 	maxWarmPeers = 128
+	// Cell nodes share their processes' sessions, and need idle links only for the adverts of the maxWiredPeers nearest.
+	maxWiredPeers = 24
 	// startShare of a relay carries the first handshakes and measurements, and handshakeBytes is one
 	// handshake in one direction.
 	startShare     = 0.3

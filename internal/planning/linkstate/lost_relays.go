@@ -141,7 +141,7 @@ func (s *Monitor) recordService(now clock.Now, l *transport.Link, advert *wire.A
 	case sender.service.isServing && !wasServing:
 		// The sender has lost the relay, which this node's own lossy link would take much longer to show.
 		relay.Suspect(now)
-	default:
+	case sender.service.isServing || !l.Peer().RelayOnly:
 		// A member contacts its field relay only if it has lost the wired ones.
 		relay.Probe(now)
 	}

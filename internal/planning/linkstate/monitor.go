@@ -66,6 +66,8 @@ type Monitor struct {
 	inheritsLossUntil time.Duration
 	// inheritedClasses is that relay's classes. Each stands until the pool has enough samples of its own.
 	inheritedClasses []wire.ClassDelay
+	// routeRate is that of the relay's new decisions.
+	routeRate clock.Rate
 	// probeUntil is until when a relay probes its members at its fastest.
 	probeUntil time.Duration
 	timer      clock.Timer
@@ -88,7 +90,7 @@ type peer struct {
 
 // New returns a monitor that starts with the first call of SetFleet.
 func New(now clock.Now, config Config) *Monitor {
-	s := &Monitor{config: config, peers: map[fleet.StationID]*peer{}, startedAt: now.Mono}
+	s := &Monitor{config: config, peers: map[fleet.StationID]*peer{}, startedAt: now.Mono, routeRate: clock.Rate{Window: routeRateWindow}}
 	s.timer.Fire = s.update
 	return s
 }
@@ -107,6 +109,7 @@ func (s *Monitor) ensurePeer(id fleet.StationID) *peer {
 
 // RecordRoute takes in that the station relays a decision with route.
 func (s *Monitor) RecordRoute(now time.Duration, route wire.Route) {
+	s.routeRate.Add(now, 1)
 	for _, assignment := range route {
 		if cell := s.conditions.Placement.FindAreaCell(assignment.Relay); cell != nil {
 			s.ensurePeer(cell.Relay.ID).usedUntil = now + advertLifetime
@@ -187,6 +190,9 @@ func (s *Monitor) updateMember(now clock.Now) {
 	anomalies, isWatching := s.reviewRelay(now, s.home, advert.Anomalies)
 	advert.Anomalies = append(slices.Clip(anomalies), secondaryRelayAnomalies...)
 	s.setConditions(advert)
+	if s.home.IsWired() && !s.self.RelayOnly {
+		s.updateWiredRoles(now)
+	}
 	if s.reviewLostRelays(now) || isWatching {
 		s.config.Timers.Set(&s.timer, now.Mono+monitorPeriod)
 	}
@@ -201,7 +207,7 @@ func (s *Monitor) updateRelay(now clock.Now) {
 	if now.Mono < s.inheritsLossUntil && loss.SampleCount < ownLossSamples {
 		own.Loss, own.Fade = s.conditions.Loss, s.conditions.Fade
 	}
-	own.LostRelays = s.conditions.Placement.ListLostRelays()
+	own.LostRelays, own.IsIdle = s.conditions.Placement.ListLostRelays(), s.isIdle(now.Mono)
 	own.IsMeasured = s.conditions.IsMeasured || s.hasMeasured(now.Mono, own.Classes)
 	own.IntervalScale = s.conditions.IntervalScale + capacityGain*(s.config.Scheduler.GetIntervalScale()-s.conditions.IntervalScale)
 	s.config.AddLoad(now.Mono, &own)
@@ -221,7 +227,8 @@ func (s *Monitor) updateRelay(now clock.Now) {
 		s.markQuietCells(now.Mono, &pooled, own.IsQueueing)
 		own.Anomalies = s.limitAnomalies(append(own.Anomalies, listReportedPaths(ownPaths)...))
 		s.updateMemberRoles(now)
-		s.probeIdleLinks(now, loss.MayHaveEnded)
+		// A plan for so little loss hardly differs from one for none, and the probes would be a fifth of a quiet day's traffic.
+		s.probeIdleLinks(now, loss.MayHaveEnded && (!own.IsIdle || own.Loss >= maxIdleLoss))
 	}
 	s.setConditions(pooled)
 	s.publish(now, &s.forMembers, &pooled)

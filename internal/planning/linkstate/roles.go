@@ -41,6 +41,42 @@ func getCellRole(cell *placement.Cell) transport.Role {
 	return transport.Role{HasAdvert: true, Keepalive: max(getProbeInterval(cell), keepaliveInterval), ProbeSpacing: getPollTime(cell, startShare)}
 }
 
+// getHomeRole returns the role of a member's link to its relay.
+func (s *Monitor) getHomeRole() transport.Role {
+	role := getCellRole(s.home)
+	role.MinKeepalive, role.KeepsBackupOpen = getMinKeepalive(s.home), true
+	if s.home.IsWired() && s.conditions.IsIdle {
+		role.Keepalive = maxKeepaliveInterval
+	}
+	return role
+}
+
+// updateWiredRoles applies the advert of a member's wired relay to the keepalives.
+func (s *Monitor) updateWiredRoles(now clock.Now) {
+	setRole := func(peer *fleet.Station, role transport.Role) {
+		if l := s.config.Transport.EnsureLink(peer.ID); l.GetRole() != role {
+			l.SetRole(now, role)
+		}
+	}
+	if setRole(s.home.Relay, s.getHomeRole()); s.home.SecondaryRelay != nil {
+		setRole(s.home.SecondaryRelay, s.getSecondaryRole())
+	}
+}
+
+// getSecondaryRole returns the role of a member's link to the cell node that does not serve it. That needs only a session and an
+// open NAT, which frames without an answer maintain unless they are often lost.
+func (s *Monitor) getSecondaryRole() transport.Role {
+	role := getCellRole(s.home)
+	switch {
+	case !s.home.IsWired():
+	case s.conditions.IsIdle && s.conditions.Loss < maxIdleLoss:
+		role.NATRefresh, role.Keepalive = maxKeepaliveInterval, secondaryKeepaliveInterval
+	default:
+		role.Keepalive = maxKeepaliveInterval
+	}
+	return role
+}
+
 // getStartWindow returns the time over which the stations of a cell, which may all start together,
 // spread their first contacts with their relay.
 func getStartWindow(role transport.Role) time.Duration {
@@ -50,9 +86,17 @@ func getStartWindow(role transport.Role) time.Duration {
 // getPassiveKeepalive returns the keepalive of the end of a link that sends one only if the other has not.
 func getPassiveKeepalive(role transport.Role) time.Duration { return role.Keepalive + role.Keepalive/8 }
 
+// isIdle returns wire.Advert.IsIdle. A relay that has just started, or taken over, has yet to see its load.
+func (s *Monitor) isIdle(now time.Duration) bool {
+	return s.cell.IsWired() && s.routeRate.Get(now) < minBusyRouteRate && now > max(s.startedAt+inheritedLossLifetime, s.inheritsLossUntil)
+}
+
 // getMemberRole returns the role of a relay's links to its members.
 func (s *Monitor) getMemberRole(now time.Duration) transport.Role {
 	role := getCellRole(s.cell)
+	if s.isIdle(now) {
+		role.Keepalive = maxKeepaliveInterval
+	}
 	role.MinKeepalive = getMinKeepalive(s.cell)
 	role.IsInCell, role.MeasuresLoss, role.KeepsBackupOpen, role.Keepalive = true, true, true, getPassiveKeepalive(role)
 	if now < s.probeUntil {
@@ -119,12 +163,11 @@ func (s *Monitor) SetFleet(now clock.Now, self *fleet.Station, p *placement.Plac
 		}
 	case self.RelayOnly:
 		// A failover that began with a handshake for each member would overflow the tower.
-		role.IsInCell, role.Keepalive = true, getPassiveKeepalive(role)
+		role.IsInCell, role.Keepalive = true, secondaryKeepaliveInterval
 		s.openMemberLinks(now, role, getStartWindow(role))
 		s.config.Scheduler.SetIdle(true)
 	default:
-		role.MinKeepalive, role.KeepsBackupOpen = getMinKeepalive(s.home), true
-		s.keepOpen(now, s.home.Relay, role, 0)
+		s.keepOpen(now, s.home.Relay, s.getHomeRole(), 0)
 	}
 	if s.cell == nil {
 		t.SetHomeRelay(t.EnsureLink(s.home.Relay.ID))
@@ -156,6 +199,8 @@ func (s *Monitor) openWiredLinks(now clock.Now) {
 	}
 	if s.self.RelayOnly && s.cell == nil {
 		role.Keepalive = standbyKeepaliveInterval
+	} else if !s.self.RelayOnly {
+		role = s.getSecondaryRole()
 	}
 	for _, cell := range s.wiredCells {
 		if cell.Relay.ID != s.self.ID && (cell != s.home || s.self.RelayOnly) {
@@ -169,6 +214,9 @@ func (s *Monitor) openPeerLinks(now clock.Now, role transport.Role) (maxDelay ti
 	startWindow := getStartWindow(role)
 	peerCount := int(keepaliveShare * s.home.Capacity.GetCellRate() * role.Keepalive.Seconds() / keepaliveBytes * 2)
 	peers := s.conditions.Placement.ListNearestRelays(s.home.Relay, min(max(peerCount, 2*measuredPeerCount), maxWarmPeers))
+	if s.self.RelayOnly {
+		peers = peers[:min(len(peers), maxWiredPeers)]
+	}
 	s.measuredPeers = peers[:min(len(peers), measuredPeerCount)]
 	for rank, peer := range peers {
 		delay, peerRole := clock.Scale(startWindow, float64(rank)/float64(len(s.home.Members))), role

@@ -141,6 +141,7 @@ func (e *Engine) reportRecords(now clock.Now, records []decision.Record) {
 // advanceCentreFeed runs first in Advance, because a centre's call is an input like a controller's.
 func (e *Engine) advanceCentreFeed(now clock.Now) {
 	if station := e.centre.station; station != nil {
+		station.SetLivenessReported(e.network.IsLivenessReported())
 		station.Advance(now)
 	}
 }

@@ -201,6 +201,11 @@ func (s *sender) hasUrgentData() bool {
 	return s.queuedBytes[priorityUrgent] > 0 || s.hasNewHealth() || isFlushing
 }
 
+// hasDeliveredAll reports whether a heartbeat would tell the centre only that the station is alive.
+func (s *sender) hasDeliveredAll() bool {
+	return len(s.sent) == 0 && s.countQueuedBytes(priorityBacklog) == 0 && !s.isCatchingUp && s.equipmentVersion == s.station.equipment.version
+}
+
 // getSendAt returns when the next report is due.
 func (s *sender) getSendAt(now clock.Now) time.Duration {
 	hasAlarm := s.queuedBytes[priorityUrgent] > 0
@@ -232,6 +237,9 @@ func (s *sender) getSendAt(now clock.Now) time.Duration {
 	sendAt = max(sendAt, s.lastSentAt+clock.Scale(time.Second, targetReportBytes/bytesPerSecond))
 	if s.hasUrgentData() {
 		sendAt = min(sendAt, s.lastSentAt+urgentInterval)
+	}
+	if s.station.isLivenessReported && sendAt == clock.Never && s.hasDeliveredAll() {
+		return s.heartbeatAt + IdleHeartbeatInterval - HeartbeatInterval
 	}
 	return min(sendAt, s.heartbeatAt)
 }

@@ -66,8 +66,9 @@ type Station struct {
 	health      Health
 	healthTimer clock.Timer
 	// isHealthStale means that health is from before the current fleet, or has never been read.
-	isHealthStale bool
-	isDraining    bool
+	isHealthStale      bool
+	isDraining         bool
+	isLivenessReported bool
 }
 
 // NewStation returns a Station that reports to the centres of stations.
@@ -102,6 +103,9 @@ func (s *Station) SetFleet(now clock.Now, stations *fleet.Fleet) {
 	s.timers.Set(&s.healthTimer, now.Mono)
 	s.isHealthStale = true
 }
+
+// SetLivenessReported takes in whether the station's relay tells the centres that it is alive. The next poll of the health applies it.
+func (s *Station) SetLivenessReported(isReported bool) { s.isLivenessReported = isReported }
 
 func (s *Station) pollHealth(now clock.Now) {
 	s.health, s.isHealthStale = s.host.GetHealth(now), false

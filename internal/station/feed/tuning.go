@@ -27,6 +27,8 @@ const (
 const (
 	// HeartbeatInterval is the longest time between reports. It is half the shortest NAT timeout.
 	HeartbeatInterval = 15 * time.Second
+	// IdleHeartbeatInterval replaces it while a wired relay reports the station's liveness. Each heartbeat then costs 1.5 MB a month.
+	IdleHeartbeatInterval = 5 * time.Minute
 	// healthPollInterval is the time that a change of health may take to be noticed.
 	healthPollInterval = time.Second
 	// A report that is not full costs more in headers than in entries. One is allowed in each

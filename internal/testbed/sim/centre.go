@@ -54,6 +54,14 @@ func (st *station) serveRequests(events []rpc.Event) (hasReplied bool) {
 			if report, err := centre.DecodeReport(event); err == nil {
 				reports = append(reports, report)
 			}
+		case event.Kind == rpc.KindLiveness && st.centre.db != nil:
+			replies, _, err := centre.SaveLiveness(st.centre.db, st.sim.fleet, st.readClock().Wall, events[index:index+1])
+			if err != nil {
+				st.fail(err)
+				return false
+			}
+			st.engine.(centreEngine).RPC().Reply(st.readClock(), event.Request, replies[0])
+			hasReplied = true
 		case recovery.IsKind(event.Kind) && st.centre.db != nil:
 			if body := centre.AnswerRecoveryRequest(st.centre.db, event); body != nil {
 				st.engine.(centreEngine).RPC().Reply(st.readClock(), event.Request, body)

@@ -9,9 +9,13 @@ import (
 
 	"github.com/pelham-grid/gonogo/internal/base/clock"
 	"github.com/pelham-grid/gonogo/internal/domain/fleet"
+	"github.com/pelham-grid/gonogo/internal/link/transport"
+	"github.com/pelham-grid/gonogo/internal/overlay/rpc"
+	"github.com/pelham-grid/gonogo/internal/planning/placement"
 	"github.com/pelham-grid/gonogo/internal/station/engine"
 	"github.com/pelham-grid/gonogo/internal/testbed/check"
 	"github.com/pelham-grid/gonogo/internal/testbed/report"
+	"github.com/pelham-grid/gonogo/internal/testbed/scenario"
 )
 
 const failoverScenario = `
@@ -136,5 +140,63 @@ func TestTowerOutageCausesNoTakeoverByFieldRelays(t *testing.T) {
 	for at := time.Duration(0); at < 25*time.Second; at += 250 * time.Millisecond {
 		r.runUntil(at)
 		require.Zero(t, r.countFieldRelays(), "field relays after %v", at)
+	}
+}
+
+// The NATs forget a path after 30 s, so each path that is in use here has been kept open or is avoided.
+func TestIdleMemberOfAWiredCellSendsLittleAndStaysReachable(t *testing.T) {
+	t.Parallel()
+	const member, maxBytesPerSecond, measuredTime = 5, 19, 10 * time.Minute
+	world := expandScenario(t, failoverScenario, "duration=12m", "fleet.stations=16", "fleet.towers=2", "fleet.centres=2", "network.loss=0.01",
+		"fleet.links=[{class: cellular, share: 1, delay: 20ms, jitter: 10ms, rate: 1Mbit, nat_timeout: 30s}]")
+	world.Decisions = nil
+	centre, byteCount, reportedAt := len(world.Stations)-1, 0, time.Duration(0)
+	config := Config{World: world, Sink: new(check.Collector).NewPart(t.Name()), Workers: 1}
+	config.Hooks.OnDeliver = func(at time.Duration, d Datagram) Verdict {
+		if d.From == member || d.To == member {
+			byteCount += len(d.Payload) + transport.HeaderBytes
+		}
+		if d.From == member && d.To == centre {
+			reportedAt = at
+		}
+		return Verdict{}
+	}
+	s, err := New(config)
+	require.NoError(t, err)
+	t.Cleanup(s.closeCentres)
+	require.NoError(t, s.Start(t.Context()))
+	r := failoverRun{s, t}
+	r.runUntil(time.Minute)
+	byteCount = 0
+	r.runUntil(time.Minute + measuredTime)
+	require.Less(t, float64(byteCount)/measuredTime.Seconds(), float64(maxBytesPerSecond), "bytes a second, of which 19 are 50 MB a month")
+
+	require.Greater(t, r.Now()-reportedAt, 30*time.Second, "the time since the last heartbeat")
+	r.Call(r.Now(), centre, func(now clock.Now, e Engine) {
+		_, err := e.(centreEngine).RPC().Start(now, rpc.Call{Kind: rpc.KindCentreStart, Peers: []fleet.StationID{world.Stations[member].ID}, Timeout: time.Second})
+		require.NoError(t, err)
+	})
+	r.runUntil(time.Minute + measuredTime + time.Second)
+	require.Less(t, r.Now()-reportedAt, time.Second, "the time since the answer to a centre")
+
+	cell := placement.Get(r.GetFleet()).FindAreaCell(world.Stations[member].ID)
+	r.Kill(scenario.ToIndex(cell.Relay.ID.GetProcess()), time.Hour, scenario.DiskKeep)
+	r.runUntil(time.Minute + measuredTime + 2*time.Second)
+	var members []int
+	for _, station := range cell.Members {
+		members = append(members, scenario.ToIndex(station.ID))
+	}
+	require.Equal(t, len(members)-1, (&publishingRun{Simulation: s, t: t}).countInvitations(members...), "members that the secondary relay has invited")
+}
+
+// Without a limit on handshakes and control messages, the stations' first contacts overflow the towers.
+func TestFieldRelaysTakeAStormOverWithoutOverflow(t *testing.T) {
+	t.Parallel()
+	r := report.New(checkRun(t, Config{World: expandScenario(t, `{duration: 17s, fleet: {stations: 80, towers: 2, wired_relays: 2},
+		load: {rate: 12, rounds: 50, deadline: 20s}, faults: [{kind: kill, at: 6s, for: 1h, count: 2, select: wired_relays}]}`)}))
+	require.Empty(t, r.ViolationsByRule, "violations")
+	require.Zero(t, r.Drops["tower_up_queue"], "datagrams that overflowed a tower")
+	for _, second := range r.Series[12:] {
+		require.Equal(t, second.Eligible, second.Go, "decisions with GO of those submitted in second %d", second.Second)
 	}
 }

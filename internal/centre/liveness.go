@@ -1,0 +1,72 @@
+package centre
+
+import (
+	"context"
+	"time"
+
+	"github.com/pelham-grid/gonogo/internal/base/clock"
+	"github.com/pelham-grid/gonogo/internal/base/codec"
+	"github.com/pelham-grid/gonogo/internal/centre/database"
+	"github.com/pelham-grid/gonogo/internal/domain/decision"
+	"github.com/pelham-grid/gonogo/internal/domain/fleet"
+	"github.com/pelham-grid/gonogo/internal/link/wire"
+	"github.com/pelham-grid/gonogo/internal/overlay/rpc"
+	"github.com/pelham-grid/gonogo/internal/station/feed"
+)
+
+// SaveLiveness takes requests of rpc.KindLiveness with one sync. It returns the reply to each, and the stations that now
+// count as heard. A station reports every change at once, so a wired relay's word that it is alive repeats its last report,
+// unless that left a backlog or is overdue.
+func SaveLiveness(db *database.Database, stations *fleet.Fleet, now time.Time, requests []rpc.Event) (replies [][]byte, heard []fleet.StationID, err error) {
+	_, err = db.Update(now, func(t *database.Transaction) {
+		for _, request := range requests {
+			var liveness wire.Liveness
+			relay := stations.FindByID(request.Peer.GetProcess())
+			reply := wire.LivenessReply{NeedsHeartbeats: relay == nil || !relay.RelayOnly || codec.DecodePrefix(request.Body, liveness.CodeFields) != nil}
+			if reply.NeedsHeartbeats {
+				liveness.Members = nil
+			}
+			for _, member := range liveness.Members {
+				station := t.GetStation(member)
+				isCaughtUp := !station.CaughtUpAt.IsZero() && !station.CaughtUpAt.Before(station.LastContact)
+				if isCaughtUp && now.Sub(station.ReportedAt).Abs() < feed.IdleHeartbeatInterval+silenceTimeout {
+					station.LastContact, station.CaughtUpAt, heard = decision.TruncateTime(now), now, append(heard, member)
+					t.SetStation(member, station)
+				} else {
+					reply.NeedsHeartbeats = true
+				}
+			}
+			replies = append(replies, codec.Encode(reply.CodeFields))
+		}
+	})
+	return replies, heard, err
+}
+
+// serveLiveness answers the queued requests of rpc.KindLiveness until ctx ends. After a failed write it answers none, and the
+// stations send their own heartbeats.
+func (c *Centre) serveLiveness(ctx context.Context) {
+	for {
+		var requests []rpc.Event
+		select {
+		case request := <-c.livenessRequests:
+			requests = append(requests, request)
+		case <-ctx.Done():
+			return
+		}
+		for range len(c.livenessRequests) {
+			requests = append(requests, <-c.livenessRequests)
+		}
+		replies, heard, err := SaveLiveness(c.db, c.GetFleet(), c.config.ReadClock(), requests)
+		if err != nil {
+			continue
+		}
+		for _, station := range heard {
+			c.contacts.recordContact(station)
+		}
+		c.UseRPC(func(now clock.Now, endpoint *rpc.Endpoint) {
+			for index, reply := range replies {
+				endpoint.Reply(now, requests[index].Request, reply)
+			}
+		})
+	}
+}
