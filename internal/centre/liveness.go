@@ -11,6 +11,7 @@ import (
 	"github.com/pelham-grid/gonogo/internal/domain/fleet"
 	"github.com/pelham-grid/gonogo/internal/link/wire"
 	"github.com/pelham-grid/gonogo/internal/overlay/rpc"
+	"github.com/pelham-grid/gonogo/internal/planning/placement"
 	"github.com/pelham-grid/gonogo/internal/station/feed"
 )
 
@@ -29,7 +30,7 @@ func SaveLiveness(db *database.Database, stations *fleet.Fleet, now time.Time, r
 			for _, member := range liveness.Members {
 				station := t.GetStation(member)
 				isCaughtUp := !station.CaughtUpAt.IsZero() && !station.CaughtUpAt.Before(station.LastContact)
-				if isCaughtUp && now.Sub(station.ReportedAt).Abs() < feed.IdleHeartbeatInterval+silenceTimeout {
+				if isCaughtUp && placement.Get(stations).HaveSameSite(member, request.Peer) && now.Sub(station.ReportedAt).Abs() < feed.IdleHeartbeatInterval+silenceTimeout {
 					station.LastContact, station.CaughtUpAt, heard = decision.TruncateTime(now), now, append(heard, member)
 					t.SetStation(member, station)
 				} else {

@@ -23,6 +23,8 @@ type livenessTest struct {
 	reportCount int
 	// dropsLiveness keeps the relays' lists from that centre.
 	dropsLiveness bool
+	// droppedMember, unless zero, is the member whose reports it does not get.
+	droppedMember fleet.StationID
 }
 
 func runLivenessTest(t *testing.T, test func(l *livenessTest)) {
@@ -49,7 +51,7 @@ func (l *livenessTest) observeFirstCentre() {
 		if event.Kind == rpc.KindReport && event.Peer <= wiredMemberCount {
 			l.reportCount++
 		}
-		if event.Kind != rpc.KindLiveness || !l.dropsLiveness {
+		if (event.Kind != rpc.KindLiveness || !l.dropsLiveness) && event.Peer != l.droppedMember {
 			node.centre.HandleEvent(event)
 		}
 	}
@@ -115,6 +117,15 @@ func TestWiredRelayReportsLivenessInPlaceOfHeartbeats(t *testing.T) {
 			l.members[1].stopProcess()
 			l.runFor(time.Minute)
 			require.Equal(l.t, []string{"s2"}, l.listAlarmed(client.AlarmSilent))
+		},
+		"a member's reports are lost": func(l *livenessTest) {
+			l.droppedMember = l.members[1].row.ID
+			l.members[1].reportEquipment(newEquipmentReport(1))
+			l.runFor(time.Minute)
+			require.Equal(l.t, []string{"s2"}, l.listAlarmed(client.AlarmSilent))
+			l.droppedMember = 0
+			l.runFor(20 * time.Second)
+			l.requireNoSilence(2 * time.Minute)
 		},
 		"a tower goes dark": func(l *livenessTest) {
 			for _, member := range l.members[:wiredMemberCount/2] {

@@ -76,7 +76,8 @@ type Advert struct {
 	HasDiskFault bool
 	// IsMeasured means that the relay's first measurements are complete.
 	IsMeasured bool
-	// IsQueueing means that invitations wait in a queue, so a plan should allow for that if it can.
+	// IsQueueing means that invitations wait in a queue, so a plan should allow for that if it can. From a member it means
+	// that its reports to a centre do.
 	IsQueueing bool
 	// IsDroppingControl means that the relay has lately had more control messages to forward than its budget allows.
 	IsDroppingControl bool

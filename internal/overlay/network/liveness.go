@@ -29,7 +29,9 @@ func (n *Network) reportLiveness(now clock.Now) {
 	towerSilence := clock.Never
 	for _, member := range n.cell.Members {
 		if l := n.transport.FindLink(member.ID); l.IsReachable() && l.HasSession() {
-			liveness.Members, towerSilence = append(liveness.Members, member.ID), min(towerSilence, l.GetSilence(now.Mono))
+			if towerSilence = min(towerSilence, l.GetSilence(now.Mono)); !n.linkState.HasReportBacklog(member.ID) {
+				liveness.Members = append(liveness.Members, member.ID)
+			}
 		}
 	}
 	if towerSilence > maxTowerSilence {
@@ -69,6 +71,11 @@ func (n *Network) isLivenessAccepted(now time.Duration) bool {
 		}
 	}
 	return len(centres) > 0
+}
+
+// SetReportBacklog is linkstate.Monitor.SetReportBacklog.
+func (n *Network) SetReportBacklog(now clock.Now, hasBacklog bool) {
+	n.linkState.SetReportBacklog(now, hasBacklog)
 }
 
 // IsLivenessReported reports whether the station's relay tells every centre that the station is alive.

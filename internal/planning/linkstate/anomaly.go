@@ -153,8 +153,9 @@ func (s *Monitor) reviewRelay(now clock.Now, cell *placement.Cell, reported []wi
 		anomaly = reported[index]
 	}
 	if cell.IsWired() {
-		// The placement follows the loss of a wired relay, so a member that has lost both is cut off itself.
-		if !relay.IsReachable() && !s.self.RelayOnly && cell == s.home && (cell.SecondaryRelay == nil || !s.config.Transport.FindLink(cell.SecondaryRelay.ID).IsReachable()) {
+		// The placement follows the loss of a wired relay, so a member that hears neither is cut off itself.
+		if !relay.IsReachable() && !s.self.RelayOnly && cell == s.home &&
+			(cell.SecondaryRelay == nil || s.config.Transport.EnsureLink(cell.SecondaryRelay.ID).GetSilence(now.Mono) >= relay.GetUnansweredTime(now.Mono)) {
 			return append(slices.DeleteFunc(slices.Clone(reported), isOfCell), wire.Anomaly{Station: cell.Relay.ID, IsCellWide: true, IsUnreachable: true}), true
 		}
 		return reported, false

@@ -66,6 +66,7 @@ type Monitor struct {
 	inheritsLossUntil time.Duration
 	// inheritedClasses is that relay's classes. Each stands until the pool has enough samples of its own.
 	inheritedClasses []wire.ClassDelay
+	hasReportBacklog bool
 	// routeRate is that of the relay's new decisions.
 	routeRate clock.Rate
 	// probeUntil is until when a relay probes its members at its fastest.

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/pelham-grid/gonogo/internal/base/clock"
+	"github.com/pelham-grid/gonogo/internal/domain/fleet"
 	"github.com/pelham-grid/gonogo/internal/link/transport"
 	"github.com/pelham-grid/gonogo/internal/link/wire"
 )
@@ -42,11 +43,27 @@ func (s *Monitor) findPublication(l *transport.Link) *publication {
 	}
 }
 
+// SetReportBacklog takes in whether a centre lacks reports of this station. Its wired relay then leaves it out of its live members.
+func (s *Monitor) SetReportBacklog(now clock.Now, hasBacklog bool) {
+	if hasBacklog = hasBacklog && s.home != nil && s.home.IsWired(); hasBacklog != s.hasReportBacklog && s.cell == nil {
+		s.hasReportBacklog = hasBacklog
+		s.publishMemberAdvert()
+		if s.forPeers.version++; s.conditions.ReportsLiveness && s.home != nil {
+			s.config.Transport.EnsureLink(s.home.Relay.ID).Announce(now)
+		}
+	}
+}
+
+// HasReportBacklog returns what member has last passed to SetReportBacklog.
+func (s *Monitor) HasReportBacklog(member fleet.StationID) bool {
+	return s.ensurePeer(member).advert.IsQueueing
+}
+
 func (s *Monitor) publishMemberAdvert() {
 	if s.secondaryRelayReport != nil {
 		return
 	}
-	advert := wire.Advert{Sync: s.sync.mean, HasDiskFault: s.sync.isFaulty}
+	advert := wire.Advert{Sync: s.sync.mean, HasDiskFault: s.sync.isFaulty, IsQueueing: s.hasReportBacklog}
 	s.forPeers.encoded = advert.Append(s.forPeers.encoded[:0])
 }
 

@@ -143,6 +143,7 @@ func (e *Engine) advanceCentreFeed(now clock.Now) {
 	if station := e.centre.station; station != nil {
 		station.SetLivenessReported(e.network.IsLivenessReported())
 		station.Advance(now)
+		e.network.SetReportBacklog(now, station.HasBacklog(now))
 	}
 }
 

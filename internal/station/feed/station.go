@@ -107,6 +107,13 @@ func (s *Station) SetFleet(now clock.Now, stations *fleet.Fleet) {
 // SetLivenessReported takes in whether the station's relay tells the centres that it is alive. The next poll of the health applies it.
 func (s *Station) SetLivenessReported(isReported bool) { s.isLivenessReported = isReported }
 
+// HasBacklog reports whether a centre is behind, or has left a report unacknowledged for a heartbeat's interval.
+func (s *Station) HasBacklog(now clock.Now) bool {
+	return slices.ContainsFunc(s.senders, func(sender *sender) bool {
+		return sender.isCatchingUp || sender.isUnreachable || len(sender.sent) > 0 && now.Mono > sender.sent[0].sentAt+HeartbeatInterval
+	})
+}
+
 func (s *Station) pollHealth(now clock.Now) {
 	s.health, s.isHealthStale = s.host.GetHealth(now), false
 	s.health.Revision = s.fleet.GetRevision()
