@@ -57,7 +57,8 @@ func (f *backedUpFleet) setInterfaceUp(station int, id fleet.UplinkID) {
 	f.namespaces[station].runScript(f.T, "ip link set %v up; ip route add default via %v metric %d", id, getLinkAddress(station, id, 1), 100+100*int(id))
 }
 
-func startBackedUpFleet(t *testing.T) *backedUpFleet {
+// startBackedUpFleet puts the wired relays, which have one interface, after the stations.
+func startBackedUpFleet(t *testing.T, wiredRelayCount int) *backedUpFleet {
 	f := &backedUpFleet{T: t, router: createNamespace(t), missingExecutions: map[string]int{}}
 	// Like a carrier, the router drops forged sources. Its NAT gives each destination another port.
 	f.router.runScript(t, `echo 1 > /proc/sys/net/ipv4/ip_forward; echo 1 > /proc/sys/net/ipv4/conf/all/rp_filter
@@ -65,14 +66,19 @@ func startBackedUpFleet(t *testing.T) *backedUpFleet {
 		nft 'add table ip carrier; add chain ip carrier forwarding { type filter hook forward priority 0; }'
 		nft 'add chain ip carrier translation { type nat hook postrouting priority 100; }'
 		nft add rule ip carrier translation ip saddr %v snat to 192.0.2.1 random`, getLinkAddress(natStation, fleet.Backup, 2))
-	directory, names := t.TempDir(), make([]string, backedUpStationCount)
+	directory, names := t.TempDir(), make([]string, backedUpStationCount+wiredRelayCount)
 	for index := range names {
 		names[index] = fmt.Sprint("s", index)
 	}
 	files := fleettest.Create(t, directory, names...)
 	for index := range files.Stations {
 		station := &files.Stations[index]
-		station.Address, station.Tower.Name = netip.AddrPortFrom(getLinkAddress(index, fleet.Primary, 2), 7400), fmt.Sprint("t", index/3)
+		station.Address = netip.AddrPortFrom(getLinkAddress(index, fleet.Primary, 2), 7400)
+		if index >= backedUpStationCount {
+			station.RelayOnly, station.Tower, station.Link = true, fleet.Tower{}, fleet.Link{Class: "wired", Rate: 1000 * fleet.Mbit, Delay: time.Millisecond}
+			continue
+		}
+		station.Tower.Name = fmt.Sprint("t", index/3)
 		station.Backup = fleet.Uplink{Tower: fleet.Tower{Name: "carrier"}, Link: station.Link}
 		if index != natStation {
 			station.Backup.Address = netip.AddrPortFrom(getLinkAddress(index, fleet.Backup, 2), 7400)
@@ -82,7 +88,10 @@ func startBackedUpFleet(t *testing.T) *backedUpFleet {
 	require.NoError(t, os.WriteFile(filepath.Join(directory, "token"), []byte(backupTestToken), 0o600))
 	for index, name := range names {
 		config := daemon.DefaultConfig()
-		config.Station, config.FleetFile, config.KeyFile, config.BackupInterface = name, files.FleetFile, files.KeyFiles[index], "backup"
+		config.Station, config.FleetFile, config.KeyFile = name, files.FleetFile, files.KeyFiles[index]
+		if index < backedUpStationCount {
+			config.BackupInterface = "backup"
+		}
 		config.DataDirectory, config.API.TokenFile = filepath.Join(directory, name), filepath.Join(directory, "token")
 		f.configs = append(f.configs, filepath.Join(directory, name+".yaml"))
 		require.NoError(t, config.WriteFile(f.configs[index]))
@@ -90,7 +99,9 @@ func startBackedUpFleet(t *testing.T) *backedUpFleet {
 	}
 	for index, station := range f.clients {
 		testutil.WaitUntil(t, names[index]+" is ready", func() bool { return station.CheckReady(t.Context()) == nil })
-		f.startController(station)
+		if index < backedUpStationCount {
+			f.startController(station)
+		}
 	}
 	return f
 }
@@ -100,7 +111,7 @@ func (f *backedUpFleet) startStation(index int, apiAddress string) {
 	n := createNamespace(f.T)
 	f.namespaces = append(f.namespaces, n)
 	n.runScript(f.T, "echo 2 > /proc/sys/net/ipv4/conf/all/rp_filter")
-	if f.addInterface(index, fleet.Primary); index != natStation {
+	if f.addInterface(index, fleet.Primary); index != natStation && index < backedUpStationCount {
 		f.addInterface(index, fleet.Backup)
 	}
 	process := newMainProcess(f.T, "node", "--config", f.configs[index])
@@ -205,7 +216,16 @@ func (f *backedUpFleet) readMetrics(station int) string {
 
 func TestStationsDecideThroughTheLossOfTheirPrimaryLinks(t *testing.T) {
 	t.Parallel()
-	f := startBackedUpFleet(t)
+	for name, wiredRelayCount := range map[string]int{"field relays": 0, "wired relay": 1} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			startBackedUpFleet(t, wiredRelayCount).checkFailover()
+		})
+	}
+}
+
+func (f *backedUpFleet) checkFailover() {
+	t := f.T
 	firstTower, secondTower := []int{0, 1, 2}, []int{3, 4, 5}
 	f.waitForLinks([]int{natStation}, "up", "down")
 	require.Contains(t, f.readMetrics(natStation), `gonogo_link_down{link="backup"} 1`)
