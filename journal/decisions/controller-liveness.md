@@ -1,5 +1,7 @@
 # When a controller counts as connected
 
+The socket is now polled [only before a claim](member-cpu.md), and not in each call of the engine.
+
 ## Problem
 
 A member may claim a level only while it could switch. The station took an open event stream as proof, which failed in three ways:
