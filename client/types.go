@@ -203,7 +203,7 @@ type Plan struct {
 	ExpectedExposure Duration `json:"expected_exposure" doc:"Mean time from the first saved GO to execution, in which the loss of a member causes an execution split."`
 	Unreachable      []string `json:"unreachable,omitempty" doc:"Members that are known to be unreachable. predicted_go assumes that they return in time."`
 	ExpectedBytes    int      `json:"expected_bytes" doc:"Predicted traffic of all stations, with UDP and IP headers."`
-	Topology         string   `json:"topology" enum:"area,wired" doc:"wired if only wired relays carry the levels, and else area."`
+	Topology         string   `json:"topology" enum:"area,wired,star" doc:"What carries the levels: wired for wired relays alone, star for a member, and else area."`
 }
 
 // PlanTable is the plan that a request would get, and alternatives in order of deadline.

@@ -108,7 +108,7 @@ type Plan struct {
 	Unreachable []fleet.StationID
 	// ExpectedBytes is the predicted traffic of all stations, headers included.
 	ExpectedBytes int
-	// Topology is "wired" if only wired relays carry the levels, and else "area".
+	// Topology names what carries the levels: "wired" for wired relays alone, "star" for a member, and else "area".
 	Topology string
 }
 

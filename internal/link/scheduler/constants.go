@@ -85,6 +85,8 @@ const (
 	maxIdleMessageShare = 0.01
 	// From saturatedShare of the nominal capacity on, queues are expected.
 	saturatedShare = 0.9
+	// minRelayedShare of a relay's tower share is its own, whatever bypasses it.
+	minRelayedShare = 0.25
 
 	// minPacedControlShare of a ControlBudget goes to requests even while answers exceed the rest.
 	minPacedControlShare = 1.0 / 3

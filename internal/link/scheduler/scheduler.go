@@ -82,7 +82,9 @@ type Scheduler struct {
 	capacity Capacity
 	// linkRate is the usable part of the link's rate.
 	linkRate float64
-	timers   clock.Timers
+	// towerReserve is the part of the tower share that stars use, and towerRate what the relay has lately used, in bytes per second.
+	towerReserve, towerRate float64
+	timers                  clock.Timers
 	// ready holds the flows that are due and wait for the budget.
 	ready []*Flow
 	// linkBusyUntil and towerBusyUntil are when everything sent so far conforms to those rates.
@@ -116,6 +118,16 @@ func (s *Scheduler) SetCapacity(capacity Capacity) {
 	}
 	s.period = max(minControlPeriod, getSendTime(controlPeriodFrames*FrameBytes, slowestRate))
 }
+
+// SetTowerReserve leaves bytesPerSecond of the tower share to traffic that bypasses the relay.
+func (s *Scheduler) SetTowerReserve(bytesPerSecond float64) { s.towerReserve = bytesPerSecond }
+
+func (s *Scheduler) getTowerShare() float64 {
+	return max(s.capacity.TowerShare-s.towerReserve, s.capacity.TowerShare*minRelayedShare)
+}
+
+// GetTowerRate returns the bytes per second of a relay's recent traffic on its tower, in the fuller direction.
+func (s *Scheduler) GetTowerRate() float64 { return s.towerRate }
 
 // SetLoss takes in the loss between two stations, half of which comes after the bottleneck.
 func (s *Scheduler) SetLoss(probability float64) {
@@ -226,7 +238,7 @@ func (s *Scheduler) RecordSent(now time.Duration, wireBytes int, isInCell bool) 
 		s.traffic.cellSent += bytes
 	}
 	if s.capacity.TowerShare > 0 {
-		s.towerBusyUntil = max(s.towerBusyUntil, now) + getSendTime(s.getTowerBytes(bytes, isInCell), s.capacity.TowerShare*share)
+		s.towerBusyUntil = max(s.towerBusyUntil, now) + getSendTime(s.getTowerBytes(bytes, isInCell), s.getTowerShare()*share)
 	}
 }
 
@@ -289,7 +301,8 @@ func (s *Scheduler) control(now time.Duration) {
 		if s.capacity.IsWired {
 			up, down = t.received, t.sent
 		}
-		utilization = max(utilization, max(up, down)/(s.capacity.TowerShare*s.estimator.share*seconds))
+		utilization = max(utilization, max(up, down)/(s.getTowerShare()*s.estimator.share*seconds))
+		s.towerRate += (max(up, down)/seconds - s.towerRate) * min(seconds/meanWindow.Seconds(), 1)
 	}
 	s.utilization += (utilization - s.utilization) * min(periodCount/2, 1)
 	previousShare := s.estimator.share

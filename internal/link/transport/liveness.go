@@ -23,6 +23,7 @@ type liveness struct {
 	// unansweredCount frames have asked for an acknowledgement since overdueAt.
 	unansweredCount int
 	isSuspected     bool
+	needsHandshake  bool
 	heardAt         time.Duration
 	returnedAt      time.Duration
 	initiatedAt     time.Duration
@@ -57,6 +58,12 @@ func (l *Link) GetSilence(now time.Duration) time.Duration {
 
 // GetIdleTime returns the time since the last frame to the peer.
 func (l *Link) GetIdleTime(now time.Duration) time.Duration { return now - l.lastSentAt }
+
+// VerifySession adds a handshake to the next frame, if the peer may have restarted since it was last heard. Without
+// a keepalive, only a timeout would show that it has lost the session.
+func (l *Link) VerifySession(now time.Duration) {
+	l.needsHandshake = l.needsHandshake || l.role.Keepalive == 0 && l.GetSilence(now) > max(initiationInterval, 2*l.path.getTimeout()) && l.overdueAt == clock.Never
+}
 
 // HasAckedSince reports whether the peer has acknowledged a frame that was sent at or after since.
 func (l *Link) HasAckedSince(since time.Duration) bool { return l.ackedSentAt >= since }

@@ -19,8 +19,8 @@ func (l *Link) transmit(now clock.Now) {
 	sendAt, spacing := l.updateSendAt(now.Mono, isEstablished)
 	if sendAt <= now.Mono+earlySend {
 		// A long silence may mean that the peer restarted and lost the session.
-		isStale := l.isSuspected || t.sessions.NeedsRekey(now.Mono, l.peer.ID)
-		l.minGap = l.getShortestGap()
+		isStale := l.isSuspected || l.needsHandshake || t.sessions.NeedsRekey(now.Mono, l.peer.ID)
+		l.minGap, l.needsHandshake = l.getShortestGap(), false
 		l.paths.source.selected = t.getExpectedSource(l)
 		l.paths.source.chooseSource(now.Mono, l.isSuspected, l.HasSession())
 		if !isEstablished || isStale && now.Mono-l.initiatedAt > initiationInterval {

@@ -68,6 +68,9 @@ func (g generator) drawOffer() *Offer {
 	if g.drawBool() {
 		spec.KeyScope = decision.KeyScopeCentres
 	}
+	if g.drawBool() {
+		o.Pace.Hub = members[g.IntN(len(members))]
+	}
 	o.Pace.Quantize()
 	for index := range o.Sealed.Indexes() {
 		o.Seals[index] = Seal{byte(index), 5: 1}
@@ -87,6 +90,9 @@ func (g generator) drawOpening() Opening {
 	case o.Role == RoleRelay:
 		i := &o.Invitation
 		i.Pace = Pace{IsLossy: pace.IsLossy, LevelTime: pace.LevelTime, FixedTime: pace.FixedTime, Interval: pace.Interval}
+		if pace.Hub != 0 {
+			i.Pace.Hub, i.Pace.Period = pace.Hub, pace.Period
+		}
 		i.Slack = expandDuration(byte(g.Uint32()))
 		if g.drawBool() {
 			i.Spec, i.Seal = &offer.Spec, Seal{1, 5: 2}

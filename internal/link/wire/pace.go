@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
+	"github.com/pelham-grid/gonogo/internal/domain/fleet"
 )
 
 // Pace is the part of a plan that affects speed only.
@@ -13,12 +14,15 @@ type Pace struct {
 	// A level is planned to take LevelTime when the slowest members get a frame every Interval, and
 	// FixedTime at any frame rate.
 	LevelTime, FixedTime, Interval time.Duration
+	// Hub, unless zero, is the member that exchanges the levels after the first with all the others. The times above are then its own.
+	Hub fleet.StationID
+	// Period, unless zero, is the spacing of the times at which relays release levels together. With a hub it is the
+	// least mean time per level, which bounds the traffic, and only then does it reach the members.
+	Period time.Duration
 
 	// The fields below reach relays only.
 
 	IsUrgent bool
-	// Period, unless zero, is the spacing of the times at which relays release levels together.
-	Period time.Duration
 	// AreaInterval is the interval that the relays reserve for the slowest members, and RelayFactor
 	// multiplies it between relays. They lengthen it toward Interval if level 1 comes early.
 	AreaInterval time.Duration
@@ -65,9 +69,16 @@ func (p *Pace) write(w *bitWriter, isForRelay bool) {
 	w.writeBool(p.IsLossy)
 	w.writeSized(uint64(max(p.LevelTime-1, 0) / levelTimeUnit))
 	w.writeBytes([]byte{compress(p.FixedTime), compressPositive(p.Interval)})
+	w.writeBool(p.Hub != 0)
+	if p.Hub != 0 {
+		writeStation(w, p.Hub-1)
+	}
+	if isForRelay || p.Hub != 0 {
+		w.writeBytes([]byte{compress(p.Period)})
+	}
 	if isForRelay {
 		w.writeBool(p.IsUrgent)
-		w.writeBytes([]byte{compress(p.Period), compressPositive(p.AreaInterval), max(compressScalar(p.RelayFactor), scalarCodeOfOne), compress(p.RoundTrip), compress(p.Reserve), compressPositive(p.WaitTime)})
+		w.writeBytes([]byte{compressPositive(p.AreaInterval), max(compressScalar(p.RelayFactor), scalarCodeOfOne), compress(p.RoundTrip), compress(p.Reserve), compressPositive(p.WaitTime)})
 		writeSpan(w, min(p.OfferTime, decision.MaxDeadline).Truncate(time.Millisecond))
 	}
 }
@@ -78,8 +89,14 @@ func readPace(r *bitReader, isForRelay bool) Pace {
 	p := Pace{IsLossy: r.readBool()}
 	p.LevelTime = levelTimeUnit * time.Duration(1+min(r.readSized(), uint64(decision.MaxDeadline/levelTimeUnit)))
 	p.FixedTime, p.Interval = read(), readPositive()
+	if r.readBool() {
+		p.Hub = readStation(r) + 1
+	}
+	if isForRelay || p.Hub != 0 {
+		p.Period = read()
+	}
 	if isForRelay {
-		p.IsUrgent, p.Period = r.readBool(), read()
+		p.IsUrgent = r.readBool()
 		p.AreaInterval, p.RelayFactor = readPositive(), expandScalar(max(r.readByte(), scalarCodeOfOne))
 		p.RoundTrip, p.Reserve, p.WaitTime, p.OfferTime = read(), read(), readPositive(), readSpan(r)
 	}

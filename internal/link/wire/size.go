@@ -25,6 +25,10 @@ func (o *Offer) GetInvitationBytes() int {
 	w := bitWriter{out: buffer[:0]}
 	writeMembers(&w, o.Spec.Members)
 	writeText(&w, o.Spec.Action)
+	if o.Pace.Hub != 0 {
+		writeStation(&w, o.Pace.Hub)
+		w.writeBytes([]byte{0}) // The period.
+	}
 	size := fixedInvitationBytes + len(w.finish()) + len(o.Spec.Extensions) + sealBytes
 	if !o.Spec.RetryOf.IsZero() || !o.Spec.Lineage.IsZero() {
 		size += linkLengthBytes + len(o.Spec.EncodeLinks())

@@ -51,7 +51,7 @@ func (r *relay) getAwaited() protocol.MemberSet {
 		return r.all &^ r.switched &^ r.failed
 	case r.phase == phaseVotes && r.isResumed && (r.isSettling || r.isVotingOver):
 		return r.all &^ r.state.Seen
-	case r.state.Level == 0 && r.isVotingOver && r.voted != r.all:
+	case r.areLevelsAtHub() || r.state.Level == 0 && r.isVotingOver && r.voted != r.all:
 		return 0
 	}
 	return r.getLevelAwaited()

@@ -216,6 +216,7 @@ func (c *cluster) setIsolated(id fleet.StationID, isIsolated bool) {
 type parameters struct {
 	initiator fleet.StationID
 	members   []fleet.StationID
+	hub       fleet.StationID
 	route     wire.Route
 	threshold protocol.Level
 	period    time.Duration
@@ -230,7 +231,7 @@ func (c *cluster) open(p parameters) *trial {
 			VoteBy: testDeadline / 2, CommitAt: p.commitAt, SettleAt: testDeadline - 2*time.Second, CloseAt: testDeadline, Deadline: testDeadline,
 		},
 		Pace: wire.Pace{
-			LevelTime: 8 * hopTime, FixedTime: 3 * hopTime, Interval: hopTime, AreaInterval: hopTime,
+			Hub: p.hub, LevelTime: 8 * hopTime, FixedTime: 3 * hopTime, Interval: hopTime, AreaInterval: hopTime,
 			RelayFactor: 1, RoundTrip: 2 * hopTime, OfferTime: 500 * time.Millisecond, Period: p.period,
 		},
 		Route: p.route, Seals: make([]wire.Seal, len(p.members)), Sealed: protocol.AllMembers(len(p.members)),

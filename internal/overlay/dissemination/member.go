@@ -33,6 +33,7 @@ type Member struct {
 	// origin is set at the initiator.
 	origin *origin
 	watch  relayWatch
+	hub    hubEdge
 }
 
 // attachment is a member's channel with one relay.
@@ -64,17 +65,26 @@ func (n *Node) AddMember(now clock.Now, spec *decision.Spec, createdAt time.Dura
 	m.pacer.setSpec(spec, createdAt)
 	n.timers.Set(&m.timer, clock.Never)
 	// A release changes the list.
-	for _, a := range slices.Clone(m.attachments) {
+	for _, a := range m.listAttachments() {
 		if a.channel.GetReceived().Kind != wire.KindNone {
 			a.receiveValue(now, a.channel)
 		}
 	}
+	m.startHub(now)
 	return m
+}
+
+// listAttachments returns a copy of the attachments, with that of the hub.
+func (m *Member) listAttachments() []*attachment {
+	if m.hub.attachment != nil {
+		return append(slices.Clone(m.attachments), m.hub.attachment)
+	}
+	return slices.Clone(m.attachments)
 }
 
 func (m *Member) attach(now clock.Now, c *transport.Channel, opening *wire.Opening) (isAccepted bool) {
 	// A relay has one channel to a member, so a new one replaces the last.
-	for _, a := range m.attachments {
+	for _, a := range m.listAttachments() {
 		if a.channel.Link() == c.Link() {
 			if a.channel.IsNewerThan(c) {
 				return false
@@ -88,10 +98,17 @@ func (m *Member) attach(now clock.Now, c *transport.Channel, opening *wire.Openi
 	}
 	invitation := &opening.Invitation
 	a := &attachment{member: m, channel: c, slack: invitation.Slack}
-	c.Owner, m.attachments = a, append(m.attachments, a)
+	c.Owner = a
+	if c.Link().Peer().ID != invitation.Pace.Hub {
+		m.attachments = append(m.attachments, a)
+	} else if m.hub.attachment = a; m.Owner == nil {
+		// The relay's invitation may still wait for its dispatch.
+		m.node.timers.Set(&m.timer, now.Mono+wire.MaxOfferTime+placeholderLifetime)
+	}
 	if m.pacer.LevelTime == 0 {
 		m.pacer.Pace = invitation.Pace
 		m.setGuaranteed(!invitation.Pace.IsLossy)
+		m.startHub(now)
 	}
 	if m.Owner != nil {
 		m.publish(now)
@@ -135,11 +152,14 @@ func (m *Member) GetClaim() wire.Value { return m.claim }
 
 func (m *Member) publish(now clock.Now) {
 	claim, p := m.claim, &m.pacer
-	if claim.Kind == wire.KindNone || len(m.attachments) == 0 {
+	if claim.Kind == wire.KindNone || len(m.attachments) == 0 && m.hub.attachment == nil {
 		return
 	}
 	if claim.Kind == wire.KindLevel || p.assurance == 0 {
 		p.setLevel(now.Mono, claim.Level)
+	}
+	if p.Hub != 0 && m.publishToHub(now) {
+		return
 	}
 	for _, a := range m.attachments {
 		demand := p.getRelaxedDemand(now.Mono)
@@ -158,13 +178,14 @@ func (m *Member) publish(now clock.Now) {
 
 // Close leaves the decision. A claim that is on its way is still delivered.
 func (m *Member) Close(now clock.Now) {
-	for _, a := range m.attachments {
+	for _, a := range m.listAttachments() {
 		finishChannel(a.channel, now.Mono+finishTimeout)
 	}
 	if m.origin != nil && m.origin.isDelivered {
 		m.origin.close()
 	}
-	m.Owner, m.attachments = nil, nil
+	m.Owner, m.attachments, m.hub.attachment = nil, nil, nil
+	m.node.timers.Set(&m.hub.stallTimer, clock.Never)
 	m.setGuaranteed(false)
 	m.node.timers.Set(&m.watch.timer, clock.Never)
 	m.node.timers.Set(&m.timer, clock.Never)
@@ -185,6 +206,9 @@ func (m *Member) setGuaranteed(isGuaranteed bool) {
 
 func (a *attachment) detach() {
 	a.channel.Close()
+	if a.member.hub.attachment == a {
+		a.member.hub.attachment = nil
+	}
 	a.member.attachments = slices.DeleteFunc(a.member.attachments, func(other *attachment) bool { return other == a })
 }
 

@@ -98,14 +98,14 @@ func (o *origin) answer(value wire.Value) {
 }
 
 // runTimer ends the wait for an answer. Under loss silence is no sign of overload, so the decision
-// goes ahead; a guarantee needs every relay's word.
+// goes ahead; a guarantee needs every relay's word, and so does a star.
 func (o *origin) runTimer(now clock.Now) {
 	switch {
 	case o.lostAt != clock.Never:
 		o.reviewLoss(now)
 	case o.isAnswered:
 		o.close()
-	case !o.offer.Pace.IsLossy:
+	case !o.offer.Pace.IsLossy || o.offer.Pace.Hub != 0:
 		o.answer(wire.Value{Kind: wire.KindRefused})
 		o.close()
 	default:

@@ -12,7 +12,7 @@ import (
 // getProbeAt returns when the relay next probes the stations that the level waits for, or clock.Never.
 // The delay doubles, since a member with a stalled disk answers every probe.
 func (r *relay) getProbeAt() time.Duration {
-	if r.phase > phaseLevels || r.voted != r.all || r.isSettling {
+	if r.phase > phaseLevels || r.voted != r.all || r.isSettling || r.areLevelsAtHub() {
 		return clock.Never
 	}
 	startedAt := max(r.progressAt, r.pacer.commitAt, r.releaseAt)

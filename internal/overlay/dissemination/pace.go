@@ -34,6 +34,8 @@ type pacer struct {
 	// These are on the monotonic clock.
 	createdAt, voteBy, commitAt, settleAt, executeAt time.Duration
 	schedule                                         protocol.Schedule
+	// nextReleaseAt is the earliest time of the next level of a star.
+	nextReleaseAt time.Duration
 	// assurance is for level, the current one.
 	level     protocol.Level
 	assurance float32
@@ -93,6 +95,11 @@ func (p *pacer) getCatchUpTime() time.Duration {
 func (p *pacer) getLevelDemand(factor float64, slack time.Duration) scheduler.Demand {
 	demand := scheduler.Demand{Interval: clock.Scale(cmp.Or(p.AreaInterval, p.Interval), factor), Slack: slack, AckDelay: p.getPeriod(), Assurance: p.assurance, HasSpareTime: p.isAhead}
 	switch {
+	case p.Hub != 0:
+		if p.level <= 1 {
+			// Only these levels take the route, so their timeouts do not add up.
+			demand.Assurance = min(demand.Assurance, relaxedAssurance)
+		}
 	case p.isBehind:
 		demand.Interval, demand.Slack = clock.Scale(demand.Interval, wire.CatchUpIntervalRatio), clock.Scale(slack, wire.CatchUpIntervalRatio)
 	case p.Period > 0 && p.IsLossy:
@@ -105,7 +112,7 @@ func (p *pacer) getLevelDemand(factor float64, slack time.Duration) scheduler.De
 // relaxInterval spreads the time that is left over at level across the remaining ones, and returns the
 // factor by which that lets the interval grow. A plan allows for slow votes, which few decisions have.
 func (p *pacer) relaxInterval(now time.Duration, level protocol.Level) (factor float64) {
-	if p.AreaInterval >= p.Interval {
+	if p.Hub != 0 || p.AreaInterval >= p.Interval {
 		return 1
 	}
 	levelCount := time.Duration(max(p.rounds-int(level), 1))
@@ -177,6 +184,9 @@ func (p *pacer) getDueAt(level protocol.Level) time.Duration {
 func (p *pacer) takeReleaseTime(now, origin time.Duration, level protocol.Level) (releaseAt time.Duration, isShared bool) {
 	if p.Period == 0 {
 		return now, false
+	}
+	if p.Hub != 0 {
+		return p.takeHubReleaseTime(now), false
 	}
 	releaseAt = now + p.Period - 1 - (now-origin+p.Period-1)%p.Period
 	if releaseAt > p.getDueAt(level) {

@@ -41,7 +41,10 @@ func (c *cluster) openRandom() *trial {
 	p := parameters{threshold: 1 + protocol.Level(c.random.IntN(10)), commitAt: time.Duration(c.random.IntN(3)) * time.Second}
 	p.route, p.members = parseRoute(routes[c.random.IntN(len(routes))])
 	p.initiator = p.members[c.random.IntN(len(p.members))]
-	if c.random.IntN(6) == 2 {
+	switch kind := c.random.IntN(6); {
+	case kind < 2 && p.initiator != 5:
+		p.hub = 5
+	case kind == 2:
 		p.period = 200 * time.Millisecond
 	}
 	return c.open(p)

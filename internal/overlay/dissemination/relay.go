@@ -165,6 +165,10 @@ func (r *relay) takeValue(now clock.Now, value wire.Value, scope protocol.Member
 
 // update derives every consequence of the state and the time.
 func (r *relay) update(now clock.Now) {
+	if r.isHub() {
+		r.updateHub(now)
+		return
+	}
 	if r.clockCheckAt != 0 {
 		if r.checkCreationTime(now); !r.isSpecWithheld {
 			r.reinviteMembers(now)
@@ -202,7 +206,7 @@ func (r *relay) mayAwaitInvitations(now clock.Now) bool {
 
 // getMemberValue returns what the members are told now.
 func (r *relay) getMemberValue(now clock.Now) wire.Value {
-	isOverdue, includesSeen := now.Mono >= r.partialAt, r.isSettling && r.phase < phaseAllGo
+	isOverdue, includesSeen := now.Mono >= r.partialAt, r.isSettling && r.phase < phaseAllGo && !r.areLevelsAtHub()
 	switch {
 	case r.phase == phaseVetoed:
 		return r.veto
@@ -235,7 +239,7 @@ func (r *relay) getMemberValue(now clock.Now) wire.Value {
 
 // recordLevelTime follows the creation of a level. Only one that waited for no period shows what the links allow.
 func (r *relay) recordLevelTime(now clock.Now) {
-	if r.pacer.Period > 0 || r.released == 0 || r.state.Level != r.released+1 {
+	if r.pacer.Hub != 0 || r.pacer.Period > 0 || r.released == 0 || r.state.Level != r.released+1 {
 		return
 	}
 	// A longer stall is a fault, and says little about the next decision.

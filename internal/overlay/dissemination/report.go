@@ -103,7 +103,10 @@ func (r *relay) getPeerValue(now clock.Now, e *peerEdge) wire.Value {
 // needsFullState reports whether the peers get the whole seen set. In the settle period that spreads the
 // highest level. After a stall it crosses any number of cuts, where forwarding crosses one.
 func (r *relay) needsFullState(now clock.Now) bool {
-	return r.isSettling || now.Mono >= r.getStallAt() && r.state.Seen != 0 && r.state.Seen.Covers(r.reachable)
+	if r.isSettling {
+		return !r.areLevelsAtHub()
+	}
+	return now.Mono >= r.getStallAt() && r.state.Seen != 0 && r.state.Seen.Covers(r.reachable)
 }
 
 // getStallAt returns when a level that depends on forwarding is overdue, or clock.Never.

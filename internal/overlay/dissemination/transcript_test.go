@@ -27,7 +27,7 @@ var shouldRewrite = flag.Bool("rewrite", false, "replace the output in testdata 
 // line is the expected output of the command above it, and the commands are:
 //
 //	open 2 route=1:12,3:34,5: ...  station 2 opens a decision; relay 1 has members 1 and 2, and 5 is a standby.
-//	                               Options: threshold, period and commit_at.
+//	                               Options: threshold, hub, period and commit_at.
 //	run 1s [relays|openings]       prints who told whom what; optionally only between relays, or only openings
 //	skip 1s                        runs without output
 //	status                         prints the route's answer and each member's state
@@ -39,7 +39,7 @@ var shouldRewrite = flag.Bool("rewrite", false, "replace the output in testdata 
 //	fill 3                         makes relay 3 refuse reservations
 //	veto 4                         makes member 4 vote NO
 //
-// A station's role is r for a relay, m for a member and i for the initiator. A set such
+// A station's role is r for a relay, h for a hub, m for a member and i for the initiator. A set such
 // as 134 lists stations.
 func TestTranscripts(t *testing.T) {
 	paths, err := filepath.Glob("testdata/*.txt")
@@ -132,6 +132,8 @@ func (s *script) parseParameters(arguments []string) parameters {
 			p.route, p.members = parseRoute(value)
 		case "threshold":
 			p.threshold = s.parseLevel(value)
+		case "hub":
+			p.hub = fleet.StationID(value[0] - '0')
 		case "period":
 			p.period = s.parseDuration(value)
 		case "commit_at":
@@ -248,8 +250,11 @@ func (s *script) formatOpening(opening *wire.Opening) string {
 
 // getRoles returns the roles of the sender and the receiver of a value on a channel.
 func (s *script) getRoles(channel *transport.Channel) string {
-	switch channel.Owner.(type) {
+	switch owner := channel.Owner.(type) {
 	case *memberEdge:
+		if owner.relay.isHub() {
+			return "mh"
+		}
 		return "mr"
 	case *peerEdge:
 		return "rr"
@@ -267,6 +272,9 @@ func (s *script) recordEvent(receiver *station, event transport.Event) {
 		opening, err := wire.DecodeOpening(event.Message)
 		require.NoError(s, err)
 		roles := map[wire.Role]string{wire.RoleRelay: "rm", wire.RolePeer: "rr", wire.RoleInitiator: "ir"}[opening.Role]
+		if opening.Invitation.Pace.Hub == event.Link.Peer().ID {
+			roles = "hm"
+		}
 		next, s.roles[event.Channel] = message{roles: roles, text: s.formatOpening(&opening), isOpening: true}, roles
 	case transport.EventValue:
 		next = message{roles: s.getRoles(event.Channel), text: s.formatValue(event.Channel.GetReceived())}

@@ -48,7 +48,7 @@ func (set streamSet) boundFrameRate(framesPerLevel float64) float64 {
 	return min(bound, 1/(1/set[0].maxRate+math.Exp(-levelRate/set[0].maxRate)/levelRate))
 }
 
-// account is the reservations on one link. Its FrameRate follows from its streams, and its EntryRate is a sum.
+// account is the reservations on one link. Its FrameRate follows from its streams, and its other rates are sums.
 type account struct {
 	LinkCost
 	// index numbers the accounts of a ledger from 0.
@@ -67,6 +67,7 @@ func (a *account) apply(cost *LinkCost, sign float64) {
 	a.streams = a.streams.add(stream{cost.FrameRate, sign * cost.LevelRate})
 	a.FrameRate = a.streams.boundFrameRate(idleFramesPerLevel)
 	a.EntryRate += sign * cost.EntryRate
+	a.StarRate, a.StarMeanRate = a.StarRate+sign*cost.StarRate, a.StarMeanRate+sign*cost.StarMeanRate
 }
 
 // copyFrom makes a equal to other, and reuses its memory.

@@ -15,6 +15,9 @@ const (
 	// Without a guarantee the levels keep at most maxLossyFrameShare from messages. Fewer decisions would barely speed
 	// them up, since they share frames, and the prediction refuses once they are too slow.
 	maxLossyFrameShare = 0.45
+	// Stars may take maxStarShare of a tower share, or maxGuaranteedStarShare if the newest is guaranteed, and may fill it
+	// to maxTowerShare with the relay's own traffic.
+	maxStarShare, maxGuaranteedStarShare, maxTowerShare = 0.55, 0.45, 0.9
 	// maxStreams is the most decisions on a link. Those beyond wire.MaxSlots send each level in full.
 	maxStreams = 2 * wire.MaxSlots
 	// guaranteedMessageShare of what the levels leave is promised to offers. The rest covers the offers

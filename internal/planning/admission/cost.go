@@ -30,6 +30,9 @@ type LinkCost struct {
 	LevelRate float64
 	// Slack is the part of the interval, in seconds, that Ledger.Relax does not scale.
 	Slack float64
+	// StarRate is the frames per second that a star needs of the member while a level passes, and StarMeanRate their mean.
+	// They bypass the relay, and no other decision shares them.
+	StarRate, StarMeanRate float64
 	// EntryRate is the bytes per second of the levels that cannot travel as a bit.
 	EntryRate float64
 	// Offer crosses the link while the opening call waits. Deferred is the invitation and the values that
@@ -111,7 +114,12 @@ func GetFrameGrowth(streamCount float64) float64 {
 
 // getFrameShares returns the shares of a link that carries streamCount decisions.
 func (c Capacity) getFrameShares(link *LinkCost, streamCount int) (s Shares) {
+	starRate := link.StarRate * scheduler.FrameBytes
+	if c.tower > 0 {
+		s.Tower = link.StarMeanRate * scheduler.FrameBytes / c.tower
+	}
 	if link.Peer.ID == c.relay {
+		s.Link = starRate / c.link
 		return s
 	}
 	byteRate := link.FrameRate*scheduler.FrameBytes + getGrowthRate(link, streamCount)
@@ -119,8 +127,11 @@ func (c Capacity) getFrameShares(link *LinkCost, streamCount int) (s Shares) {
 	if link.Peer.Link.Rate > 0 {
 		s.Member = byteRate / c.getPeerRate(link)
 	}
+	if starRate > 0 {
+		s.Member += starRate / scheduler.GetUsableRate(link.Peer.Link.Rate)
+	}
 	if c.tower > 0 {
-		s.Tower = c.getTowerBytes(link, Bytes{byteRate, byteRate}).Sent / c.tower
+		s.Tower += c.getTowerBytes(link, Bytes{byteRate, byteRate}).Sent / c.tower
 	}
 	return s
 }

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/pelham-grid/gonogo/internal/base/clock"
+	"github.com/pelham-grid/gonogo/internal/link/scheduler"
 )
 
 // This file decides whether a decision fits.
@@ -16,7 +17,7 @@ func (l *Ledger) getWaitRatio(now time.Duration, r *Reservation) (waitRatio floa
 	isGuaranteed, usableShare := l.guaranteedCount > 0 || !r.cost.IsLossy, 1-r.cost.Headroom
 	frames, fits := l.getFramesWith(now, r, forecast, isGuaranteed)
 	// The scheduler fits the relay's own frames to the capacity, so only a guarantee needs a limit on them.
-	fits = fits && (!isGuaranteed || frames.GetMax() <= usableShare*MaxFrameShare)
+	fits = fits && (!isGuaranteed || frames.GetMax() <= usableShare*MaxFrameShare) && l.hasRoomForStar(r, frames)
 	// Offers cannot wait for dispatch. A backlog of them would hold up the levels, and outlast the opening calls.
 	if !fits || l.queue.getOfferWait(now) > usableShare*l.capacity.GetMaxOfferWait() {
 		return math.Inf(1)
@@ -25,6 +26,20 @@ func (l *Ledger) getWaitRatio(now time.Duration, r *Reservation) (waitRatio floa
 	shares := l.getMessageShares(frames, isGuaranteed)
 	waitRatio, _ = l.queue.getWaitRatio(now, work{usableShare * shares.link, usableShare * shares.tower}, forecast, r, l.getMessageShares(l.total, isGuaranteed))
 	return waitRatio
+}
+
+// hasRoomForStar is true without one. No scheduler fits its frames to the capacity, so they get only what the relay leaves.
+func (l *Ledger) hasRoomForStar(r *Reservation, frames Shares) bool {
+	var addedBytes float64
+	for _, link := range r.cost.Links {
+		addedBytes += link.StarMeanRate * scheduler.FrameBytes
+	}
+	share := maxGuaranteedStarShare
+	if r.cost.IsLossy {
+		share = maxStarShare
+	}
+	roomBytes := min(share*l.capacity.tower, maxTowerShare*l.capacity.tower-l.relayedBytes)
+	return addedBytes == 0 || frames.Member <= MaxFrameShare && (l.capacity.tower == 0 || l.starBytes+addedBytes <= roomBytes)
 }
 
 // getFramesWith returns the shares of all frames with those of r, and whether every link allows them.

@@ -204,7 +204,7 @@ func (g *Gate) Reserve(now, createdAt time.Duration, offer *wire.Offer, relayInd
 	if grant.Reservation != nil && !pace.IsLossy {
 		g.scheduler.SetFloor(g.ledger.GetUsage(now).SafeIntervalScale)
 	}
-	if grant.Reservation != nil && pace.Period > 0 {
+	if grant.Reservation != nil && pace.Period > 0 && pace.Hub == 0 {
 		g.periods[pace.Period]++
 	}
 	return grant
@@ -236,6 +236,9 @@ func (g *Gate) Release(now time.Duration, offer *wire.Offer, reservation *Reserv
 	if g.ledger.guaranteedCount == 0 && g.conditions.Placement.FindServedCell(g.self.ID) == nil {
 		g.scheduler.SetFloor(0) // A secondary relay gets no call of AddLoad.
 	}
+	if offer.Pace.Hub != 0 {
+		return
+	}
 	if period := offer.Pace.Period; g.periods[period] > 1 {
 		g.periods[period]--
 	} else {
@@ -264,6 +267,8 @@ func (g *Gate) AddLoad(now time.Duration, advert *wire.Advert) {
 	g.ledger.SetMeasurements(now, g.scheduler.GetCapacityShare(), max(advert.IntervalScale, g.scheduler.GetIntervalScale()))
 	usage, cell := g.ledger.GetUsage(now), g.conditions.Placement.FindServedCell(g.self.ID)
 	advert.MessageShare, advert.IsQueueing = usage.MessageShare, usage.IsQueueing
+	g.ledger.relayedBytes = g.scheduler.GetTowerRate()
+	g.scheduler.SetTowerReserve(max(g.ledger.starBytes, 0))
 	g.scheduler.SetFloor(usage.SafeIntervalScale)
 	advert.PeerCount, advert.Sharing = g.ledger.CountLinks(len(cell.Members))
 	for period, count := range g.periods {

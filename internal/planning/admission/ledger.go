@@ -7,6 +7,7 @@ import (
 
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
 	"github.com/pelham-grid/gonogo/internal/domain/fleet"
+	"github.com/pelham-grid/gonogo/internal/link/scheduler"
 )
 
 // Ledger is the reservations of one relay. Each holds from the offer on, so the load that they allow
@@ -16,7 +17,9 @@ type Ledger struct {
 	accounts map[fleet.StationID]*account
 	// total has no Member share.
 	total Shares
-	queue dispatchQueue
+	// starBytes is the bytes per second of stars on the tower, and relayedBytes those of the relay itself, as measured.
+	starBytes, relayedBytes float64
+	queue                   dispatchQueue
 	// capacityShare is the part of capacity that the scheduler has found to exist.
 	capacityShare, frameRatio float64
 	// guaranteedCount counts the reservations without Cost.IsLossy.
@@ -128,6 +131,7 @@ func (l *Ledger) applyFrames(r *Reservation, sign float64) {
 		a := entry.account
 		a.apply(&r.cost.Links[index], sign)
 		l.updateShares(a)
+		l.starBytes += sign * r.cost.Links[index].StarMeanRate * scheduler.FrameBytes
 	}
 }
 

@@ -117,6 +117,25 @@ func TestWiredRelayReservesTheTowerOnceForAMemberAndNeverForAnotherRelay(t *test
 	require.Zero(t, capacity.GetFrameShares(links).Tower+capacity.GetMessageTimes(links).Tower, "the same for another relay")
 }
 
+func TestStarsGetOnlyWhatTheRelayLeavesOfItsTower(t *testing.T) {
+	makeStar := func(peer int, towerShare float64) Cost {
+		cost := makeCost(peer, 0)
+		cost.IsLossy, cost.Links[0].StarMeanRate = true, towerShare*testCapacity.link/scheduler.FrameBytes
+		return cost
+	}
+	l := NewLedger(NewCapacity(relayID, scheduler.Capacity{Link: relayRate, TowerShare: testCapacity.link}))
+	first := reserve(l, 0, makeStar(0, 0.6*maxStarShare))
+	require.NotNil(t, first, "the first star")
+	require.Nil(t, reserve(l, 0, makeStar(1, 0.6*maxStarShare)), "a second one")
+	l.Release(0, first)
+	l.relayedBytes = (maxTowerShare - 0.1) * testCapacity.link
+	require.Nil(t, reserve(l, 0, makeStar(1, 0.15)), "a star beside a busy relay")
+	require.NotNil(t, reserve(l, 0, makeStar(1, 0.05)), "a smaller one")
+	fullLink := makeStar(2, 0.01)
+	fullLink.Links[0].StarRate = testCapacity.link / scheduler.FrameBytes
+	require.Nil(t, reserve(l, 0, fullLink), "a star that fills its hub's link")
+}
+
 func TestRandomDebitsStayWithinCapacityAndCreditsUndoThem(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 1))
 	l := NewLedger(NewCapacity(relayID, scheduler.Capacity{Link: relayRate, TowerShare: 3 * testCapacity.link}))

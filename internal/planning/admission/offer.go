@@ -1,6 +1,7 @@
 package admission
 
 import (
+	"math"
 	"time"
 
 	"github.com/pelham-grid/gonogo/internal/base/clock"
@@ -14,6 +15,13 @@ const (
 	valueBytes = 12
 	// entryBytes is a level that is sent in full.
 	entryBytes = 4
+	// starChannelBytes is the opening of a channel of a star, and its last value, with their frames. Its ends also need a session.
+	starChannelBytes = 30 + 2*scheduler.FrameBytes
+	HandshakeBytes   = 180
+	// starHeadroom times its first copies are reserved for a star, which keeps the queue at its hub short.
+	starHeadroom = 2
+	// FadeCopies is how often a value on a link of its own repeats in one round trip, in fades.
+	FadeCopies = 5
 )
 
 // Terms is what the cost of an offer depends on besides the offer.
@@ -30,10 +38,37 @@ func GetOfferBytes(offer *wire.Offer, sealCount int) float64 {
 	return float64(offer.GetOfferBytes(sealCount))
 }
 
+// GetMeanCopyCount returns the mean number of frames that a value takes on a link of its own.
+func GetMeanCopyCount(loss scheduler.Loss) float64 {
+	const assurance = 7.5
+	if loss.Fade > 0 {
+		return FadeCopies + 2
+	}
+	return math.Ceil(assurance / -math.Log(min(max(loss.Probability, 1e-9), 0.6)))
+}
+
+// CountStarLinks returns how many links of a star of memberCount end at member.
+func CountStarLinks(member, hub fleet.StationID, memberCount int) float64 {
+	if member == hub {
+		return float64(memberCount - 1)
+	}
+	return 1
+}
+
+// addStarCost adds what the star of offer needs of the link's member.
+func (l *LinkCost) addStarCost(offer *wire.Offer, loss scheduler.Loss) {
+	pace := &offer.Pace
+	linkCount, interval, period := CountStarLinks(l.Peer.ID, pace.Hub, len(offer.Spec.Members)), pace.Interval.Seconds(), pace.Period.Seconds()
+	bytes := linkCount * (starChannelBytes + HandshakeBytes)
+	l.Deferred = l.Deferred.add(Bytes{bytes, bytes})
+	l.StarMeanRate = linkCount * min(GetMeanCopyCount(loss)/max(period, interval), 1/interval)
+	l.StarRate = max(linkCount/max(interval, period/starHeadroom), l.StarMeanRate/starHeadroom)
+}
+
 // getEntryRate returns LinkCost.EntryRate between two relays. A report is a bit only if the one before it is
 // acknowledged, and members that answer sooner than another relay make reports follow each other faster.
 func getEntryRate(pace *wire.Pace, memberRoundTrip, peerHop time.Duration) float64 {
-	if pace.LevelTime == 0 {
+	if pace.Hub != 0 || pace.LevelTime == 0 {
 		return 0
 	}
 	peerTime := max(pace.FixedTime-pace.RoundTrip, peerHop) + clock.Scale(pace.AreaInterval, pace.RelayFactor)
@@ -63,6 +98,9 @@ func ListLinkCosts(offer *wire.Offer, relayIndex int, terms Terms) []LinkCost {
 		if member.ID == terms.Initiator {
 			link.Offer, link.Deferred.Sent = Bytes{repeats * wire.NameBytes, repeats * GetOfferBytes(offer, len(offer.Spec.Members))}, repeats*valueBytes
 		}
+		if pace.Hub != 0 {
+			link.addStarCost(offer, terms.Loss)
+		}
 		links = append(links, link)
 	}
 	for index, assignment := range offer.Route {
@@ -84,6 +122,9 @@ func ListLinkCosts(offer *wire.Offer, relayIndex int, terms Terms) []LinkCost {
 		links = append(links, link)
 	}
 	levelRate := 1 / max(pace.FixedTime, pace.Interval).Seconds()
+	if pace.Hub != 0 {
+		levelRate *= min(extraFrameCount/float64(max(offer.Spec.Rounds, 1)), 1)
+	}
 	for index := range links {
 		links[index].LevelRate = levelRate
 		links[index].RoundTrip = max(pace.RoundTrip, 3*(relay.Link.Delay+links[index].Peer.Link.Delay)).Seconds()

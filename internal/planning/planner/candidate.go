@@ -22,6 +22,7 @@ type candidate struct {
 	edgeCount, lossyEdgeCount float64
 	// isWired means that the route has no field relay, and hasSecondaryRelays also that each relay has a secondary one.
 	isWired, hasSecondaryRelays bool
+	hasWiredRelay               bool
 
 	// roundTrip and hop bound the slowest member's and the slowest relay's. burst is what a level may wait on a full link.
 	roundTrip, hop, burst float64
@@ -115,7 +116,7 @@ func (c *candidate) countEdges() {
 			fieldCount, c.lossyEdgeCount = fieldCount+1, c.lossyEdgeCount+2*memberCount
 		}
 	}
-	c.isWired = fieldCount == 0
+	c.isWired, c.hasWiredRelay = fieldCount == 0, wiredCount > 0
 	c.hasSecondaryRelays = c.isWired && !slices.ContainsFunc(c.relays, func(a wire.Assignment) bool { return c.placement.FindAreaCell(a.Relay).SecondaryRelay == nil })
 	c.edgeCount = float64(2*len(c.memberIDs)) + fieldCount*(fieldCount-1+2*wiredCount)
 	c.lossyEdgeCount += fieldCount * (fieldCount - 1 + wiredCount)

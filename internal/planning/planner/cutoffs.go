@@ -40,10 +40,10 @@ func (s *schedule) solveCutoffs() (cutoffs prediction.Cutoffs, lossFreeSlack flo
 	return cutoffs, lossFreeSlack
 }
 
-// isLevelTimeSteady is false where the levels often turn out slower than future: in a surge, in long fades, and on links
-// with too little loss to show such fades yet.
+// isLevelTimeSteady is false where the levels often turn out slower than future: in a surge, in long fades, on links
+// with too little loss to show such fades yet, and in a star, which other stars slow down.
 func (s *schedule) isLevelTimeSteady(future prediction.LevelTime) bool {
-	return s.isLossCertain() && !s.conditions.IsQueueing && future.Stall == 0
+	return s.isLossCertain() && !s.conditions.IsQueueing && future.Stall == 0 && s.star == nil
 }
 
 // getStallSlack returns the slack for a stall: one failover, more if the deadline has room, and all that costs no wait.
@@ -56,9 +56,9 @@ func (s *schedule) getStallSlack() float64 {
 
 // forecastLevelTime returns the expected level time, with the uncertainty of conditions that change while the decision runs.
 func (s *schedule) forecastLevelTime() prediction.LevelTime {
-	future := s.getExpected(s.interval)
+	future := s.getExpectedLevel()
 	if s.request.IsUrgent {
-		future = s.getReserved(s.interval) // A later surge must not end it.
+		future = s.getReservedLevel() // A later surge must not end it.
 	}
 	var anomalyDelay time.Duration
 	for _, member := range s.memberIDs {
@@ -67,7 +67,11 @@ func (s *schedule) forecastLevelTime() prediction.LevelTime {
 	// A member's round trip has four crossings.
 	steadyTime := max(future.Mean-future.Waiting-4*anomalyDelay.Seconds(), 0) / max(s.conditions.Slowdown, 1)
 	// What fades add to a loss-free level changes too.
-	volatileShare := 1 - min(steadyTime, s.lossFree.Mean)/future.Mean
+	lossFreeTime := s.lossFree.Mean
+	if s.star != nil {
+		lossFreeTime = s.star.lossFree.Mean
+	}
+	volatileShare := 1 - min(steadyTime, lossFreeTime)/future.Mean
 	volatileTime := volatileShare * volatileShare * future.Mean
 	future.Error, future.Deviation = math.Hypot(future.Error, volatileError*volatileTime), math.Hypot(future.Deviation, volatileDeviation*volatileTime)
 	return future

@@ -103,12 +103,17 @@ func (g *group) findStandby() *fleet.Station {
 // chooseMemberStandby returns the member with the best link that is not an area relay, or nil.
 func (g *group) chooseMemberStandby() *fleet.Station {
 	candidates := slices.DeleteFunc(slices.Clone(g.request.Members), func(member *fleet.Station) bool {
-		return g.placement.FindServedCell(member.ID) != nil || g.route.FindRelay(member.ID) == 0 || g.conditions.GetAnomaly(member.ID).IsUnreachable
+		return g.route.FindRelay(member.ID) == 0 || !g.canRelay(member)
 	})
 	if len(candidates) == 0 {
 		return nil
 	}
 	return placement.ChooseRelay(candidates)
+}
+
+// canRelay reports whether member is reachable and has no cell of its own to serve.
+func (g *group) canRelay(member *fleet.Station) bool {
+	return g.placement.FindServedCell(member.ID) == nil && !g.conditions.GetAnomaly(member.ID).IsUnreachable
 }
 
 // boundRoundTrip bounds the time from a frame of relay to the saved answer of member.

@@ -1,7 +1,6 @@
 package planner
 
 import (
-	"math"
 	"time"
 
 	"github.com/pelham-grid/gonogo/internal/base/clock"
@@ -16,8 +15,8 @@ import (
 
 // buildOffer returns the offer without its times.
 func (s *schedule) buildOffer() wire.Offer {
-	expected := s.getExpected(s.interval)
-	return wire.Offer{
+	expected := s.getExpectedLevel()
+	offer := wire.Offer{
 		Spec: decision.Spec{Members: s.memberIDs, Rounds: s.rounds, Action: s.request.Action}, Route: s.route,
 		Pace: wire.Pace{
 			IsUrgent: s.request.IsUrgent, IsLossy: s.isLossCertain(),
@@ -27,6 +26,11 @@ func (s *schedule) buildOffer() wire.Offer {
 			RoundTrip: clock.FromSeconds(s.roundTrip), OfferTime: min(toDuration(s.getOfferTime()), wire.MaxOfferTime), Period: clock.FromSeconds(s.period),
 		},
 	}
+	if star := s.star; star != nil {
+		pace := &offer.Pace
+		pace.Hub, pace.Interval, pace.Period = star.hub.ID, clock.FromSeconds(star.interval), clock.FromSeconds(max(star.minLevelTime, starPeriodRatio*expected.Mean))
+	}
+	return offer
 }
 
 // visitCosts calls visit with the cost of offer at each relay of the route.
@@ -44,6 +48,8 @@ func (s *schedule) buildPlan() Plan {
 	plan := Plan{Offer: s.buildOffer(), Topology: "area"}
 	if s.isWired {
 		plan.Topology = "wired"
+	} else if s.star != nil {
+		plan.Topology = "star"
 	}
 	spec, settleAt := &plan.Spec, s.getSettleAt()
 	spec.Deadline, spec.CloseAt, spec.SettleAt = toDuration(s.deadline), toDuration(s.getCloseAt()), toDuration(settleAt)
@@ -59,11 +65,11 @@ func (s *schedule) buildPlan() Plan {
 	plan.Start.RouteTime = toDuration(s.predictRouteTime())
 	plan.Start.TimeoutAt = min(max(spec.VoteBy, spec.CommitAt)+toDuration(lastVoteExchanges*max(s.boundExchange(), s.getLevelTime())+s.getStallTime()), spec.SettleAt-time.Millisecond)
 
-	expected := s.getExpected(s.interval)
+	expected := s.getExpectedLevel()
 	cutoffs.Last = settleAt - startAt
 	spec.PredictedGo = decision.RoundProbability(s.predictGo(cutoffs))
 	// One fade of a relay stalls all its levels, so the slowdown then rises without a change of the conditions.
-	if plan.Pace.IsLossy && s.conditions.Fade == 0 {
+	if plan.Pace.IsLossy && s.star == nil && s.conditions.Fade == 0 {
 		plan.Start.forecast = forecast{expected, cutoffs, s.rounds, s.conditions.Slowdown, s.request.MinGo}
 	}
 	plan.ExpectedWait, plan.ExpectedExposure = s.predictWait(startAt, cutoffs)
@@ -79,7 +85,7 @@ func (s *schedule) buildPlan() Plan {
 
 // predictWait returns the mean time from the decision's creation to its execution, and from level K to that.
 func (s *schedule) predictWait(startAt float64, cutoffs prediction.Cutoffs) (wait, exposure time.Duration) {
-	rounds, levelTime, settleTime := float64(s.rounds), max(s.getExpected(s.interval).Mean, s.period), s.deadline-s.getSettleAt()
+	rounds, levelTime, settleTime := float64(s.rounds), max(s.getExpectedLevel().Mean, s.period), s.deadline-s.getSettleAt()
 	var meanTime float64
 	for threshold := 1.0; threshold <= rounds; threshold++ {
 		latestAt := min(cutoffs.Slack+(threshold+1)*cutoffs.Step, cutoffs.Last) + settleTime
@@ -97,20 +103,14 @@ func (s *schedule) estimateBytes(offer *wire.Offer) int {
 		}
 	})
 	// Decisions on one link share frames: all of them in a period, and otherwise once the link is busy.
-	frameCount, sharers := estimateCopyCount(s.conditions.GetLoss()), 1+s.conditions.Sharing
-	if s.period == 0 {
+	frameCount, sharers := admission.GetMeanCopyCount(s.conditions.GetLoss()), 1+s.conditions.Sharing
+	edgeCount := s.edgeCount
+	if s.star != nil {
+		sharers, edgeCount = 1, float64(2*len(s.memberIDs)-2)
+	} else if s.period == 0 {
 		frameCount = min(frameCount*sharers, s.getLevelTime()/s.expectedInterval)
 	}
 	frameCount /= sharers
 	const extraExchanges = 3 // The votes, the group's result and the confirmation.
-	return int(bytes + (float64(s.rounds+1)/2+extraExchanges)*s.edgeCount*frameCount*scheduler.FrameBytes)
-}
-
-// estimateCopyCount returns the mean number of frames that a value takes on a link of its own.
-func estimateCopyCount(loss scheduler.Loss) float64 {
-	const assurance, fadeCopyCount = 7.5, 7
-	if loss.Fade > 0 {
-		return fadeCopyCount
-	}
-	return math.Ceil(assurance / -math.Log(min(max(loss.Probability, 1e-9), 0.6)))
+	return int(bytes + (float64(s.rounds+1)/2+extraExchanges)*edgeCount*frameCount*scheduler.FrameBytes)
 }

@@ -61,6 +61,8 @@ type Planner struct {
 	self          *fleet.Station
 	fleet         *fleet.Fleet
 	maxClockError time.Duration
+	// planCount rotates the hubs. A refusal does not count, so that its nearest plan holds for the next request.
+	planCount int
 }
 
 // New returns the planner of self.
@@ -81,6 +83,7 @@ func (p *Planner) SetFleet(self *fleet.Station, f *fleet.Fleet) {
 func (p *Planner) Plan(request Request, conditions *prediction.Conditions) (Plan, error) {
 	best := p.solveSchedule(request, conditions)
 	if best.isFeasible {
+		p.planCount++
 		return best.buildPlan(), nil
 	}
 	// Keep the risk, which the equipment sets, and move the deadline.
@@ -158,5 +161,9 @@ func (p *Planner) chooseLongestSchedule(request Request, conditions *prediction.
 }
 
 func (p *Planner) solveSchedule(request Request, conditions *prediction.Conditions) schedule {
-	return p.newGroup(request, conditions).newCandidate().solve()
+	s := p.newGroup(request, conditions).newCandidate().solve()
+	if !s.isFeasible && request.Rounds > 0 && request.Deadline > 0 {
+		return s.solveStar()
+	}
+	return s
 }

@@ -284,6 +284,24 @@ func TestBusyHostLengthensPlansAndThenRefusesAsBusy(t *testing.T) {
 	_ = requireRefusal(t, err, decision.CodeInfeasible)
 }
 
+func TestStarServesOnlyARequestThatFieldRelaysWouldRefuse(t *testing.T) {
+	for name, test := range map[string]struct {
+		wiredCount int
+		isMetered  bool
+		topology   string
+	}{"field relays": {0, false, "star"}, "metered members": {0, true, "area"}, "wired relays": {2, false, "wired"}} {
+		p := newTestPlanner(t, test.wiredCount, func(index int) fleet.Link {
+			return fleet.Link{Rate: fleet.Mbit, Delay: radioLink.Delay, Metered: test.isMetered && index >= 3}
+		})
+		request, conditions := makeRequest(p, 9, 100, 0), makeConditions(p, 0, 0)
+		require.Zero(t, requirePlan(t, p, request, conditions).Pace.Hub, name+": the hub with a free deadline")
+		request.Deadline = findShortestDeadline(p, request, conditions)
+		plan := requirePlan(t, p, request, conditions)
+		require.Equal(t, test.topology, plan.Topology, name)
+		require.True(t, plan.Pace.Hub != p.self.ID && plan.Route.FindRelay(plan.Pace.Hub) < 0, name+": whether the hub has no other role")
+	}
+}
+
 func TestRouteWithOneRelayNamesAStandby(t *testing.T) {
 	p := newTestPlanner(t, 0, getRadioLink)
 	request := makeRequest(p, 1, 20, 0)

@@ -17,6 +17,8 @@ import (
 // surely fit when nothing is lost, and fit with the request's MinGo under the measured loss.
 type schedule struct {
 	*candidate
+	// star, unless nil, moves the levels after the first. The interval is then for the other exchanges only.
+	star                       *star
 	rounds                     int
 	deadline, interval, period float64
 	isFeasible                 bool
@@ -74,8 +76,28 @@ func (c *candidate) solveSampled() schedule {
 		s.solveFixed()
 	}
 	s.predictedGo = s.predictGo(s.getLastCutoff())
-	s.isFeasible = s.isFeasible && decision.RoundProbability(s.predictedGo) >= request.MinGo
+	s.isFeasible = s.isFeasible && s.meetsMinGo()
 	return s
+}
+
+func (s *schedule) meetsMinGo() bool {
+	return decision.RoundProbability(s.predictedGo) >= s.request.MinGo
+}
+
+// getExpectedLevel returns the level time under the measured conditions.
+func (s *schedule) getExpectedLevel() prediction.LevelTime {
+	if s.star != nil {
+		return s.star.expected
+	}
+	return s.getExpected(s.interval)
+}
+
+// getReservedLevel is getExpectedLevel once later decisions have taken all spare capacity.
+func (s *schedule) getReservedLevel() prediction.LevelTime {
+	if s.star != nil {
+		return s.star.expected
+	}
+	return s.getReserved(s.interval)
 }
 
 // measureOffers sets the times that the offers need.
@@ -155,7 +177,7 @@ func (s *schedule) meetsTarget() bool {
 	if s.request.Deadline > 0 {
 		periodsTime *= 1 - missedPeriodShare
 	}
-	levelTime, spareTime := s.getExpected(s.interval), s.getBoundSpareTime()
+	levelTime, spareTime := s.getExpectedLevel(), s.getBoundSpareTime()
 	if s.request.IsEarliest && s.request.Deadline == 0 {
 		// A shorter deadline would take the margins of the last cutoffs.
 		levelTime, spareTime = s.forecastLevelTime(), spareTime-s.backlogTime
@@ -220,7 +242,7 @@ func (s *schedule) choosePeriod(limit float64) float64 {
 	}
 	shortest, preferred := margin*(max(slotted.Mean, s.pathTime+slotted.Waiting)+slotted.Deviation), s.getLevelTime()
 	if !s.request.IsEarliest && !math.IsInf(limit, 1) {
-		preferred = max(preferred, s.getReserved(s.interval).Mean) // Speed gains nothing, and a longer period is shared more widely.
+		preferred = max(preferred, s.getReservedLevel().Mean) // Speed gains nothing, and a longer period is shared more widely.
 	}
 	if common := s.conditions.Period.Seconds(); common >= max(shortest/margin, min(preferred, limit)/minPeriodRatio) && common <= min(limit, maxPeriodRatio*preferred) {
 		return common
@@ -235,7 +257,7 @@ func (s *schedule) choosePeriod(limit float64) float64 {
 
 // getLevelTime returns wire.Pace.LevelTime: the mean time per level that neither loss nor full relays exceed.
 func (s *schedule) getLevelTime() float64 {
-	return max(s.getPromised().BoundMean(), s.getExpected(s.interval).Mean)
+	return max(s.getPromised().BoundMean(), s.getExpectedLevel().Mean)
 }
 
 // predictGo returns the probability of GO of a schedule that meets its bound.
@@ -243,14 +265,14 @@ func (s *schedule) predictGo(cutoffs prediction.Cutoffs) float64 {
 	if s.conditions.Loss == 0 && s.capacityShare == 1 {
 		return 1
 	}
-	expected := s.getExpected(s.interval)
+	expected := s.getExpectedLevel()
 	cutoffs.GetGain = func(threshold float64) float64 { return s.getCatchUpGain(threshold, expected) }
 	return expected.PredictGo(s.rounds, cutoffs)
 }
 
 // getCatchUpGain returns the time that the levels up to threshold gain from shorter intervals in a late decision.
 func (s *schedule) getCatchUpGain(threshold float64, levelTime prediction.LevelTime) float64 {
-	if !s.isLossCertain() || s.capacityShare < 1 {
+	if s.star != nil || !s.isLossCertain() || s.capacityShare < 1 {
 		return 0
 	}
 	return max(threshold-(1-wire.CatchUpRoundShare)*float64(s.rounds), 0) * (1 - wire.CatchUpIntervalRatio) * levelTime.Waiting

@@ -46,6 +46,10 @@ func (s *schedule) getOfferTime() float64 {
 
 // getFirstLevelExtra returns by how much the first level exceeds a later one, since it overlaps no other.
 func (s *schedule) getFirstLevelExtra() float64 {
+	if star := s.star; star != nil {
+		// The hub makes contact while the members vote, and the route's level takes the place of one of its own.
+		return max(s.boundExchange(), star.contactTime-s.request.VoteTime.Seconds()) - star.lossFree.Mean + star.overlap
+	}
 	return s.boundExchange() - s.getLossFree(s.interval).BoundMean()
 }
 
@@ -107,7 +111,12 @@ func (s *schedule) predictStartWith(commitAt time.Duration) float64 {
 
 // predictStartAfter returns when the levels are expected to start if the last vote is cast at votedAt.
 func (s *schedule) predictStartAfter(votedAt float64) float64 {
-	return s.getStartAt(votedAt, s.getExpected(s.interval).Mean) - s.lastHop
+	exchangeTime := s.getExpected(s.interval).Mean
+	startAt := s.getStartAt(votedAt, exchangeTime) - s.lastHop
+	if star := s.star; star != nil {
+		startAt += max(exchangeTime-star.expected.Mean, star.contactTime-s.request.VoteTime.Seconds(), 0)
+	}
+	return startAt
 }
 
 // predictRepeatTime returns the mean time for which the last invitation waits for retransmissions. It is seldom that of the
@@ -126,7 +135,7 @@ func (s *schedule) getCloseAt() float64 {
 
 // getSettleAt leaves the last level time to reach every member, also through ride_through and its failover.
 func (s *schedule) getSettleAt() float64 {
-	settle := max(2*s.planner.maxClockError.Seconds(), s.getPromised().BoundSum(1), s.getExpected(s.interval).Mean+s.getFadeWait())
+	settle := max(2*s.planner.maxClockError.Seconds(), s.getPromised().BoundSum(1), s.getExpectedLevel().Mean+s.getFadeWait())
 	if rideThrough := s.request.RideThrough.Seconds(); rideThrough > 0 {
 		settle = rideThrough + max(settle, 2*failoverTime)
 	}
@@ -146,6 +155,9 @@ func (c *candidate) isLossCertain() bool {
 // getPromised returns the level time on which promise 2 rests. If loss is certain, that promise applies only
 // once the loss ends, so the plan need not also allow for relays that fill up.
 func (s *schedule) getPromised() prediction.LevelTime {
+	if s.star != nil {
+		return s.star.lossFree
+	}
 	if s.isLossCertain() {
 		return s.getLossFree(s.getGivenInterval(s.interval))
 	}
@@ -160,7 +172,11 @@ func (s *schedule) fitsWithoutLoss() bool {
 // getMeanSpareTime returns the time that the mean loss-free run leaves over, if the last vote takes all of vote_time.
 func (s *schedule) getMeanSpareTime() float64 {
 	levelTime, rounds := s.getPromised(), float64(s.rounds)
-	levelTime.Mean = min(levelTime.Mean-s.burst, s.getExpected(s.interval).Mean)
+	burst := s.burst
+	if s.star != nil {
+		burst = s.star.burst
+	}
+	levelTime.Mean = min(levelTime.Mean-burst, s.getExpectedLevel().Mean)
 	return s.getSettleAt() - s.predictStartAfter(s.getEarliestVoteBy()) - levelTime.Mean*rounds + s.getCatchUpGain(rounds, levelTime)
 }
 
@@ -172,7 +188,7 @@ func (s *schedule) predictGoByDeadline(levelTime prediction.LevelTime) float64 {
 // getLevelsTime returns the time in which the levels all but surely end, even at the reserved interval.
 func (s *schedule) getLevelsTime() float64 {
 	rounds := float64(s.rounds)
-	return max(s.getPromised().BoundSum(rounds), s.getReserved(s.interval).BoundSum(rounds), (rounds+1)*s.period)
+	return max(s.getPromised().BoundSum(rounds), s.getReservedLevel().BoundSum(rounds), (rounds+1)*s.period)
 }
 
 // getStallTime returns the stall that a plan outlasts if it has the time: one failover, and ride_through.

@@ -191,7 +191,7 @@ func TestPlansOfIdleFleetRecoverAfterFault(t *testing.T) {
 	}
 }
 
-func TestShortestPlanReachesGoAfterEarlierRestartOfMember(t *testing.T) {
+func TestStarReachesGoAfterEarlierRestartOfMember(t *testing.T) {
 	for _, size := range []int{3, 8} {
 		f, cells := startUniformFleet(t, 1, 40, 10)
 		var members []int
@@ -201,6 +201,8 @@ func TestShortestPlanReachesGoAfterEarlierRestartOfMember(t *testing.T) {
 		request := f.buildShortestRequest(members...)
 		request.VoteTime = 10 * time.Millisecond
 		for _, restarted := range append(members, members[0]) {
+			request.Deadline = f.findShortestDeadline(members[0], request)
+			require.Equal(t, "star", f.plan(members[0], request).Topology)
 			id := f.open(members[0], request)
 			f.advanceToDeadline(id, 5*time.Second)
 			f.requireExecuted(id, members...)

@@ -69,12 +69,29 @@ func (l layout) startRun(t *testing.T, threshold protocol.Level, newEngine engin
 }
 
 // listLayouts returns a layout for each kind of route.
-func listLayouts(timing decision.Timing) map[string]layout {
+func listLayouts(t *testing.T, timing decision.Timing) map[string]layout {
 	return map[string]layout{
 		"field relays":  newLayout(0, 10, 20*time.Second, timing),
-		"small group":   newLayout(0, 5, 0, timing),
+		"star":          findStarLayout(t, timing),
 		"a wired relay": newLayout(1, 5, 0, timing),
 	}
+}
+
+// findStarLayout shortens the deadline until only a star meets it, so that retuning the planner loses no coverage.
+func findStarLayout(t *testing.T, timing decision.Timing) layout {
+	for deadline := 9 * time.Second; deadline >= 3*time.Second; deadline -= 250 * time.Millisecond {
+		l, isStar := newLayout(0, 6, deadline, timing), false
+		r, request := l.startRun(t, traceRounds, nil)
+		r.callEngine(r.target.Initiator, func(now clock.Now, e sim.Engine) {
+			plans, err := e.(fullEngine).Plan(now, request)
+			isStar = err == nil && plans.Chosen.Topology == "star"
+		})
+		if isStar {
+			return l
+		}
+	}
+	t.Fatal("the planner chose a star for no deadline")
+	return layout{}
 }
 
 // disturbance applies faults once every member holds faultLevel-1. Later faults are timed from
@@ -380,7 +397,7 @@ func newProductionEngine(_ int, now clock.Now, config engine.Config) (sim.Engine
 
 func TestRules2And14ThresholdDoesNotShow(t *testing.T) {
 	for _, timing := range timings {
-		for name, l := range listLayouts(timing) {
+		for name, l := range listLayouts(t, timing) {
 			for _, d := range disturbances {
 				t.Run(fmt.Sprint(timing, "/", name, "/", d.name), func(t *testing.T) {
 					t.Parallel()
