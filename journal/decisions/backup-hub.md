@@ -1,5 +1,7 @@
 # A backup hub for late decisions
 
+This design was deleted: see [one-route.md](one-route.md).
+
 All figures are simulated on 400 stations at the storm's density, with 25 s of load, or 40 s in fades. One run has about 1,500 decisions,
 so a GO rate near 98% is uncertain by 0.35 points.
 

@@ -1,5 +1,7 @@
 # Speed for the decisions that are late
 
+The backup hub and the flood were later deleted, and the star rewritten: see [one-route.md](one-route.md).
+
 All figures are simulated, on tuning seeds.
 
 ## Problem

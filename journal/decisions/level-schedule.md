@@ -1,5 +1,7 @@
 # How much slack the level schedule gets
 
+The step now follows the slack, and wired routes have their own: see [wired-plans.md](wired-plans.md).
+
 Earliest execution gives each level a cutoff. Slack in the cutoffs outlasts stalls, and every second of it adds a second of wait and of exposure.
 The step and slack come from a tangent to the quantile curve of the levels' total time, solved for 99% GO. The question was the least slack.
 

@@ -1,5 +1,7 @@
 # When relays report through a root
 
+This design was deleted: see [one-route.md](one-route.md).
+
 All figures are simulated, on tuning seeds.
 
 ## Problem

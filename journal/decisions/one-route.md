@@ -1,0 +1,64 @@
+# Which routes earn their code
+
+All figures are simulated, on seeds that nothing was tuned on. Commit 742104a is the last with every route.
+
+## Problem
+
+Levels could take the area route, a wired hub, a star, a flood, a backup hub or a root. Each had its own costs in the ledger, its own pacing and its own fallback, and
+[wired cells](wired-plans.md) would have had to work with all of them. The rule was that a route stays only if it gains 2 points of GO on unseen fleets.
+
+## Deleting all five
+
+Fleets without wired relays. `tight` and `clean` have 150 stations and 20 s of load, and the others 200 stations or their own size.
+
+| Family | Fleets | GO with all routes | With the area route alone | Wait | Bytes |
+|---|---|---|---|---|---|
+| `extreme` | 171 | 62.6% | 62.3% | +1% | -9% |
+| `lossless` | 21 | 96.5% | 96.5% | 0% | 0% |
+| `surge` | 15 | 99.9% | 100.0% | 0% | 0% |
+| `degraded` | 21 | 53.5% | 53.9% | -4% | -3% |
+| `tight` | 80 | 84.8% | 78.1% | -3% | +4% |
+| `clean` | 80 | 85.8% | 77.2% | +1% | +6% |
+
+The first sample of `tight` had 18 fleets, and one of them made nearly all of the difference. I took that for an outlier, and 80 further fleets showed that it was not.
+Their deadlines allow 2.5 hops a level. With one class of link the area route needs 3, so the requests become `infeasible`.
+
+## Each route by itself
+
+Points of GO over the area route alone. Only the fleets that the deletion had moved by over 2 points were run again, and the others count as zero.
+
+| Route | `tight` | `clean` | Result |
+|---|---|---|---|
+| Star | 4.9 | 5.0 | Rewritten, below |
+| Backup hub | 6.4 | 0.0 | Deleted. It serves lossy plans only, and the star has three quarters of its gain there |
+| Flood | 2.8 | 4.1 | Deleted. With the star, the flood and the rest add 1.7 points in `tight` and 3.5 in `clean` |
+| Root | 0.2 | Not run | Deleted |
+| Wired hub | | | Replaced by wired cells |
+
+The root mattered on long routes, which the families seldom draw. One seed each, on reduced fleets:
+
+| Scenario | With all routes: GO; wait | Without |
+|---|---|---|
+| `fleet-wide`, 1,000 stations | 100%; 15.4 s | 100%; 17.2 s |
+| `scattered`, 800 stations | 99.9%; 13.9 s | 98.1%; 16.0 s |
+| 200 stations on 20 towers, groups of 15 to 25 from the whole fleet, 12 s for 20 rounds | At least 99% | 56% |
+
+Such fleets should run wired relays, between which reports cross no tower.
+
+## The star that stays
+
+It is chosen only in place of a refusal of a request with both rounds and deadline. The hub is an ordinary relay without peers, so it needs no type, map or channel flag of its
+own. Each relay decides from its own measurements whether its tower has room, so adverts carry nothing for it. It gains 4.6 points in `tight` and 5.4 in `clean`.
+
+I considered making the hub the route's only relay, which needs no new code in `dissemination`, and did not build it. No ledger would own those bytes on the members' links
+and towers, a member behind a NAT could not be invited, and level 1 would come from a station without samples of the members' clocks.
+
+Stars slow each other down before a short fade is measured, since a value then repeats more often than its reservation allows. In one fleet 38% of the admitted reached GO when stars could
+take 70% of a tower and had the tighter step of other plans. With 55% and the old step it was above 95%. Another fleet still has 71%, against 80% at 742104a.
+
+## What the deletion uncovered
+
+| Test | Cause | Rule now |
+|---|---|---|
+| Jitter that keeps the order of frames gave 3 NO-GO without loss | A flood had hidden it. A busy link to the secondary relay had one sample in its history, so the relay counted as the only slow station and was replaced | The median of the newest round trips must be fast too |
+| An anomaly outlasted its delay by 48 s | A round trip within the usual jitter counted as part of a gradual fall | It must exceed 3 deviations |
