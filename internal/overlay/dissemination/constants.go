@@ -60,6 +60,9 @@ const (
 	// links return within recoveryTime of the first, which is three of their probes.
 	isolationLinkCount = 3
 	recoveryTime       = 2 * time.Second
+	// An initiator that has no answer, and has heard nobody for isolationSilence, names the other members as unreachable.
+	// That is most of the shortest wait for the answer.
+	isolationSilence = 700 * time.Millisecond
 	// alternatePeerInterval is half of a probe's lifetime, so an isolated station tests two further links at once.
 	alternatePeerInterval = 2 * time.Second
 	// A station of a wired tower contacts one new station in handshakeInterval for want of a relay, in bursts of up to handshakeBurst.

@@ -114,9 +114,9 @@ func (o *origin) runTimer(now clock.Now) {
 	}
 }
 
-// getSilentMembers returns all other members if the relay has sent nothing for the whole wait, and else none.
+// getSilentMembers returns all other members if the station has heard nobody for isolationSilence, and else none.
 func (o *origin) getSilentMembers(now clock.Now) protocol.MemberSet {
-	if o.link.GetSilence(now.Mono) < now.Mono-o.pacer.createdAt-o.pacer.RoundTrip {
+	if slices.ContainsFunc(o.node.transport.ListLinks(), func(l *transport.Link) bool { return l.GetSilence(now.Mono) < isolationSilence }) {
 		return 0
 	}
 	index, _ := o.offer.Spec.FindMember(o.node.self)
@@ -156,7 +156,7 @@ func (o *origin) handleReachability(now clock.Now) {
 		return
 	}
 	// Something has failed, so nothing is guaranteed.
-	o.answer(wire.Value{Kind: wire.KindAccepted})
+	o.answer(wire.Value{Kind: wire.KindAccepted, Failed: o.getSilentMembers(now)})
 	if !o.isDelivered && o.trySecondary(now) {
 		return
 	}

@@ -37,5 +37,5 @@ func TestDecisionsNameTheMembersOfATowerThatHasJustGoneDark(t *testing.T) {
 	t.Parallel()
 	result := checkRun(t, Config{World: expandScenario(t, `{duration: 10s, fleet: {stations: 90, towers: 3, wired_relays: 2}, network: {loss: 0.1, burst: 300ms},
 		load: {rate: 40, group_size: {min: 5, max: 10}, rounds: 20, deadline: 15s}, faults: [{kind: tower_outage, at: 6s, for: 60s, count: 1, select: busiest}]}`)})
-	require.LessOrEqual(t, result.Prediction.Decisions-result.Prediction.Go, 28, "the NO-GO decisions that opened after the outage and named no member")
+	require.LessOrEqual(t, result.Prediction.Decisions-result.Prediction.Go, 8, "the NO-GO decisions that opened after the outage and named no member")
 }
