@@ -6,10 +6,9 @@ const (
 	// MinIntervalScale is how much faster than reserved a link may send while its bottleneck has spare
 	// capacity. Copies closer together than this gain little, and carry fewer values each.
 	MinIntervalScale = 0.2
-	// A wired relay's spare capacity gives a member at most spareFramesPerRoundTrip, and frames that take maxSpareLinkShare of its link.
-	// Four times as many frames shorten a level by 3%, and cost 16% more bytes.
-	spareFramesPerRoundTrip = 12
-	maxSpareLinkShare       = 0.35
+	// A wired relay's spare capacity gives a member at most SpareFramesPerRoundTrip. Four times as many
+	// shorten a level by 3%, and cost 16% more bytes.
+	SpareFramesPerRoundTrip = 12
 	// CongestedIntervalScale shows a station that is far over its capacity.
 	CongestedIntervalScale = 4
 	// intervalScaleGain is the exponent by which one control period corrects the interval scale. It is below 1

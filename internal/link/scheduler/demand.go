@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/pelham-grid/gonogo/internal/base/clock"
-	"github.com/pelham-grid/gonogo/internal/domain/fleet"
 )
 
 // Demand says how urgently one value must reach the peer.
@@ -35,12 +34,6 @@ type Demand struct {
 // getInterval leaves Slack as it is, unless a bottleneck is congested.
 func (d *Demand) getInterval(intervalScale float64) time.Duration {
 	return clock.Scale(d.Interval, intervalScale) + clock.Scale(d.Slack, max(intervalScale/CongestedIntervalScale, 1))
-}
-
-// GetSpacingFloor returns the time between frames below which spare capacity shortens no interval, on a wired relay's link
-// to a member with rate.
-func GetSpacingFloor(roundTrip time.Duration, rate fleet.BitRate) time.Duration {
-	return max(roundTrip/spareFramesPerRoundTrip, getSendTime(FrameBytes, maxSpareLinkShare*rate.BytesPerSecond()))
 }
 
 // Loss is how a link loses frames.

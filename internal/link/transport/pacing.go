@@ -13,8 +13,8 @@ func (l *Link) isWired() bool {
 // since a secondary relay serves members that are not yet its own.
 func (l *Link) isInCell() bool { return l.role.IsInCell || l.transport.self.RelayOnly && !l.isWired() }
 
-// limitIntervalScale returns the interval scale that applies to demand. A wired relay has far more capacity than a member, which shortens
-// a reserved interval only as far as a level gains from it and the member's link has room.
+// limitIntervalScale returns the interval scale that applies to demand. The spare capacity of a wired relay shortens a
+// reserved interval only as far as a level gains from it.
 func (l *Link) limitIntervalScale(intervalScale float64, demand *scheduler.Demand) float64 {
 	if l.flow.IsUnpaced {
 		return 0
@@ -22,7 +22,7 @@ func (l *Link) limitIntervalScale(intervalScale float64, demand *scheduler.Deman
 	if intervalScale >= 1 || l.countWiredEnds() == 0 {
 		return intervalScale
 	}
-	if floor := scheduler.GetSpacingFloor(l.path.roundTrip, l.path.getSlowerRate()); float64(floor) > intervalScale*float64(demand.Interval) {
+	if floor := l.path.roundTrip / scheduler.SpareFramesPerRoundTrip; float64(floor) > intervalScale*float64(demand.Interval) {
 		return float64(floor) / float64(max(demand.Interval, floor))
 	}
 	return intervalScale

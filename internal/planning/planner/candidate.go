@@ -22,7 +22,8 @@ type candidate struct {
 	edgeCount, lossyEdgeCount float64
 	// isWired means that the route has no field relay, and hasSecondaryRelays also that each relay has a secondary one.
 	isWired, hasSecondaryRelays bool
-	hasWiredRelay               bool
+	// hasWiredRelay means that it has at least one wired relay.
+	hasWiredRelay bool
 
 	// roundTrip and hop bound the slowest member's and the slowest relay's. burst is what a level may wait on a full link.
 	roundTrip, hop, burst float64
@@ -33,7 +34,7 @@ type candidate struct {
 	relayFactor float64
 	// minInterval is the shortest interval that this decision may reserve.
 	minInterval float64
-	// spacingFloor is scheduler.GetSpacingFloor of the slowest member of a wired relay.
+	// spacingFloor is the shortest interval that the spare capacity of a wired relay gives its slowest member.
 	spacingFloor float64
 	// cells models each area relay with all its links as demanding as this decision.
 	cells []cellModel
@@ -89,21 +90,26 @@ func (g *group) newCandidate() *candidate {
 		members = members[:0]
 		for index := range assignment.Members.Indexes() {
 			members = append(members, g.request.Members[index])
-			if member := g.request.Members[index]; member != relay {
-				c.lastHop = max(c.lastHop, relay.Link.GetHopTime(member.Link, scheduler.FrameBytes).Seconds())
-			}
-			if member := g.request.Members[index]; relay.RelayOnly {
-				c.spacingFloor = max(c.spacingFloor, scheduler.GetSpacingFloor(2*relay.Link.GetHopTime(member.Link, scheduler.FrameBytes), min(relay.Link.Rate, member.Link.Rate)).Seconds())
-			}
-			// A level may find a frame on the member's link, and invitations for as much of the time as the relay can send them.
-			link := g.request.Members[index].Link
-			invitationShare := min(admission.GetMessageShare(fastFrameShare)*cell.Capacity.GetCellRate()/float64(assignment.Members.Count()+relayCount)/link.Rate.BytesPerSecond(), 1)
-			c.burst = max(c.burst, link.GetSendTime(scheduler.FrameBytes+int(invitationShare*scheduler.MaxPacketBytes/2)).Seconds())
+			c.addMemberLink(relay, g.request.Members[index], cell.Capacity.GetCellRate()/float64(assignment.Members.Count()+relayCount))
 		}
 		own := c.newCellModel(relay, members, relayCount-1)
 		c.cells, c.minInterval = append(c.cells, c.newCellModel(relay, cell.Members, peerCount)), max(c.minInterval, own.getInterval(ownFrameShare))
 	}
 	return c
+}
+
+// addMemberLink takes in the link from relay to member, on which the relay can send invitations at bytesPerSecond.
+func (c *candidate) addMemberLink(relay, member *fleet.Station, bytesPerSecond float64) {
+	hopTime := relay.Link.GetHopTime(member.Link, scheduler.FrameBytes).Seconds()
+	if member != relay {
+		c.lastHop = max(c.lastHop, hopTime)
+	}
+	if relay.RelayOnly {
+		c.spacingFloor = max(c.spacingFloor, 2*hopTime/scheduler.SpareFramesPerRoundTrip)
+	}
+	// A level may find a frame on the link, and invitations for as much of the time as the relay can send them.
+	invitationShare := min(admission.GetMessageShare(fastFrameShare)*bytesPerSecond/member.Link.Rate.BytesPerSecond(), 1)
+	c.burst = max(c.burst, member.Link.GetSendTime(scheduler.FrameBytes+int(invitationShare*scheduler.MaxPacketBytes/2)).Seconds())
 }
 
 func (c *candidate) countEdges() {
