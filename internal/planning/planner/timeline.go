@@ -206,7 +206,7 @@ func (c *candidate) getFailoverTime() float64 {
 	if !c.hasSecondaryRelays {
 		return failoverTime
 	}
-	return min(wiredDetectionTime+2*c.roundTrip, failoverTime)
+	return min(wiredDetectionTime+c.roundTrip, failoverTime)
 }
 
 // getFadeWait returns the time after which some member is still in a fade with fadeMissProbability.
