@@ -14,6 +14,8 @@ func TestGoRateFloors(t *testing.T) {
 	}{
 		"shorter intervals for late decisions": {`{duration: 15s, fleet: {stations: 160, towers: 4, tower_rate: 3Mbit},
 			load: {rate: 24, rounds: 50, deadline: 15300ms}}`, 0.97},
+		"star for a deadline of 2.5 hops": {`{duration: 20s, fleet: {stations: 60, towers: 4, links: [{class: cellular, share: 1, delay: 30ms, jitter: 10ms, rate: 1Mbit}]},
+			load: {rate: 1, group_size: {min: 12, max: 16}, spread: 0, rounds: 50, deadline: 11500ms}}`, 0.9},
 		"longer intervals after early votes": {`{duration: 15s, fleet: {stations: 400, towers: 10}, network: {loss: 0}, load: {rate: 80, rounds: 50, deadline: 16300ms}}`, 0.97},
 		"room for a burst of requests": {`{duration: 2s, fleet: {stations: 50, towers: 2},
 			load: {rate: [{at: 1s, rate: 1000}, {at: 1022ms, rate: 0}], group_size: {min: 5, max: 5}, spread: 0, rounds: 100}}`, 1},

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"fmt"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -17,6 +18,7 @@ func TestWiredCellsMeetTheirLimits(t *testing.T) {
 	}{
 		"storm with a skew": {"{duration: 12s, " + stormFleet + ", load: {rate: 18, rounds: 50, deadline: 16s, max_skew: 2s}}", 1, 5.2, 72},
 		"tight deadline":    {"{duration: 4s, fleet: {stations: 160, towers: 4, wired_relays: 2}, load: {rate: 24, rounds: 50, deadline: 10s}}", 0.99, 7.2, 135},
+		"long routes":       {fmt.Sprintf(longRoutesScenario, 2), 0.99, 4.2, 110},
 		"overload":          {"{duration: 4s, " + stormFleet + ", load: {rate: 180, rounds: 20, deadline: 15s}}", 0.99, 5.5, 18},
 		"slow towers": {"{duration: 15s, " + stormFleet + `, load: {rate: 18, rounds: 50, deadline: 20s},
 			faults: [{kind: tower_rate, at: 3s, for: 60s, count: 3, rate: 1Mbit}]}`, 0.95, 9, 70},
