@@ -13,7 +13,7 @@ const (
 	// fixedInvitationBytes is the header, the ID, the rounds, the times and a member's part of the pace.
 	fixedInvitationBytes = 30
 	// relayPaceBytes is the rest of the pace, Opening.IsResumed, the length of the route and the set of seals.
-	relayPaceBytes = 10
+	relayPaceBytes = 9
 	// linkLengthBytes precede the result of Spec.EncodeLinks.
 	linkLengthBytes = 2
 	sealBytes       = len(Seal{})

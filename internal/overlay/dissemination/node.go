@@ -80,6 +80,8 @@ type Notice struct {
 	// Invitation is set for NoticeInvited, and Offer for NoticeAnswer.
 	Invitation *wire.Invitation
 	Offer      *wire.Offer
+	// IsIsolated, in a NoticeAnswer, means that the station has lately heard no other, so it can reach no member.
+	IsIsolated bool
 	// MayBeMisdated means that Host.CheckCreationTime did not clear Invitation by its relay's clock.
 	MayBeMisdated bool
 }

@@ -6,7 +6,6 @@ import (
 
 	"github.com/pelham-grid/gonogo/internal/base/clock"
 	"github.com/pelham-grid/gonogo/internal/domain/fleet"
-	"github.com/pelham-grid/gonogo/internal/domain/protocol"
 	"github.com/pelham-grid/gonogo/internal/link/transport"
 	"github.com/pelham-grid/gonogo/internal/link/wire"
 )
@@ -90,10 +89,13 @@ func (o *origin) sendOffer(now clock.Now) {
 	o.channel = o.node.watchChannel(o.link.Open(now, opening.Encode(), demand), o)
 }
 
-func (o *origin) answer(value wire.Value) {
+func (o *origin) answer(value wire.Value) { o.notify(Notice{Value: value}) }
+
+// notify gives the engine its first answer.
+func (o *origin) notify(notice Notice) {
 	if !o.isAnswered {
-		o.isAnswered = true
-		o.node.notices = append(o.node.notices, Notice{Kind: NoticeAnswer, Value: value, Offer: o.offer})
+		o.isAnswered, notice.Kind, notice.Offer = true, NoticeAnswer, o.offer
+		o.node.notices = append(o.node.notices, notice)
 	}
 }
 
@@ -109,18 +111,15 @@ func (o *origin) runTimer(now clock.Now) {
 		o.answer(wire.Value{Kind: wire.KindRefused})
 		o.close()
 	default:
-		o.answer(wire.Value{Kind: wire.KindAccepted, Failed: o.getSilentMembers(now)})
+		o.acceptUnanswered(now)
 		o.node.timers.Set(&o.timer, o.getEndAt())
 	}
 }
 
-// getSilentMembers returns all other members if the station has heard nobody for isolationSilence, and else none.
-func (o *origin) getSilentMembers(now clock.Now) protocol.MemberSet {
-	if slices.ContainsFunc(o.node.transport.ListLinks(), func(l *transport.Link) bool { return l.GetSilence(now.Mono) < isolationSilence }) {
-		return 0
-	}
-	index, _ := o.offer.Spec.FindMember(o.node.self)
-	return protocol.AllMembers(len(o.offer.Spec.Members)) &^ protocol.OnlyMember(index)
+// acceptUnanswered admits the decision without the route's answer.
+func (o *origin) acceptUnanswered(now clock.Now) {
+	isHeard := func(l *transport.Link) bool { return l.GetSilence(now.Mono) < isolationSilence }
+	o.notify(Notice{Value: wire.Value{Kind: wire.KindAccepted}, IsIsolated: !slices.ContainsFunc(o.node.transport.ListLinks(), isHeard)})
 }
 
 func (o *origin) getEndAt() time.Duration { return o.pacer.executeAt + confirmationTime }
@@ -156,7 +155,7 @@ func (o *origin) handleReachability(now clock.Now) {
 		return
 	}
 	// Something has failed, so nothing is guaranteed.
-	o.answer(wire.Value{Kind: wire.KindAccepted, Failed: o.getSilentMembers(now)})
+	o.acceptUnanswered(now)
 	if !o.isDelivered && o.trySecondary(now) {
 		return
 	}

@@ -128,6 +128,10 @@ func (e *Engine) handleNotice(now clock.Now, notice *dissemination.Notice) {
 			m.refuseReservation(now, m.newRouteRefusal(now))
 		} else if m != nil {
 			m.unreachable = notice.Value.Failed & m.getMissingVotes()
+			if notice.IsIsolated {
+				// The view names the other members, but they are not to blame for a NO-GO.
+				m.plannedUnreachable = m.getMissingVotes() &^ protocol.OnlyMember(m.selfIndex)
+			}
 			m.confirmReservation(now)
 		}
 	}
