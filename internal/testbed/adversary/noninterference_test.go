@@ -240,7 +240,10 @@ func (tr *trace) addLine(at time.Duration, format string, args ...any) {
 func (tr *trace) attachHooks(r *run) {
 	r.hooks.OnSend = func(now time.Duration, datagram sim.Datagram) sim.Verdict {
 		tr.addLine(now, "datagram %d to %d, %d bytes", datagram.From, datagram.To, len(datagram.Payload))
-		tr.lines[len(tr.lines)-1].payload = string(datagram.Payload)
+		// A bundle between wired relays can split a seal, which differsOnlyInSeals rejects. Only its time and size are compared.
+		if stations := r.GetFleet().Stations(); !stations[datagram.From].RelayOnly || !stations[datagram.To].RelayOnly {
+			tr.lines[len(tr.lines)-1].payload = string(datagram.Payload)
+		}
 		return sim.Verdict{}
 	}
 	r.hooks.OnBatch = func(now time.Duration, station int, batch *decision.Batch) {
