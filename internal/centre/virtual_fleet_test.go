@@ -174,6 +174,7 @@ func (f *virtualFleet) runCall(call func(ctx context.Context)) {
 		f.runFor(virtualLinkDelay)
 		synctest.Wait()
 	}
+	<-done // Unlike len, this orders the call's writes before the caller's reads.
 }
 
 func (f *virtualFleet) tryOpen(node operatorAPI, request decision.Request) (view decision.View, err error) {
