@@ -4,18 +4,18 @@ This entry is a plan, from reading the code. Counts are measured, without tests.
 
 ## The problem
 
-Wired relays, early execution, backup links, fleet publishing, IEC 104, the catalogue and SCADA took the source from 89,300 lines at 742104a to about 102,900.
+Wired relays, early execution, backup links, fleet publishing, IEC 104, the catalogue and SCADA took the source from 89,300 lines at 742104a to about 103,500.
 The aim of at most about 60 methods for a type is further off:
 
 | Type | Methods at 742104a | Now | Largest groups |
 |---|---|---|---|
 | `recovery.Reconciler` | 195 | 195 | History check 24; lookup 18; records for actions 13; catch-up 11 |
 | `engine.Engine` | 125 | 141 | Review of actions 11; calls 10; spec search 9; centre 9; wired relay and fleet sync 11 |
-| `transport.Link` | 90 | 94 | Liveness 20; wake-up and bursts 11 |
+| `transport.Link` | 90 | 95 | Liveness 20; wake-up and bursts 11 |
 | `centre.Centre` | 79 | 92 | Disk and completeness 13; calls and RPC 9 |
-| `linkstate.Monitor` | 75 | 90 | Ranks of relays 11; secondary relay 10; roles of links 8 |
+| `linkstate.Monitor` | 75 | 96 | Ranks of relays 11; secondary relay 10; roles of links 8 |
 | `database.Database` | 86 | 89 | Faults, instance, names and retention 27; earlier formats 8 |
-| `dissemination.relay` | 53 | 86 | It absorbed the exchange of levels, and is also the secondary relay and the hub |
+| `dissemination.relay` | 53 | 90 | It absorbed the exchange of levels, and is also the secondary relay and the hub |
 | `engine.liveDecision` | 85 | 86 | Claims, start and route 24; confirmation and publication 13 |
 | `store.Store` | 78 | 78 | Losses and their recovery 27; maintenance 11 |
 | `control.controller` | 72 | 77 | Supervision 12; state after a restart 15 |
@@ -69,7 +69,6 @@ Steps 4 and 5 remove the most, so they should come as early as the read queue of
 | A `NodeID` type apart from `fleet.StationID`, and one place that says what a peer is. 17 packages test `RelayOnly`, and 10 test `IsCell` | 50 | None. The shared type once let any station send as a cell node |
 | Run a wired relay without an `Engine`, from `network`, `fleetsync`, the feed and `cellhost`. That removes `wired_relay.go`, `HasCellWorkers`, and the second network loop in `daemon/bootstrap.go` | 150 | The simulator needs a node interface that is smaller than `sim.Engine` |
 | One way to accept a fleet. `accepted_fleet.go` and `signed_fleet.go` each choose between a file and the accepted copy. An unsigned fleet is a revision without signers | 80 | None |
-| Delete the raw writes for tmpfs (`store/tmpfs.go`, `rawio/tmpfs.go`). A station in service has a disk, so they speed up only the testbed | 190 | State the CPU figures without them |
 | Delete the keys of disk format 1 from the opening call: `checkFormat1Keys`, the tag in `specRequest`, the second action ID in `store/side_values.go` | 150 | Only once no supported upgrade can bring a format 1 record that is within retention |
 | Merge `scopeTowers` and `scopeIsolated` into `scopeAll` in `timing`, and let `clockoffset.Estimator` count domains only, with a peer as a domain of one | 150 | Measure the messages after a cut first |
 | Make the choice of a source address (`transport/source.go`) a choice among paths, and liveness, wake-up and bursts parts of a `Path` | 60 | None |
@@ -77,7 +76,7 @@ Steps 4 and 5 remove the most, so they should come as early as the read queue of
 | Encode an advert's optional parts as `codec.Fields`. They are now disguised as anomalies with impossible flags | 30 | A new wire version |
 | Drop the search for renamed members from a refusal, and answer `timeout` for a possible repeat that names an unknown station | 40 | A misspelt name with a caller's key would no longer give `invalid`, which operators may not accept |
 
-With the first part that is about 2,500 lines. A search for repeated lines and for unreachable functions found almost nothing. The duplication is of logic, not of text.
+With the first part that is about 2,300 lines. A search for repeated lines and for unreachable functions found almost nothing. The duplication is of logic, not of text.
 
 ## Bounds that are loose
 
