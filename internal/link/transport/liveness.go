@@ -56,6 +56,9 @@ func (l *Link) GetSilence(now time.Duration) time.Duration {
 	return now - l.heardAt
 }
 
+// GetUnansweredTime returns for how long the peer has left frames unacknowledged, or zero.
+func (l *Link) GetUnansweredTime(now time.Duration) time.Duration { return max(now-l.silentSince, 0) }
+
 // GetIdleTime returns the time since the last frame to the peer.
 func (l *Link) GetIdleTime(now time.Duration) time.Duration { return now - l.lastSentAt }
 

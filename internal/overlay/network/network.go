@@ -119,12 +119,6 @@ func (n *Network) followLostRelays(now clock.Now) {
 	if next == nil {
 		return
 	}
-	// The other links to a lost process would each take a timeout of their own to show it.
-	for _, l := range n.transport.ListLinks() {
-		if id := l.Peer().ID; next.IsLost(id) && !n.placement.IsLost(id) {
-			l.Suspect(now)
-		}
-	}
 	n.applyPlacement(now, next)
 	n.node.ReviewLostRelays(now)
 }

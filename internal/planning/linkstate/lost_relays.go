@@ -57,6 +57,11 @@ func (s *Monitor) reviewLostRelays(now clock.Now) (isWatching bool) {
 	slices.Sort(lost)
 	if lost = slices.Compact(lost); !slices.Equal(lost, p.ListLostRelays()) {
 		s.nextPlacement = p.WithLostRelays(lost)
+		for id, state := range s.peers {
+			if s.nextPlacement.IsLost(id) && !p.IsLost(id) {
+				state.service = service{} // An idle link may never show the loss, and its last advert is no sign of a return.
+			}
+		}
 	}
 	return s.watchLowerRanks(now) || rank > 0
 }
@@ -124,9 +129,7 @@ func (s *Monitor) hasReturned(now time.Duration, l *transport.Link) bool {
 
 // recordService takes in an advert that the peer of l has just sent.
 func (s *Monitor) recordService(now clock.Now, l *transport.Link, advert *wire.Advert) {
-	sender := s.ensurePeer(l.Peer().ID)
-	wasServing := sender.service.isServing
-	sender.service = service{isServing: len(advert.Classes) > 0, isMeasured: advert.IsMeasured, advertAt: now.Mono}
+	s.ensurePeer(l.Peer().ID).service = service{isServing: len(advert.Classes) > 0, isMeasured: advert.IsMeasured, advertAt: now.Mono}
 	if role := l.GetRole(); s.self.RelayOnly && !role.HasAdvert {
 		role.HasAdvert = true // The sender may be waiting for this wired relay's return.
 		l.SetRole(now, role)
@@ -136,14 +139,9 @@ func (s *Monitor) recordService(now clock.Now, l *transport.Link, advert *wire.A
 	}
 	isOfLowerRank := s.fieldCell != nil && s.conditions.Placement.FindFieldCell(l.Peer().ID) == s.fieldCell ||
 		s.getRank() == 0 && s.home.SecondaryRelay != nil && s.home.SecondaryRelay.ID == l.Peer().ID
-	switch relay := s.config.Transport.EnsureLink(s.home.Relay.ID); {
-	case !isOfLowerRank:
-	case sender.service.isServing && !wasServing:
-		// The sender has lost the relay, which this node's own lossy link would take much longer to show.
-		relay.Suspect(now)
-	case sender.service.isServing || !l.Peer().RelayOnly:
-		// A member contacts its field relay only if it has lost the wired ones.
-		relay.Probe(now)
+	// A lower rank serves, or a member contacts its field relay, only if it has lost the relay. An idle link would show that late.
+	if isOfLowerRank && (len(advert.Classes) > 0 || !l.Peer().RelayOnly) {
+		s.config.Transport.EnsureLink(s.home.Relay.ID).Probe(now)
 	}
 }
 
