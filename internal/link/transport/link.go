@@ -24,6 +24,8 @@ type Role struct {
 	MeasuresLoss bool
 	// Keepalive, unless zero, is the longest time for which the link stays idle.
 	Keepalive time.Duration
+	// IdleKeepalive, unless zero, replaces Keepalive while no decision has a channel on the link.
+	IdleKeepalive time.Duration
 	// NATRefresh, unless zero, is the longest time without a frame to the peer. Such a frame keeps a NAT open, and gets no answer.
 	NATRefresh time.Duration
 	// MinKeepalive, unless zero, is how far the link may shorten Keepalive to keep a modem awake.

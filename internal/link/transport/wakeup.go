@@ -34,10 +34,14 @@ type wakeupTrial struct {
 
 // getKeepalive returns the longest time for which the link stays idle, or zero.
 func (l *Link) getKeepalive(now time.Duration) time.Duration {
-	if now < l.wakeup.limitUntil {
-		return min(l.role.Keepalive, max(l.wakeup.keepaliveLimit, l.role.MinKeepalive))
+	keepalive := l.role.Keepalive
+	if l.role.IdleKeepalive > 0 && l.openCount == 0 {
+		keepalive = l.role.IdleKeepalive
 	}
-	return l.role.Keepalive
+	if now < l.wakeup.limitUntil {
+		return min(keepalive, max(l.wakeup.keepaliveLimit, l.role.MinKeepalive))
+	}
+	return keepalive
 }
 
 func (l *Link) getTimeWithoutFrames(now time.Duration) time.Duration {

@@ -125,7 +125,7 @@ func (s *Monitor) HasRelayStoppedAdvertising() bool {
 		return false
 	}
 	l := s.config.Transport.EnsureLink(s.home.Relay.ID)
-	return l.HasAckedSince(s.ensurePeer(s.home.Relay.ID).heardAt + l.GetRole().Keepalive)
+	return l.HasAckedSince(s.ensurePeer(s.home.Relay.ID).heardAt + max(l.GetRole().Keepalive, l.GetRole().IdleKeepalive))
 }
 
 // HandleReachability takes in that the peer of some link has been lost or has returned.

@@ -46,7 +46,8 @@ func (s *Monitor) getHomeRole() transport.Role {
 	role := getCellRole(s.home)
 	role.MinKeepalive, role.KeepsBackupOpen = getMinKeepalive(s.home), true
 	if s.home.IsWired() && s.conditions.IsIdle {
-		role.Keepalive = maxKeepaliveInterval
+		// A member of a live decision needs clock samples as often as with any relay, to learn of a pause in time.
+		role.IdleKeepalive = maxKeepaliveInterval
 	}
 	return role
 }
