@@ -15,7 +15,7 @@ import (
 // Plan returns the best plan for request, without reserving anything.
 func (n *Network) Plan(now clock.Now, request planner.Request) (planner.Plan, error) {
 	request.MayNeedWakeup = n.linkState.MayNeedWakeup(now.Mono)
-	return n.planner.Plan(request, n.linkState.GetConditions())
+	return n.planner.PlanOrAwaitLinks(request, n.linkState.GetConditions())
 }
 
 // MeetsMinGo reports whether the plan of start still reaches its min_go under the current conditions.

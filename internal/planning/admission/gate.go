@@ -182,7 +182,8 @@ func (g *Gate) Reserve(now, createdAt time.Duration, offer *wire.Offer, relayInd
 		announcedDelay := crossing.Delay - unannouncedShare*anomaly.Delay.Seconds()
 		// A station that serves no cell knows the classes no better than the initiator.
 		hasMeasurement := anomaly.Delay+anomaly.Sync > 0 || g.conditions.Placement.FindServedCell(g.self.ID) != nil
-		if checksMembers && hasMeasurement && clock.FromSeconds(2*(own.Delay+announcedDelay)+crossing.Sync) > maxRoundTrip {
+		// A plan may count on the return of a primary link, as on that of an unreachable member.
+		if checksMembers && hasMeasurement && !g.conditions.IsOnSlowerBackup(member) && clock.FromSeconds(2*(own.Delay+announcedDelay)+crossing.Sync) > maxRoundTrip {
 			return grant // The initiator has yet to hear how slow this member is.
 		}
 		grant.Slacks[index] = clock.FromSeconds(prediction.GetSlack(pace.RoundTrip.Seconds(), tail.BoundRoundTrip(own, crossing), len(spec.Members), g.conditions.Loss))

@@ -14,6 +14,8 @@ import (
 type Conditions struct {
 	wire.Advert
 	Placement *placement.Placement
+	// AssumesPrimaryLinks means that a station on a slower backup link counts with its primary one, as if that returned in time.
+	AssumesPrimaryLinks bool
 }
 
 // GetLoss returns the loss between two stations.

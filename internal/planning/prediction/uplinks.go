@@ -34,6 +34,12 @@ func (c *Conditions) HasSpareLink(station *fleet.Station) bool {
 	return station.HasBackup() && c.findDownUplinks(station) == [fleet.UplinkCount]bool{}
 }
 
+// IsOnSlowerBackup reports whether a station's primary link is down, and its backup link takes longer to cross.
+func (c *Conditions) IsOnSlowerBackup(station *fleet.Station) bool {
+	return station.HasBackup() && c.findDownUplinks(station)[fleet.Primary] &&
+		NewCrossing(station.Backup.Link, wire.ClassDelay{}).Delay > NewCrossing(station.Link, wire.ClassDelay{}).Delay
+}
+
 // newStationCrossing returns the crossing of the link that a station uses now.
 func (c *Conditions) newStationCrossing(station *fleet.Station, class wire.ClassDelay) Crossing {
 	primary := NewCrossing(station.Link, class)
@@ -41,11 +47,11 @@ func (c *Conditions) newStationCrossing(station *fleet.Station, class wire.Class
 		return primary
 	}
 	backup := NewCrossing(station.Backup.Link, class)
-	switch isDown := c.findDownUplinks(station); {
-	case isDown[fleet.Primary] && backup.Delay > primary.Delay:
+	switch {
+	case c.IsOnSlowerBackup(station) && !c.AssumesPrimaryLinks:
 		// A report for a whole tower may include links that work, so a faster backup link does not count.
 		return backup
-	case !isDown[fleet.Primary] && !isDown[fleet.Backup]:
+	case c.HasSpareLink(station):
 		primary.SpareDelay = backup.Delay
 	}
 	return primary

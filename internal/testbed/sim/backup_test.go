@@ -1,9 +1,12 @@
 package sim
 
 import (
+	"fmt"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/pelham-grid/gonogo/internal/base/testutil"
 )
 
 const everyStationBackedUp = "fleet.backup_links=[{class: cellular, share: 0.7}, {class: radio, share: 0.3}]"
@@ -36,13 +39,12 @@ func TestLossOfBothLinksAffectsAMember(t *testing.T) {
 
 // The planner chooses the deadline here, so it shows what the plans expect of the fades.
 func TestPlansFollowTheNumberOfWorkingLinks(t *testing.T) {
-	var goRates []float64
 	getDeadline := func(overrides ...string) float64 {
 		r, _ := runProductionEngines(t, 1, append([]string{
-			"network={loss: 0.2, burst: 400ms}", "duration=30s",
+			"network={loss: 0.2, burst: 400ms}", "duration=70s",
 			"load={rate: [{at: 0s, rate: 0.5}, {at: 10s, rate: 2}], group_size: {min: 8, max: 12}, rounds: 20}",
 		}, overrides...)...)
-		goRates = append(goRates, *r.GoRate)
+		require.Greater(t, *r.GoRate, 0.93)
 		return r.DeadlineP50S
 	}
 	const backups = "fleet.backup_links=[{class: cellular}]"
@@ -54,6 +56,29 @@ func TestPlansFollowTheNumberOfWorkingLinks(t *testing.T) {
 	} {
 		require.Greater(t, getDeadline(backups, "faults=["+fault+"]"), 1.2*withTwoLinks, fault)
 	}
-	// One run has about 40 decisions, too few for a rate.
-	require.Greater(t, (goRates[0]+goRates[1]+goRates[2]+goRates[3])/4, 0.95, "mean of the GO rates %v", goRates)
+}
+
+// countLostOnSlowBackups returns the decisions without GO among those of the seconds from firstSecond up to endSecond. Without
+// backup links every decision would wait for the tower's return.
+func countLostOnSlowBackups(t *testing.T, firstSecond, endSecond int) (lostCount int) {
+	r, _ := runProductionEngines(t, 1,
+		"fleet={stations: 40, towers: 4, wired_relays: 1, backup_links: [{delay: 300ms, jitter: 100ms, rate: 32kbit}]}", "network.loss=0.2",
+		"load={rate: 6, group_size: {min: 8, max: 15}, rounds: 50, deadline: 30s}", "faults=[{kind: tower_outage, at: 0s, for: 14s}]")
+	for _, second := range r.Series[firstSecond:endSecond] {
+		lostCount += second.Submitted - second.Go
+	}
+	return lostCount
+}
+
+func TestSlowBackupLinksLoseNoDecisionThatOutlastsAnOutage(t *testing.T) {
+	require.Zero(t, countLostOnSlowBackups(t, 3, 12))
+}
+
+// The votes arrive before the initiator has heard of the outage, so its cutoffs are those for the primary links.
+func TestKnownIssueSlowBackupLinksLoseTheFirstDecisionsOfAnOutage(t *testing.T) {
+	var violation error
+	if lostCount := countLostOnSlowBackups(t, 0, 3); lostCount > 0 {
+		violation = fmt.Errorf("%d decisions had no GO", lostCount)
+	}
+	testutil.RequireKnownIssue(t, violation)
 }
