@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pelham-grid/gonogo/internal/base/testutil"
+	"github.com/pelham-grid/gonogo/internal/testbed/check"
 )
 
 const everyStationBackedUp = "fleet.backup_links=[{class: cellular, share: 0.7}, {class: radio, share: 0.3}]"
@@ -79,6 +80,25 @@ func TestKnownIssueSlowBackupLinksLoseTheFirstDecisionsOfAnOutage(t *testing.T) 
 	var violation error
 	if lostCount := countLostOnSlowBackups(t, 0, 3); lostCount > 0 {
 		violation = fmt.Errorf("%d decisions had no GO", lostCount)
+	}
+	testutil.RequireKnownIssue(t, violation)
+}
+
+// The other tower's queue overflows before any relay has noticed the outage.
+func TestKnownIssueMovedTrafficOverflowsAFullTower(t *testing.T) {
+	t.Parallel()
+	const fullTowers = `duration: 3s
+fleet: {stations: 43, towers: 3, tower_rate: 1790kbit, queue: 60ms, backup_links: [{delay: 150ms, jitter: 300ms, rate: 4Mbit}],
+  links: [{class: a, share: 0.37, delay: 68ms, jitter: 36ms, rate: 10Mbit}, {class: b, share: 0.63, delay: 3ms, jitter: 1ms, rate: 8Mbit}]}
+network: {loss: 0}
+load: {rate: [{at: 0s, rate: 50}, {at: 1s, rate: 800}, {at: 2s, rate: 0}], group_size: {min: 2, max: 23}, spread: 3, vote_delay: 280ms, vote_time: 1s, rounds: 21}
+faults: [{kind: tower_outage, at: 1.7s, for: 9s}]`
+	var violation error
+	for seed := 3; seed <= 20 && violation == nil; seed++ {
+		for _, found := range checkRun(t, Config{World: expandScenario(t, fullTowers, fmt.Sprint("seed=", seed))}).Violations {
+			require.Equal(t, check.RuleNotGoWithoutLoss, found.Rule)
+			violation = fmt.Errorf("seed %d: %v", seed, found)
+		}
 	}
 	testutil.RequireKnownIssue(t, violation)
 }
