@@ -2,9 +2,8 @@ package recovery
 
 import "testing"
 
-func TestOpenRecordDoesNotWaitBehindABacklog(t *testing.T) {
-	c := newTestCluster(t, 6, 1)
-	s := c.stations[0]
+// addBacklog saves decisions with an uncertain group, which a station reconciles at its next start.
+func addBacklog(c *testCluster) {
 	for range 1000 {
 		spec := c.newSpec(c.stations...)
 		for _, member := range c.stations {
@@ -12,6 +11,12 @@ func TestOpenRecordDoesNotWaitBehindABacklog(t *testing.T) {
 		}
 	}
 	c.runFor(testDeadline / 2)
+}
+
+func TestOpenRecordDoesNotWaitBehindABacklog(t *testing.T) {
+	c := newTestCluster(t, 6, 1)
+	s := c.stations[0]
+	addBacklog(c)
 	spec := c.newSpec(c.stations...)
 	s.disk.records[spec.ID] = newOpenRecord(spec, k-1)
 	c.runFor(testDeadline)
@@ -22,5 +27,20 @@ func TestOpenRecordDoesNotWaitBehindABacklog(t *testing.T) {
 	}
 	s.start()
 	c.runFor(reportTimeout)
+	s.assertAnswer(spec.ID, "abstained/uncertain/")
+}
+
+// Only an answer with a state lets the record close, and a member without a record must first fetch one.
+func TestOpenRecordDoesNotWaitBehindTheBacklogOfMembersWithoutARecord(t *testing.T) {
+	c := newTestCluster(t, 12, 1)
+	s := c.stations[0]
+	addBacklog(c)
+	spec := c.newSpec(c.stations...)
+	s.disk.records[spec.ID] = newOpenRecord(spec, 0)
+	c.runFor(testDeadline)
+	for _, station := range c.stations {
+		station.start()
+	}
+	c.runFor(5 * reportTimeout)
 	s.assertAnswer(spec.ID, "abstained/uncertain/")
 }

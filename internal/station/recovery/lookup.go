@@ -7,6 +7,7 @@ import (
 	"github.com/pelham-grid/gonogo/internal/base/clock"
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
 	"github.com/pelham-grid/gonogo/internal/domain/fleet"
+	"github.com/pelham-grid/gonogo/internal/overlay/rpc"
 )
 
 // lookup fetches the spec of a decision that this station has no record of. It ends as an entry.
@@ -28,6 +29,8 @@ type lookup struct {
 	hasDenial              bool
 	// isForResolution means that it has asked the centres since a resolution arrived.
 	isForResolution bool
+	// isExpedited means that it has sent its one urgent request.
+	isExpedited bool
 
 	timer clock.Timer
 	// silentSince is the start, or the time from which the last itemLater promised an answer.
@@ -63,6 +66,15 @@ func (r *Reconciler) addSource(now clock.Now, l *lookup, station fleet.StationID
 // askSource expects no spec in a wider search, in which most stations have no record.
 func (r *Reconciler) askSource(now clock.Now, l *lookup, station fleet.StationID) {
 	r.requestSpec(now, station, l.id, encodeFlag(!l.isWidened, specAnswerBytes))
+}
+
+// expediteLookup repeats the request to source as an urgent one. The open record of source waits for this station's state.
+func (r *Reconciler) expediteLookup(now clock.Now, l *lookup, source fleet.StationID) {
+	if !l.isExpedited && slices.Contains(l.sources, source) {
+		l.isExpedited = true
+		r.cancelRequest(source, l.id)
+		r.sendRequest(now, source, newSpecRequest(l.id), rpc.PriorityUrgent, urgentRequestTime, specAnswerBytes)
+	}
 }
 
 func (r *Reconciler) newLookup(now clock.Now, id decision.ID) *lookup {

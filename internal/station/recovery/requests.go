@@ -45,9 +45,11 @@ func (r *Reconciler) sendRequest(now clock.Now, station fleet.StationID, request
 	}
 }
 
+func newSpecRequest(id decision.ID) item { return item{id: id, kind: itemForgotten, needsSpec: true} }
+
 // requestSpec is sendRequest for a station that has no state to send.
 func (r *Reconciler) requestSpec(now clock.Now, station fleet.StationID, id decision.ID, replyBytes int) {
-	r.sendRequest(now, station, item{id: id, kind: itemForgotten, needsSpec: true}, rpc.PriorityBulk, exchangeTimeout, replyBytes)
+	r.sendRequest(now, station, newSpecRequest(id), rpc.PriorityBulk, exchangeTimeout, replyBytes)
 }
 
 func (r *Reconciler) hasRequest(station fleet.StationID, id decision.ID) bool {
@@ -111,7 +113,11 @@ func (r *Reconciler) answerMessage(now clock.Now, m *message) (body []byte, err 
 			return nil, err
 		}
 	}
-	return appendItem(nil, new(r.answerRequest(now, m.from, &m.item, e))), nil
+	answer := r.answerRequest(now, m.from, &m.item, e)
+	if l := r.lookups[m.item.id]; l != nil && m.request.Priority == rpc.PriorityUrgent {
+		r.expediteLookup(now, l, m.from)
+	}
+	return appendItem(nil, &answer), nil
 }
 
 // prefetchRecords starts all the reads of records that m needs, and returns decision.ErrPending until they are done.
