@@ -47,7 +47,7 @@ A 10 s deadline refused large groups whose mean loss-free run missed it by 0.1 s
 
 Decisions that were running when a tower went dark for 3 s made most of the gap to the ceiling. The links need over a second more to recover, so 3.9 s of slack gave only 83.8%, and 5.4 s gave 85.2%.
 The planner cannot measure such outages: one tower in a hundred has one every 7 s, and a relay hears about ten others. A share of the spare deadline would have doubled the exposure under
-`steady-faults`. So the rule is a heuristic: links that fade get slack in proportion to the wait for a fade. It costs 1.5 s of exposure there.
+`steady-faults`. So the rule is a heuristic: links that fade get slack in proportion to the wait for a fade. It costs 1.5 s of exposure there. The first 0.2 s of that wait do not count, since fades of 100 ms in `crowded-towers` got a second that outlasted nothing.
 
 ### The step
 
@@ -68,4 +68,28 @@ and a timeout of the answer named all members. The rest came from initiators tha
 
 ## Results
 
-RESULTS
+Each row is one seed that nothing was tuned on, except that the slack in short fades changed after `crowded-towers` gave 5.09 s. The rows are of different commits during this work. None had a violation or a far-off prediction.
+
+| Scenario | Seed | GO | Wait; p99 | Exposure | kB |
+|---|---|---|---|---|---|
+| `storm-wired` | 3911 | 100% | 4.81 s; 8.6 s | 0.70 s | 60 |
+| The same with no skew, 20 s | 3921 | 100% | 6.74 s; 10.6 s | 2.67 s | 66 |
+| `regional-storm`, before an initiator named its members: 98.5% observed for 99.99% predicted | 3911 | 74.2% under a ceiling of 76.1%; 99.97% of unaffected | 9.96 s; 30.6 s | 4.3 s | 76 |
+| `storm-area` | 3922 | 85.9% under 87.2%; 99.88% | 9.99 s; 25.7 s | 4.4 s | 29 |
+| `crowded-towers` | 3931 | 100% | 4.76 s; 9.0 s | 1.7 s | 37 |
+| `overload`, 600 stations, wired | 3911 | 100% | 6.96 s; 11.0 s | 2.6 s | 17 |
+| `wired`, 30 s | 3911 | 100% | 6.57 s; 10.0 s | 2.5 s | 61 |
+| `storm-16s`, 30 s, field relays | 24 | 99.50% | 10.5 s; 16.0 s | 2.7 s | 84 |
+| The same with a skew of 2 s | 3921 | 99.25% | 8.74 s; 15.4 s | 0.9 s | 84 |
+
+What fails in `storm-16s` are groups of over 30 with a high threshold, at the deadline, and requests that predict under 90%. The prediction allows all of `vote_time`, and so overstates
+failures about four times with prompt controllers. Correcting that needs a measurement of the controllers.
+
+| Family | Fleets | Result |
+|---|---|---|
+| `extreme` | 1,500, half wired | 82.8% GO with wired relays and 65.1% without. One `busy` came after 1.77 s against a limit of 1.50 s, at 430 requests a second on 32 kbit/s links without wired relays (seed 921489). A later commit did not repeat it, and the cause is untraced |
+| `lossless`, 100 stations | Over 50 | No violation |
+| `clean`, 150 stations, wired | 80 | 99.9% GO, against 85.8% at 742104a without wired relays |
+| `degraded`, 80 stations, wired | 14 | 83.7% GO. The three fleets under 36% have a delay fault. In the one that I checked, two crossings of it for each round exceed the deadline |
+
+Of 158 `extreme` fleets, 3 had less GO with two wired relays than without. One was the lone station above. Two remain untraced: 62% against 54% on 32 stations (seed 910018), and 27% against 18% on two stations with 12 kbit/s links (910029).

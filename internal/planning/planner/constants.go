@@ -36,8 +36,8 @@ const (
 	// A level schedule with time to spare gets spareSlack more, which lets it outlast outages of about 2 s.
 	spareSlack = 1.0
 	// Links that fade also fail for seconds, which the estimates leave out. Such a schedule gets a further fadeSlackRatio
-	// times the wait for a fade, and at most maxFadeSlack.
-	fadeSlackRatio, maxFadeSlack = 3.7, 3.0
+	// times the wait for a fade beyond minFadeWait, and at most maxFadeSlack. Shorter fades are no sign of outages.
+	fadeSlackRatio, minFadeWait, maxFadeSlack = 5.3, 0.2, 3.0
 	// The share of a level's time that is waits for frames, fades or anomalies changes with the load and the weather. If that is
 	// all of it, the cutoffs allow for a mean that is off by volatileError, and levels that vary by volatileDeviation.
 	volatileError, volatileDeviation = 0.7, 6

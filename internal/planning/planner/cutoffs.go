@@ -50,7 +50,7 @@ func (s *schedule) isLevelTimeSteady(future prediction.LevelTime) bool {
 // A member with level K+1 executes max_skew before the end of the settle period that follows its cutoff.
 func (s *schedule) getStallSlack() float64 {
 	stallTime := s.getStallTime()
-	extraTime := min(max(s.getBoundSpareTime()-2*stallTime, 0), spareSlack+min(fadeSlackRatio*s.getFadeWait(), maxFadeSlack))
+	extraTime := min(max(s.getBoundSpareTime()-2*stallTime, 0), spareSlack+min(fadeSlackRatio*max(s.getFadeWait()-minFadeWait, 0), maxFadeSlack))
 	return max(stallTime+extraTime, s.request.MaxSkew.Seconds()-(s.deadline-s.getSettleAt()))
 }
 
