@@ -224,7 +224,10 @@ func (l *Link) sampleRoundTrip(now clock.Now, from arrival, frame *wire.Frame, l
 	nominal := l.path.getHopTime(int(sent.wireBytes)) + l.path.getHopTime(ackBytes)
 	gap := l.path.roundTrip / 3
 	isAlone := (largest == 0 || sent.sentAt-l.getSentFrame(largest-1).sentAt >= gap) && (largest == next-1 || l.getSentFrame(largest+1).sentAt-sent.sentAt >= gap)
-	l.path.addSample(roundTrip, nominal)
+	// A peer that resumes from a pause repeats its acknowledgement of one old frame, and each repeat would multiply the timeout.
+	if largest >= l.ackedEnd || roundTrip <= l.path.getTimeout() {
+		l.path.addSample(roundTrip, nominal)
+	}
 	sample := RoundTrip{Elapsed: roundTrip, Nominal: nominal, IsUndisturbed: isAlone && sent.isQuiet && largest >= l.ackedEnd, IsQuiet: sent.isQuiet}
 	sample.HostDelay = min(clock.FromSeconds(float64(sent.hostDelaySeconds))+frame.Ack.HostDelay+t.receiveDelay, roundTrip)
 	l.recordBurstSample(&frame.Ack, sent.sentAt, sample)
