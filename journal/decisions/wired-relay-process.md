@@ -105,7 +105,11 @@ up for one cell at a time. A reload stops all cells for 150 ms.
 | A relay's clocks stop for 3 s | 91% GO | 100% | Two changes, below |
 
 **One station could alarm thousands.** A relay reports a pause of its own as soon as any peer's clock has gained, and each member that hears this compares its timers with all others. Among
-5,000 stations some clock always gains. A wired relay now needs witnesses in two towers, unless it hears fewer than four. The price is that it misses a pause that it shared with all towers but one.
+5,000 stations some clock always gains. A wired relay now needs two witnesses, unless it hears fewer than four towers and wired relays.
+
+The witnesses first had to be of two towers, so a relay missed a pause that it shared with all towers but one. That bought nothing: a tower shares a source of wall time and no oscillator, and two
+faulty stations in two towers already confirmed each other. Any two stations now witness by their monotonic clocks. With both relays and five of six towers paused for 5 s, in 1,983 decisions of 12 seeds,
+that took GO from 51% to 70%, and the groups that switched over 2.8 s apart, each with an alarm, from 66 to 42. With one tower and both relays paused, GO was 68% before and 64% after, which I did not separate from noise.
 
 **The largest tower set the time.** A median over stations lets a tower of 40 outvote two of 5. Each tower now has two votes. The relay also uses the members' own clocks and not their references, which consist of
 wired relays and would confirm an error that those share.
@@ -122,3 +126,14 @@ Such a pause still makes all the relay's members compare their timers, which too
 **A paused tower raises more false alarms than with field relays.** With one tower's clocks stopped for 3 s in a storm of 48 stations, 8 seeds gave 8 false `missed` alarms against 1, all for executions in the 1.7 s before the pause.
 A field relay shares the pause and dates it from its many samples. A member of a wired relay has only its own, which are 4 s apart. Acknowledgements could date it more closely, but they show only pauses over 1.5 s, so two short ones
 would be dated too late and could hide a late switch. That was not built. The same seeds gave 2 late executions with field relays, and none with wired ones.
+
+In a second comparison, with 20 s of load and 4 seeds, a paused tower gave 31 false alarms with wired relays and 32 with field relays, and one paused member 16 and 11.
+
+**A group that is paused as a whole with its relays switches late more often.** With four of six towers and both wired relays paused for 5 s, 26 of 642 groups switched late together and with no alarm,
+against 3 with field relays, where most such decisions end in NO-GO. The relays report the pause within 0.1 s, but members move their timers only by their own samples or by another member's timers, and none of those kept running.
+
+## A relay that resumes
+
+Over 20 seeds of 48 stations, killing or restarting a relay cost none of 3,264 admitted decisions, and pausing it for 3 s cost 5 of 3,267. I suspected a disputed clock and then the traffic of the comparisons, and both were wrong.
+The relay reads a frame that has waited in its socket, and acknowledges that one frame in each of its own until a newer one arrives. A sample may raise the round trip's estimate at most fourfold, but seven repeats
+took a member's timeout from 0.15 s to 3.8 s. The member then lost all three copies of a claim, and repeated it after the cutoff. A repeated acknowledgement above the timeout is no longer a sample, and the same seeds lose none.

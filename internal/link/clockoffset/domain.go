@@ -11,10 +11,10 @@ import (
 // so is each station without a tower.
 
 const (
-	// From minOutvotingDomainCount domains on, a pause needs witnesses in two of them. It is then more likely that one
-	// domain has a fault than that all others were paused together with the relay.
+	// From minOutvotingDomainCount domains on, a pause needs two witnesses. It is then more likely that one witness
+	// has a fault than that all others were paused together with the relay.
 	minOutvotingDomainCount = 4
-	// witnessLifetime is how long one domain's evidence of a pause waits for another's.
+	// witnessLifetime is how long one witness's evidence of a pause waits for another's.
 	witnessLifetime = sampleLifetime
 )
 
@@ -47,7 +47,8 @@ type domainState struct {
 	// clocks is scratch space for each domain. sampled lists the domains that had a fresh sample at the last refresh.
 	clocks  []rangeSet
 	sampled []int
-	// monotonic and wall hold evidence of a pause from each kind of clock.
+	// monotonic and wall hold evidence of a pause from each kind of clock. A tower can share a wrong wall clock, so it is one
+	// witness of those. No source of time moves a monotonic clock, so each station is a witness of its own.
 	monotonic, wall witness
 }
 
@@ -108,23 +109,23 @@ func (e *Estimator) addDomainVotes(now time.Duration) (hasQuorum bool) {
 	return true
 }
 
-// witness is a domain that has shown a pause which no other has confirmed.
+// witness is a station or a domain that has shown a pause which no other has confirmed.
 type witness struct {
-	domain       int
+	id           int
 	duration, at time.Duration
 }
 
-// confirm takes that c shows a pause of duration, and returns the part that another domain has shown too.
-func (w *witness) confirm(c *peerClock, duration time.Duration) (confirmed time.Duration) {
-	if c.sampledAt-w.at > witnessLifetime {
+// confirm takes that witness id shows a pause of duration, and returns the part that another has shown too.
+func (w *witness) confirm(now time.Duration, id int, duration time.Duration) (confirmed time.Duration) {
+	if now-w.at > witnessLifetime {
 		w.duration = 0
 	}
-	if w.domain != c.domain {
+	if w.id != id {
 		confirmed = min(duration, w.duration)
 		w.duration -= confirmed
 	}
 	if rest := duration - confirmed; rest > w.duration {
-		*w = witness{domain: c.domain, duration: rest, at: c.sampledAt}
+		*w = witness{id: id, duration: rest, at: now}
 	}
 	return confirmed
 }
@@ -133,7 +134,7 @@ func (e *Estimator) needsTwoWitnesses() bool {
 	return e.domains != nil && len(e.domains.sampled) >= minOutvotingDomainCount
 }
 
-// confirmMonotonicGain returns the part of a peer's gain that counts as a pause of this station. If no other domain
+// confirmMonotonicGain returns the part of a peer's gain that counts as a pause of this station. If no other peer
 // confirms the rest in time, that was the peer's fault, and isDismissed is true.
 func (e *Estimator) confirmMonotonicGain(last, next *peerClock, gain time.Duration) (confirmed time.Duration, isDismissed bool) {
 	if gain <= 0 || !e.needsTwoWitnesses() {
@@ -142,7 +143,7 @@ func (e *Estimator) confirmMonotonicGain(last, next *peerClock, gain time.Durati
 	if last.unconfirmedSince != 0 && next.sampledAt-last.unconfirmedSince > witnessLifetime {
 		return 0, true
 	}
-	if confirmed = e.domains.monotonic.confirm(next, gain); confirmed < gain {
+	if confirmed = e.domains.monotonic.confirm(next.sampledAt, int(next.peer), gain); confirmed < gain {
 		if next.unconfirmedSince = last.unconfirmedSince; next.unconfirmedSince == 0 {
 			next.unconfirmedSince = next.sampledAt
 		}
@@ -155,5 +156,5 @@ func (e *Estimator) confirmWallGain(next *peerClock, gain time.Duration) time.Du
 	if gain <= 0 || !e.needsTwoWitnesses() {
 		return max(gain, 0)
 	}
-	return e.domains.wall.confirm(next, gain)
+	return e.domains.wall.confirm(next.sampledAt, next.domain, gain)
 }

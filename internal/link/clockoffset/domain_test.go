@@ -69,20 +69,20 @@ func TestCellsOfAWiredRelayAreOneClock(t *testing.T) {
 	require.False(t, e.GetOffset(readClock(0, 0)).HasQuorum, "quorum of one process")
 }
 
-func TestWiredRelayReportsOnlyAPauseThatTwoDomainsShow(t *testing.T) {
+func TestWiredRelayReportsOnlyAPauseThatTwoWitnessesShow(t *testing.T) {
 	const pause = 5 * time.Second
 	for name, test := range map[string]struct {
 		towerCount, witnessCount int
 		gap, expected            time.Duration
 	}{
-		"one tower of many":       {towerCount: 4, witnessCount: 1},
-		"two towers of many":      {towerCount: 4, witnessCount: 2, expected: pause},
-		"one tower of few":        {towerCount: 3, witnessCount: 1, expected: pause},
-		"two towers, a long time": {towerCount: 4, witnessCount: 2, gap: 3 * witnessLifetime},
+		"one station of many":       {towerCount: 4, witnessCount: 1},
+		"two stations of many":      {towerCount: 4, witnessCount: 2, expected: pause},
+		"one station of few":        {towerCount: 3, witnessCount: 1, expected: pause},
+		"two stations, a long time": {towerCount: 4, witnessCount: 2, gap: 3 * witnessLifetime},
 	} {
 		for _, isRestart := range []bool{false, true} {
 			t.Run(fmt.Sprint(name, ", restart ", isRestart), func(t *testing.T) {
-				r := newWiredRelay(t, []int{1, 3, 3, 3}[:test.towerCount]...)
+				r := newWiredRelay(t, []int{1, 1, 3, 3}[:test.towerCount]...)
 				for count := 1; count <= test.witnessCount; count++ {
 					for _, id := range r.towers[count-1] {
 						if isRestart {
@@ -97,6 +97,21 @@ func TestWiredRelayReportsOnlyAPauseThatTwoDomainsShow(t *testing.T) {
 				require.InDelta(t, test.expected.Milliseconds(), r.makeSample().PausedMillis, float64(tolerance.Milliseconds()), "reported pause")
 			})
 		}
+	}
+}
+
+// Across a restart only wall clocks can be compared, and a tower can start with one wrong time.
+func TestWiredRelayReportsAPauseThatOnlyOneTowerHasNotShared(t *testing.T) {
+	const pause = 5 * time.Second
+	for isRestart, expected := range map[bool]time.Duration{false: pause, true: 0} {
+		r := newWiredRelay(t, 3, 3, 3, 3)
+		for _, id := range r.towers[0] {
+			if isRestart {
+				r.ResetPeer(id)
+			}
+		}
+		r.addSamples(pause, 0, r.towers[0])
+		require.InDelta(t, expected.Milliseconds(), r.makeSample().PausedMillis, float64(tolerance.Milliseconds()), "reported pause, restart %t", isRestart)
 	}
 }
 
