@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pelham-grid/gonogo/internal/base/clock"
+	"github.com/pelham-grid/gonogo/internal/domain/decision"
 	"github.com/pelham-grid/gonogo/internal/station/engine"
 	"github.com/pelham-grid/gonogo/internal/testbed/check"
 	"github.com/pelham-grid/gonogo/internal/testbed/report"
@@ -56,8 +57,10 @@ func (s wiredStorm) moveAnchor(isSelected func(station int) bool) {
 	}
 }
 
-// runWiredStorm calls startFault 5 s into the load.
-func runWiredStorm(t *testing.T, startFault func(wiredStorm)) *report.Report {
+const wiredFaultAt = 5 * time.Second
+
+// runWiredStorm calls startFault at wiredFaultAt of the load.
+func runWiredStorm(t *testing.T, startFault func(wiredStorm)) *check.Result {
 	t.Helper()
 	var err error
 	var collector check.Collector
@@ -65,12 +68,12 @@ func runWiredStorm(t *testing.T, startFault func(wiredStorm)) *report.Report {
 	s.Simulation, err = New(Config{World: s.world, Sink: collector.NewPart(t.Name()), Workers: 1})
 	require.NoError(t, err)
 	require.NoError(t, s.Start(t.Context()))
-	require.NoError(t, s.RunUntil(t.Context(), s.GetLoadStart()+5*time.Second))
+	require.NoError(t, s.RunUntil(t.Context(), s.GetLoadStart()+wiredFaultAt))
 	startFault(s)
 	require.NoError(t, s.Run(t.Context()))
 	result, err := collector.Check(check.Options{})
 	require.NoError(t, err)
-	return report.New(result)
+	return result
 }
 
 func TestWiredRelayFaultsCostNoAdmittedDecisionAndMistimeNone(t *testing.T) {
@@ -91,7 +94,7 @@ func TestWiredRelayFaultsCostNoAdmittedDecisionAndMistimeNone(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			r := runWiredStorm(t, startFault)
+			r := report.New(runWiredStorm(t, startFault))
 			require.Empty(t, r.ViolationsByRule, "violations")
 			counts := r.GoCounts.Unaffected
 			require.Greater(t, counts.Eligible, 30, "unaffected decisions")
@@ -101,28 +104,40 @@ func TestWiredRelayFaultsCostNoAdmittedDecisionAndMistimeNone(t *testing.T) {
 	}
 }
 
-// The relay's own cutoffs pass early, which costs the decisions that were near them.
+// The relay's own cutoffs pass early, which costs only the decisions that it has dated before its next clock samples.
 func TestJumpOfWiredRelaysMonotonicClockMistimesNoSwitch(t *testing.T) {
 	t.Parallel()
-	r := runWiredStorm(t, func(s wiredStorm) { s.AdvanceOscillator(s.getWiredRelay(0), 3*time.Second) })
-	require.Empty(t, r.ViolationsByRule, "violations")
-	require.Greater(t, *r.GoRate, 0.7, "GO rate")
+	const sampleTime = time.Second // A round trip and a retry on a radio link.
+	result := runWiredStorm(t, func(s wiredStorm) { s.AdvanceOscillator(s.getWiredRelay(0), 3*time.Second) })
+	require.Empty(t, result.ViolationsByRule, "violations")
+	for index, d := range result.Decisions {
+		require.True(t, d.Go || !d.Admitted || d.SubmittedAt < wiredFaultAt+sampleTime, "GO of admitted decision %d, submitted at %v", index, d.SubmittedAt)
+	}
+	require.Greater(t, *report.New(result).GoRate, 0.7, "GO rate")
 }
 
-// A pause just before or after an execution can make it late or raise a false alarm, in the paused stations' decisions only. The
-// engine's clock scripts have the pauses that leave time for a check.
+// A paused member cannot tell whether the pause preceded an execution that followed its last clock sample. The engine's clock
+// scripts have the pauses that leave time for a check.
 func TestPausedTowerAffectsOnlyItsOwnDecisions(t *testing.T) {
 	t.Parallel()
+	const clockSamplePeriod, maxClockError = 4 * time.Second, 400 * time.Millisecond
 	var world *scenario.World
-	r := runWiredStorm(t, func(s wiredStorm) {
+	result := runWiredStorm(t, func(s wiredStorm) {
 		world = s.world
 		s.pauseMachines(3*time.Second, world.Towers[0].Stations...)
 	})
-	for _, violation := range r.ViolationList {
-		require.Contains(t, []check.Rule{check.RuleFalseAlarm, check.RuleExecuteLate}, violation.Rule, "rule of %v", violation)
-		isPaused := func(member int) bool { return world.Stations[member].Tower == 0 }
-		require.True(t, slices.ContainsFunc(world.Decisions[violation.Request-1].Members, isPaused), "paused member in %v", violation)
+	for _, violation := range result.Violations {
+		d := result.Decisions[violation.Request-1]
+		require.True(t, slices.ContainsFunc(d.Members, func(member int) bool { return world.Stations[member].Tower == 0 }), "paused member in %v", violation)
+		if violation.Rule == check.RuleExecuteLate {
+			require.LessOrEqual(t, d.ExecuteSkew, decision.ExecuteWindow+2*maxClockError, "time between the executions in %v", violation)
+			continue
+		}
+		require.Equal(t, check.RuleFalseAlarm, violation.Rule, "rule of %v", violation)
+		lead := wiredFaultAt - d.SubmittedAt - d.Wait
+		require.True(t, d.Go && lead >= 0 && lead <= clockSamplePeriod, "the execution is %v before the pause in %v", lead, violation)
 	}
-	require.Greater(t, r.GoCounts.Unaffected.Eligible, 30, "unaffected decisions")
-	require.Equal(t, r.GoCounts.Unaffected.Eligible, r.GoCounts.Unaffected.Go, "unaffected decisions with GO")
+	counts := report.New(result).GoCounts.Unaffected
+	require.Greater(t, counts.Eligible, 30, "unaffected decisions")
+	require.Equal(t, counts.Eligible, counts.Go, "unaffected decisions with GO")
 }
