@@ -32,6 +32,7 @@ type adversaryFlags struct {
 	rounds          []int
 	timing          decision.Timing
 	maxSkew         time.Duration
+	topology        adversary.Topology
 	trials, workers int
 	seed            uint64
 	isReal, isJSON  bool
@@ -68,6 +69,8 @@ With no NAME it runs all of these, or with --real the last two:
 	command.Flags().IntSliceVar(&flags.rounds, "rounds", []int{10}, "the values of `R` to measure, separated by commas")
 	command.Flags().StringVar((*string)(&flags.timing), "execution", string(decision.TimingEarliest), "request `MODE`: earliest or fixed")
 	command.Flags().DurationVar(&flags.maxSkew, "max-skew", 0, "request this max_skew, with earliest execution")
+	command.Flags().IntVar(&flags.topology.WiredRelayCount, "wired-relays", 0, "give each fleet `N` wired relays")
+	command.Flags().BoolVar(&flags.topology.HasBackupLinks, "backup-links", false, "give each station a backup link")
 	command.Flags().IntVar(&flags.trials, "trials", 0, fmt.Sprintf("submit at least `N` decisions for each row (default: %d times R)", defaultTrialsPerRound))
 	command.Flags().IntVar(&flags.workers, "workers", 0, "simulate `N` fleets at once (default: one for each core)")
 	command.Flags().Uint64Var(&flags.seed, "seed", 1, "seed of the fleets and, in the simulator, of the thresholds")
@@ -75,12 +78,17 @@ With no NAME it runs all of these, or with --real the last two:
 	command.Flags().BoolVar(&flags.isJSON, "json", false, "print one JSON object for each row")
 	command.MarkFlagsMutuallyExclusive("real", "protocol")
 	command.MarkFlagsMutuallyExclusive("real", "workers")
+	command.MarkFlagsMutuallyExclusive("wired-relays", "protocol")
+	command.MarkFlagsMutuallyExclusive("backup-links", "protocol")
 	return command
 }
 
 func (f *adversaryFlags) buildExperiments(names []string, log io.Writer) ([]adversary.Experiment, error) {
 	if f.trials < 0 || f.workers < 0 {
 		return nil, fmt.Errorf("--trials %d and --workers %d must not be negative", f.trials, f.workers)
+	}
+	if count := f.topology.WiredRelayCount; count < 0 || count > adversary.MaxWiredRelayCount {
+		return nil, fmt.Errorf("--wired-relays %d is outside 0..%d", count, adversary.MaxWiredRelayCount)
 	}
 	if f.timing != decision.TimingEarliest && f.timing != decision.TimingFixed {
 		return nil, fmt.Errorf("--execution %q is neither %s nor %s", f.timing, decision.TimingEarliest, decision.TimingFixed)
@@ -107,7 +115,7 @@ func (f *adversaryFlags) buildExperiments(names []string, log io.Writer) ([]adve
 		}
 		for _, a := range selected {
 			experiment := adversary.Experiment{
-				Adversary: a, Rounds: rounds, Timing: f.timing, MaxSkew: f.maxSkew, Trials: cmp.Or(f.trials, defaultTrialsPerRound*rounds), Seed: f.seed,
+				Adversary: a, Rounds: rounds, Timing: f.timing, MaxSkew: f.maxSkew, Topology: f.topology, Trials: cmp.Or(f.trials, defaultTrialsPerRound*rounds), Seed: f.seed,
 				Workers: cmp.Or(f.workers, runtime.GOMAXPROCS(0)), NewEngine: f.protocol.newEngine, Protocol: history.Protocol(f.protocol.name),
 			}
 			if f.isReal {

@@ -15,7 +15,7 @@ type Adversary struct {
 	Name    string
 	Summary string
 	// buildWorld returns a world whose faults are the part of the strategy that is fixed in advance.
-	buildWorld func(terms scenario.Terms, seed uint64) (*scenario.World, error)
+	buildWorld func(topology Topology, terms scenario.Terms, seed uint64) (*scenario.World, error)
 	// newHooks, if set, returns the part that reacts to the run.
 	newHooks func(*attack) sim.Hooks
 }
@@ -28,6 +28,7 @@ func List() []Adversary {
 	return []Adversary{
 		{"cut-after-vote", "drops everything sent to the last voter once its YES is saved and final", buildGroupWorld, cutAfterVote},
 		{"cut-midway", "drops everything sent to the last voter a quarter of the way from its final YES to the deadline", buildGroupWorld, cutMidway},
+		{"cut-at-failover", "kills the last voter's relay, if it is wired, as the levels start, and drops everything sent to that voter from level 2 on", buildGroupWorld, cutAtFailover},
 		{"watch-silence", "delays one member, and cuts it off while the others are silent", buildGroupWorld, watchSilence},
 		{"watch-sizes", "cuts one member off once it has answered and its datagrams get smaller", buildGroupWorld, watchSizes},
 		{"watch-executions", "keeps each level from the last voter until the others would have executed at it", buildGroupWorld, watchExecutions},

@@ -78,6 +78,26 @@ func cutMidway(a *attack) sim.Hooks {
 	})}
 }
 
+// cutAtFailover leaves the victim to the secondary relay for one level. Without wired relays it kills no station.
+func cutAtFailover(a *attack) sim.Hooks {
+	var isArmed bool
+	relay := scenario.NoStation
+	return sim.Hooks{
+		OnEntry: a.selectLastVoter(func() { isArmed = true }),
+		OnDeliver: func(now time.Duration, datagram sim.Datagram) sim.Verdict {
+			if isArmed && datagram.To == a.victim && relay == scenario.NoStation {
+				if relay = datagram.From; relay >= groupSize {
+					a.simulation.Kill(relay, a.getDeadlineTime()-now, scenario.DiskKeep)
+				}
+			}
+			return a.dropIfCut(now, datagram)
+		},
+		OnBatch: func(_ time.Duration, station int, batch *decision.Batch) {
+			a.isCut = a.isCut || station == a.victim && findHighestLevel(batch) > 1
+		},
+	}
+}
+
 func crashAfterVote(a *attack) sim.Hooks {
 	var isArmed bool
 	return sim.Hooks{
@@ -131,7 +151,9 @@ type trafficWatcher struct {
 // The victim is the station, other than the initiator, that received least: the least likely relay.
 func (w *trafficWatcher) observeStart(to int) (hasStarted bool) {
 	if w.simulation.GetLoadStart() == 0 {
-		w.receivedCounts[to]++
+		if to < groupSize {
+			w.receivedCounts[to]++
+		}
 		return false
 	}
 	if w.victim == scenario.NoStation {
@@ -154,7 +176,9 @@ func watchSilence(a *attack) sim.Hooks {
 	var lastSendTimes [groupSize]time.Duration
 	return sim.Hooks{
 		OnSend: func(now time.Duration, datagram sim.Datagram) sim.Verdict {
-			lastSendTimes[datagram.From] = now
+			if datagram.From < groupSize {
+				lastSendTimes[datagram.From] = now
+			}
 			if watcher.observeStart(datagram.To) && datagram.To == a.victim {
 				return sim.Verdict{Delay: victimDelay}
 			}

@@ -49,16 +49,22 @@ func newLevelHolder(a *attack, getReleaseTime func(protocol.Schedule, protocol.L
 	})}
 }
 
-func (h *levelHolder) readLevels(_ time.Duration, station int, batch *decision.Batch) {
-	var level protocol.Level
+func findHighestLevel(batch *decision.Batch) (level protocol.Level) {
 	for index := range batch.Records {
-		level, h.firstCutoff = batch.Records[index].Level, max(h.firstCutoff, batch.Records[index].FirstCutoff)
+		level = max(level, batch.Records[index].Level)
 	}
 	for _, update := range batch.Levels {
-		level = update.Level
+		level = max(level, update.Level)
+	}
+	return level
+}
+
+func (h *levelHolder) readLevels(_ time.Duration, station int, batch *decision.Batch) {
+	for index := range batch.Records {
+		h.firstCutoff = max(h.firstCutoff, batch.Records[index].FirstCutoff)
 	}
 	if station == h.victim {
-		h.victimLevel = max(h.victimLevel, level)
+		h.victimLevel = max(h.victimLevel, findHighestLevel(batch))
 	}
 }
 

@@ -22,6 +22,7 @@ type Experiment struct {
 	Rounds    int
 	Timing    decision.Timing
 	MaxSkew   time.Duration
+	Topology  Topology
 	// Trials is the least number of decisions to submit. Whole worlds are run.
 	Trials int
 	Seed   uint64
@@ -44,7 +45,7 @@ func (e *Experiment) Run(ctx context.Context) (*Result, error) {
 	group, groupContext := errgroup.WithContext(ctx)
 	group.SetLimit(max(e.Workers, 1))
 	for index, submitted := uint64(0), 0; submitted < e.Trials && groupContext.Err() == nil; index++ {
-		world, err := e.Adversary.buildWorld(terms, e.getWorldSeed(index))
+		world, err := e.Adversary.buildWorld(e.Topology, terms, e.getWorldSeed(index))
 		if err != nil {
 			group.Go(func() error { return err })
 			break

@@ -15,12 +15,24 @@ const MaxRounds = 5000
 
 const groupSize = 5
 
-func expandWorld(seed uint64, format string, args ...any) (*scenario.World, error) {
+// MaxWiredRelayCount leaves each wired relay a member of the group.
+const MaxWiredRelayCount = groupSize
+
+// Topology is what an experiment adds to each adversary's fleet. The zero value has field relays and one link for each station.
+type Topology struct {
+	WiredRelayCount int
+	HasBackupLinks  bool
+}
+
+func (t Topology) expandWorld(seed uint64, format string, args ...any) (*scenario.World, error) {
 	parsed, err := scenario.Parse(fmt.Appendf(nil, "name: adversary\n"+format, args...))
 	if err != nil {
 		return nil, fmt.Errorf("build scenario: %w", err)
 	}
-	parsed.Seed = seed
+	parsed.Seed, parsed.Fleet.WiredRelays = seed, t.WiredRelayCount
+	if t.HasBackupLinks {
+		parsed.Fleet.BackupLinks, parsed.Fleet.BackupTowers = parsed.Fleet.Links, scenario.BackupTowersSeparate
+	}
 	return parsed.Expand(), nil
 }
 
@@ -30,13 +42,18 @@ func getDeadline(rounds int) time.Duration {
 }
 
 // buildGroupWorld returns one decision among a whole small fleet, with station 0 as its initiator.
-// The network loses nothing, since random loss only blurs the adversary's timing.
-func buildGroupWorld(terms scenario.Terms, seed uint64) (*scenario.World, error) {
-	world, err := expandWorld(seed, "duration: 1s\nfleet: {stations: %d, towers: 1}\nnetwork: {loss: 0}\nload: {rate: 0}", groupSize)
+// The network loses nothing, since random loss only blurs the adversary's timing. Each wired relay has a tower of the group.
+func buildGroupWorld(topology Topology, terms scenario.Terms, seed uint64) (*scenario.World, error) {
+	world, err := topology.expandWorld(seed, "duration: 1s\nfleet: {stations: %d, towers: %d}\nnetwork: {loss: 0}\nload: {rate: 0}",
+		groupSize, max(topology.WiredRelayCount, 1))
 	if err != nil {
 		return nil, err
 	}
-	world.AddDecision(0, 0, world.Towers[0].Stations, terms)
+	members := make([]int, groupSize)
+	for index := range members {
+		members[index] = index
+	}
+	world.AddDecision(0, 0, members, terms)
 	// This cuts no pair. It tells the checker, which cannot see hooks, that the run is not free of faults.
 	world.Faults = []scenario.Fault{{FaultSpec: scenario.FaultSpec{Kind: scenario.FaultLinkCut, For: terms.Deadline}}}
 	return world, nil
@@ -44,8 +61,8 @@ func buildGroupWorld(terms scenario.Terms, seed uint64) (*scenario.World, error)
 
 // buildLongGroupWorld lasts until a member that restarts in isolation at the deadline has waited the
 // decision's full duration again. Without its answer, every decision would count as a possible split.
-func buildLongGroupWorld(terms scenario.Terms, seed uint64) (*scenario.World, error) {
-	world, err := buildGroupWorld(terms, seed)
+func buildLongGroupWorld(topology Topology, terms scenario.Terms, seed uint64) (*scenario.World, error) {
+	world, err := buildGroupWorld(topology, terms, seed)
 	if err == nil {
 		world.Scenario.Duration = 2 * terms.Deadline
 	}
@@ -54,14 +71,14 @@ func buildLongGroupWorld(terms scenario.Terms, seed uint64) (*scenario.World, er
 
 // buildScheduledCutWorld returns a burst of decisions that have one victim each. From a fixed time during
 // their levels, a one-way partition stops the victims from receiving.
-func buildScheduledCutWorld(terms scenario.Terms, seed uint64) (*scenario.World, error) {
+func buildScheduledCutWorld(topology Topology, terms scenario.Terms, seed uint64) (*scenario.World, error) {
 	const (
 		stationCount, victimCount, decisionCount = 60, 10, 100
 		openInterval                             = 3 * time.Millisecond
 		// startAt is when the levels of every earliest execution start, well after the votes.
 		startAt = 2 * time.Second
 	)
-	world, err := expandWorld(seed, "duration: 1s\nfleet: {stations: %d, towers: 2}\nnetwork: {loss: 0}\nload: {rate: 0}", stationCount)
+	world, err := topology.expandWorld(seed, "duration: 1s\nfleet: {stations: %d, towers: 2}\nnetwork: {loss: 0}\nload: {rate: 0}", stationCount)
 	if err != nil {
 		return nil, err
 	}
@@ -69,6 +86,9 @@ func buildScheduledCutWorld(terms scenario.Terms, seed uint64) (*scenario.World,
 	stations := random.Perm(stationCount)
 	victims, others := stations[:victimCount], stations[victimCount:]
 	cutAt := terms.Deadline - 4*time.Second - time.Duration(terms.Rounds)*100*time.Millisecond
+	if topology.WiredRelayCount > 0 {
+		cutAt += 2 * time.Second // Shorter levels start that much later before a fixed time.
+	}
 	terms.MinGo = new(0.25)
 	for i := range decisionCount {
 		openAt := time.Duration(i) * openInterval
@@ -77,6 +97,9 @@ func buildScheduledCutWorld(terms scenario.Terms, seed uint64) (*scenario.World,
 		}
 		random.Shuffle(len(others), func(a, b int) { others[a], others[b] = others[b], others[a] })
 		world.AddDecision(openAt, others[0], append([]int{victims[i%victimCount]}, others[:groupSize-1]...), terms)
+	}
+	for rank := range topology.WiredRelayCount {
+		others = append(others, stationCount+rank)
 	}
 	world.Faults = []scenario.Fault{{
 		FaultSpec: scenario.FaultSpec{Kind: scenario.FaultPartition, At: cutAt, For: terms.Deadline - cutAt + time.Second, OneWay: true},
@@ -87,12 +110,12 @@ func buildScheduledCutWorld(terms scenario.Terms, seed uint64) (*scenario.World,
 
 // buildTowerWorld returns a fleet at 20% loss whose busiest tower goes dark as the load ends. It keeps
 // only the decisions with members on both sides, since the outage cannot split the others.
-func buildTowerWorld(terms scenario.Terms, seed uint64) (*scenario.World, error) {
+func buildTowerWorld(topology Topology, terms scenario.Terms, seed uint64) (*scenario.World, error) {
 	const decisionCount = 400
 	deadline := terms.Deadline
 	// The outage finds decisions at every age, whenever their protocol is at risk.
 	duration := deadline
-	world, err := expandWorld(seed, `duration: %v
+	world, err := topology.expandWorld(seed, `duration: %v
 fleet: {stations: 160, towers: 4}
 load: {rate: %f, group_size: {min: 5, max: 15}, spread: 0, rounds: %d, deadline: %v, execution: %s, max_skew: %v}
 faults: [{kind: tower_outage, at: %[1]v, for: %[4]v, count: 1, select: busiest}]`,
