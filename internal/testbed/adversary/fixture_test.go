@@ -47,6 +47,7 @@ type observedEvent struct {
 type run struct {
 	*sim.Simulation
 	t         *testing.T
+	world     *scenario.World
 	target    *scenario.Decision
 	collector check.Collector
 	// hooks are the test's own. It may set them at any time.
@@ -62,7 +63,7 @@ type run struct {
 
 func newRun(t *testing.T, world *scenario.World, target *scenario.Decision, threshold protocol.Level, newEngine engineFactory) *run {
 	t.Helper()
-	r := &run{t: t, target: target}
+	r := &run{t: t, world: world, target: target}
 	var err error
 	r.Simulation, err = sim.New(sim.Config{
 		World: world, Sink: r.collector.NewPart(t.Name()), NewEngine: newEngine,

@@ -157,30 +157,6 @@ type traceLine struct {
 	payload string
 }
 
-// differsOnlyInSeals compares two datagrams of one size. Both runs have the same keys and a stream
-// cipher, so the bytes that differ are those that differ for the relay that decrypts them, also in the
-// control messages that it forwards. Nearly all bytes of a seal differ, and at most two of a threshold.
-func differsOnlyInSeals(a, b string) bool {
-	const tagBytes, sealBytes = 16, len(wire.Seal{})
-	end := len(a) - tagBytes
-	for start := 0; start < end; start++ {
-		if a[start] == b[start] {
-			continue
-		}
-		differenceCount := 0
-		for index := start; index < min(start+sealBytes, end); index++ {
-			if a[index] != b[index] {
-				differenceCount++
-			}
-		}
-		if differenceCount <= sealBytes/2 {
-			return false
-		}
-		start += sealBytes - 1
-	}
-	return true
-}
-
 // trace is everything that an outside observer or a relay of one run could see.
 type trace struct {
 	// call is the last of startActionCall.
@@ -196,6 +172,7 @@ type trace struct {
 	// reportCount is the number of entries about the target that have reached the centre.
 	reportCount int
 	relays      []int
+	seals       []wire.Seal
 }
 
 // tracedEngine adds the timers and the centre's input to a trace.
@@ -340,6 +317,7 @@ func recordTrace(t *testing.T, l layout, d *disturbance, threshold protocol.Leve
 		}
 	}
 	r.waitUntil("the initiator has saved the target", func() bool { return r.spec.Rounds > 0 })
+	tr.seals = r.computeSeals(threshold)
 	for r.Now() < cmp.Or(end, tr.closeAt+pollInterval) {
 		tr.pollStations(r, request)
 		r.advanceTo(r.Now() + pollInterval)
@@ -359,8 +337,9 @@ func (tr *trace) getSecrecyEnd(threshold protocol.Level) time.Duration {
 // findDifference returns the first line that is not the same in both traces, or false if one is a
 // prefix of the other.
 func (tr *trace) findDifference(other *trace) (difference traceLine, found bool) {
+	sealDifferences := listSealDifferences(tr.seals, other.seals)
 	for i := range min(len(tr.lines), len(other.lines)) {
-		if a, b := tr.lines[i], other.lines[i]; a.at != b.at || a.text != b.text || !differsOnlyInSeals(a.payload, b.payload) {
+		if a, b := tr.lines[i], other.lines[i]; a.at != b.at || a.text != b.text || !differsOnlyInSeals(a.payload, b.payload, sealDifferences) {
 			text := fmt.Sprintf("\n  %v: %s %x\nversus\n  %v: %s %x", a.at, a.text, a.payload, b.at, b.text, b.payload)
 			return traceLine{at: min(a.at, b.at), text: text}, true
 		}
