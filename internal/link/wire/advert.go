@@ -85,6 +85,8 @@ type Advert struct {
 	ReportsLiveness bool
 	// IsIdle means that a wired cell has so few decisions that its members may send their keepalives rarely.
 	IsIdle bool
+	// WasHostBusy means that the relay or its members have lately waited for processors, so that load may explain any measured delay.
+	WasHostBusy bool
 	// Loss leaves out outages and full queues.
 	Loss float64
 	// Fade is the mean length of a loss burst, or zero for independent loss.
@@ -132,7 +134,7 @@ func (a *Advert) Append(out []byte) []byte {
 	for _, class := range a.Classes {
 		out = append(out, compressDuration(class.Mean), compressDuration(class.Deviation), compressDuration(class.Sync), byte(min(class.SampleCount, MaxSampleCount)))
 	}
-	if flags := packFlags(a.IsDroppingControl, a.ReportsLiveness, a.IsIdle); flags != 0 {
+	if flags := packFlags(a.IsDroppingControl, a.ReportsLiveness, a.IsIdle, a.WasHostBusy); flags != 0 {
 		out = append(out, relayFlagsKey, byte(flags))
 	}
 	for _, relay := range a.LostRelays[:min(len(a.LostRelays), MaxLostRelays)] {
@@ -180,7 +182,7 @@ func (a *Advert) Decode(encoded []byte) error {
 		key := reader.ReadUvarint(uint64(fleet.MaxNodeID)<<4 | 15)
 		if key == relayFlagsKey {
 			flags := reader.ReadUint8()
-			a.IsDroppingControl, a.ReportsLiveness, a.IsIdle = flags&1 != 0, flags&2 != 0, flags&4 != 0
+			a.IsDroppingControl, a.ReportsLiveness, a.IsIdle, a.WasHostBusy = flags&1 != 0, flags&2 != 0, flags&4 != 0, flags&8 != 0
 			continue
 		}
 		if key&15 == lostRelayFlags {

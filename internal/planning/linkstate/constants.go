@@ -101,6 +101,8 @@ const (
 	maxHostDelayRatio = 2
 	// A mean above maxUsualHostDelay shows a busy host.
 	maxUsualHostDelay = 5 * time.Millisecond
+	// busyHostMemory is how long a busy host may explain the measured delays, which have outlasted its load by 12 s.
+	busyHostMemory = 20 * time.Second
 	// A link's history holds historyLength samples, and counts from minHistorySamples on.
 	historyLength, minHistorySamples = 32, 5
 	// Jitter alone puts about a fifth of the samples into the lowest third of their range, so staleSampleCount in a row

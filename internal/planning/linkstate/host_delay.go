@@ -11,6 +11,8 @@ import (
 type hostDelayEstimator struct {
 	mean       time.Duration
 	sampleRate clock.Rate
+	// busyUntil is busyHostMemory after the last sample that left the mean above maxUsualHostDelay.
+	busyUntil time.Duration
 }
 
 func (e *hostDelayEstimator) addSample(now, delay time.Duration) {
@@ -23,7 +25,13 @@ func (e *hostDelayEstimator) addSample(now, delay time.Duration) {
 		weight = max(weight, minHostDelayRiseCount)
 	}
 	e.mean += clock.Scale(delay-e.mean, 1/max(weight, 1))
+	if e.mean > maxUsualHostDelay {
+		e.busyUntil = now + busyHostMemory
+	}
 }
+
+// wasBusy returns wire.Advert.WasHostBusy.
+func (e *hostDelayEstimator) wasBusy(now time.Duration) bool { return now < e.busyUntil }
 
 // getUsualPart returns the part of the mean that counts as delay of the links, since an idle host may have it too.
 func (e *hostDelayEstimator) getUsualPart() time.Duration { return min(e.mean, maxUsualHostDelay) }

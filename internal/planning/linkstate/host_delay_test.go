@@ -43,8 +43,12 @@ func TestBusyHostLengthensPlansAndLowersNoCapacity(t *testing.T) {
 		require.True(t, s.conditions.IsHostBusy(member.self.ID))
 		require.False(t, s.conditions.IsHostBusy(c.cells[1][3].self.ID), "IsHostBusy of the other cell")
 	}
-	c.advance(time.Minute)
+	c.advance(busyHostMemory / 2)
+	require.True(t, member.conditions.WasHostBusy, "WasHostBusy soon after the load")
+	require.False(t, c.cells[1][2].conditions.WasHostBusy, "WasHostBusy in the other cell")
+	c.advance(time.Minute - busyHostMemory/2)
 	c.requireNoAnomaly()
+	require.False(t, member.conditions.WasHostBusy, "WasHostBusy a minute after the load")
 }
 
 func TestStallsOfAnIdleHostStartNoProbes(t *testing.T) {

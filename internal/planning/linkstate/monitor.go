@@ -209,6 +209,7 @@ func (s *Monitor) updateRelay(now clock.Now) {
 		own.Loss, own.Fade = s.conditions.Loss, s.conditions.Fade
 	}
 	own.LostRelays, own.IsIdle = s.conditions.Placement.ListLostRelays(), s.isIdle(now.Mono)
+	own.WasHostBusy = s.hostDelay.wasBusy(now.Mono)
 	own.IsMeasured = s.conditions.IsMeasured || s.hasMeasured(now.Mono, own.Classes)
 	own.IntervalScale = s.conditions.IntervalScale + capacityGain*(s.config.Scheduler.GetIntervalScale()-s.conditions.IntervalScale)
 	s.config.AddLoad(now.Mono, &own)

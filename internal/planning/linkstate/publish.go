@@ -100,7 +100,8 @@ func hasLoadChanged(a, b *wire.Advert) bool {
 }
 
 func hasChanged(a, b *wire.Advert) bool {
-	return a.IsMeasured != b.IsMeasured || a.ReportsLiveness != b.ReportsLiveness || a.IsIdle != b.IsIdle || !slices.Equal(a.LostRelays, b.LostRelays) || differs(a.Loss, b.Loss, lossStep) || differs(a.Fade, b.Fade, minQueueDelay) ||
+	return a.IsMeasured != b.IsMeasured || a.ReportsLiveness != b.ReportsLiveness || a.IsIdle != b.IsIdle || a.WasHostBusy != b.WasHostBusy ||
+		!slices.Equal(a.LostRelays, b.LostRelays) || differs(a.Loss, b.Loss, lossStep) || differs(a.Fade, b.Fade, minQueueDelay) ||
 		!slices.Equal(a.DownLinks, b.DownLinks) ||
 		!slices.EqualFunc(a.Classes, b.Classes, func(a, b wire.ClassDelay) bool {
 			// A plan's margin falls with the root of the number of samples.

@@ -97,7 +97,7 @@ func (p *Planner) Plan(request Request, conditions *prediction.Conditions) (Plan
 			return shortest.buildPlan(), nil
 		}
 	}
-	if conditions.MessageShare > stormMessageShare || conditions.Sharing > 0 || len(conditions.Anomalies) > 0 || conditions.Slowdown > 1 {
+	if conditions.MessageShare > stormMessageShare || conditions.Sharing > 0 || len(conditions.Anomalies) > 0 || conditions.Slowdown > 1 || conditions.WasHostBusy {
 		if p.solveSchedule(request, getIdleConditions(conditions)).isFeasible {
 			return Plan{}, decision.NewRetryError(decision.CodeBusy, "the area has no capacity for %d rounds in %v now", best.rounds, toDuration(best.deadline))
 		}
@@ -126,8 +126,16 @@ func (p *Planner) Plan(request Request, conditions *prediction.Conditions) (Plan
 func getIdleConditions(conditions *prediction.Conditions) *prediction.Conditions {
 	idle := *conditions
 	idle.MessageShare, idle.PeerCount, idle.Sharing, idle.IntervalScale, idle.Slowdown, idle.Anomalies = 0, 0, 0, 0, 1, nil
+	if conditions.WasHostBusy {
+		// Not every wait for a processor is measured as such, and a stall looks like a fade. Only the nominal delays are known to remain.
+		idle.Fade, idle.Classes = 0, slices.Clone(idle.Classes)
+		for index, class := range idle.Classes {
+			idle.Classes[index] = wire.ClassDelay{Sync: min(class.Sync, idleHostSync), SampleCount: class.SampleCount}
+		}
+	}
 	for _, anomaly := range conditions.Anomalies {
 		switch {
+		case conditions.WasHostBusy && anomaly.Loss == 0:
 		case anomaly.Loss > 0 || anomaly.IsPath:
 			idle.Anomalies = append(idle.Anomalies, anomaly)
 		case conditions.IsHostBusy(anomaly.Station):

@@ -302,6 +302,40 @@ func TestStarServesOnlyARequestThatFieldRelaysWouldRefuse(t *testing.T) {
 	}
 }
 
+// A starved host also delays datagrams before their timestamps, and its own anomaly may not fit the advert.
+func TestBusyHostMayExplainAnyMeasuredDelay(t *testing.T) {
+	p := newTestPlanner(t, 0, getRadioLink)
+	request := makeRequest(p, 5, 100, 0)
+	request.Members = append(request.Members, &p.fleet.Stations()[len(p.fleet.Stations())-1])
+	request.Deadline = requirePlan(t, p, request, makeConditions(p, 0, 0)).Spec.Deadline
+	member := request.Members[len(request.Members)-1].ID
+	relay := placement.Get(p.fleet).FindAreaCell(member).Relay.ID
+	const delay = time.Second / 2
+	for name, addDelay := range map[string]func(*prediction.Conditions){
+		"member": func(c *prediction.Conditions) { c.Anomalies = []wire.Anomaly{{Station: member, Delay: delay}} },
+		"summary": func(c *prediction.Conditions) {
+			c.Anomalies = []wire.Anomaly{{Station: relay, IsSummary: true, Delay: delay, Sync: delay}}
+		},
+		"path":  func(c *prediction.Conditions) { c.Anomalies = []wire.Anomaly{{IsPath: true, Delay: delay}} },
+		"fade":  func(c *prediction.Conditions) { c.Loss, c.Fade = 0.02, 20*delay },
+		"class": func(c *prediction.Conditions) { c.Classes[0].Mean, c.Classes[0].Deviation = delay, delay },
+	} {
+		t.Run(name, func(t *testing.T) {
+			conditions := makeConditions(p, 0, 0)
+			addDelay(conditions)
+			_, err := p.Plan(request, conditions)
+			_ = requireRefusal(t, err, decision.CodeInfeasible)
+			conditions.WasHostBusy = true
+			_, err = p.Plan(request, conditions)
+			_ = requireRefusal(t, err, decision.CodeBusy)
+			tooShort := request
+			tooShort.Deadline = 5 * time.Second
+			_, err = p.Plan(tooShort, conditions)
+			_ = requireRefusal(t, err, decision.CodeInfeasible)
+		})
+	}
+}
+
 func TestRouteWithOneRelayNamesAStandby(t *testing.T) {
 	p := newTestPlanner(t, 0, getRadioLink)
 	request := makeRequest(p, 1, 20, 0)
