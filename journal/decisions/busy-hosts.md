@@ -37,3 +37,38 @@ On a machine with other work the variants could not be told apart, and the proxy
 ## With CPU withheld
 
 On 22 of the 32 cores, for 50 s: 84.0% GO, 790 `busy` and no `infeasible`. Of the admitted 97.0% reached GO, at a predicted 95.8%. The mean wait rose only from 10.8 to 11.2 s, since the deadline is 16 s.
+
+## Refusals under saturation
+
+These runs, and those of the next section, had the density of `storm-wired`, on 2 or 4 cores of a machine whose other work gave it a load of 100 to 250.
+
+With wired relays most refusals were `infeasible` again. The planner's conditions at each of them showed why. The proxy was starved too, and 200 ms late, so the stations measured slow
+members, paths, classes and fades. The idle fleet kept all of those, except in a cell with the anomaly of a busy host. That anomaly is small, so it was the first to leave a full advert.
+
+A relay now sets a flag in its advert for 20 s after its hosts were busy, and the idle fleet then has only the nominal delays. The table counts `infeasible` among the refusals, with 320 stations
+and 40 s of load. The two builds of a row ran at the same time.
+
+| `max_skew` | Before | With the flag |
+|---|---|---|
+| 2 s | 862 of 1,601 | 29 of 1,607. This build still kept the fades, and all 29 had some |
+| None | 1,419 of 1,660 | 0 of 1,638 |
+| 2 s | 1,177 of 1,642 | 0 of 1,586 |
+
+The cost: while a cell's hosts are busy, a deadline that only a steadily slow link makes too short is `busy` there, and has no nearest plan. Not built: a flag for any busy cell that the relay
+hears, which would spread that cost to its neighbours, and a higher rank for the anomaly, which would displace delays that plans need.
+
+The flag admits nothing more. Of the admitted, 79%, 94% and 86% reached GO before, and 81%, 95% and 48% with it, at a predicted 99% or more. The last run began with a stall in which the proxy was 1 s late.
+
+## Violations with stolen time
+
+To imitate a hypervisor, the processes of 120 stations were stopped and continued at random, together or in groups, for 30% to 47% of the time. With the runs above, there were 19 runs and 4,164 admitted decisions.
+
+| Rule | Count | What happened |
+|---|---|---|
+| `late_result` | 216 | All in runs with stops of 150 ms or more on average |
+| `slow_busy` | 166 | One in a saturated run, and the rest in runs with such stops |
+| `execute_missing` | 17 | In those that were read, the window passed during a stop, and the member raised `missed` or `unconfirmed` |
+| `silent_execution_split` | 3 | The stations logged their alarms within the 15 s. The controllers, which were stopped separately, read them 0.5 to 1.3 s too late |
+
+No other rule failed. There were 7 splits against a budget of 83, and 19 execution splits, in which every member that switched had an alarm. The checker knows nothing of stolen time. In three runs whose stops
+were then given to it with `check --faults`, 30 violations became none, and a run with the scenario's own `pause` faults had none. One run of 742104a, with field relays, had `execute_missing` and `slow_busy` too.

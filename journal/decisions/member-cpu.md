@@ -55,10 +55,10 @@ In those pairs, on a loaded machine, it was 14% and 30% below 4e98aa9; the secon
 | 2,000 | 62.6%, 68.8%. With `SCHED_BATCH` 84.4%, 75.8%. With huge pages 77.8%. With both 69.3% | 9.0 to 10.8 s | 10; 1.9 and 3.0 | 2% to 8% |
 
 A saturated member costs less because it does less: 23 to 33 syncs a second at 2,000 stations, against 48 at 1,200. In the two runs at 2,000 that counted them, **over half of the refusals were
-`infeasible`**, which a lack of CPU should never cause. That is untraced.
+`infeasible`**, which a lack of CPU should never cause. [That is fixed](busy-hosts.md#refusals-under-saturation).
 
 A repeat without the raw log was void, since the hypervisor withheld up to half of the CPU time. Its runs had 2% GO with 2,037 violations at 1,200 stations, and 16% with 4 at 2,000.
-Their kinds were not recorded, so nothing shows that all were mere lateness.
+Their kinds were not recorded, and [smaller runs](busy-hosts.md#violations-with-stolen-time) showed only lateness.
 
 ## Each change
 
