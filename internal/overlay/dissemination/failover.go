@@ -104,7 +104,7 @@ func (r *relay) handleOrphans(now clock.Now, owner *peerEdge, orphans protocol.M
 	attempt := int((now.Mono - owner.orphanedAt) / r.pacer.getAttemptTimeout())
 	// If no member of a lost relay answers anyone, its area is dark, and further helpers would not help.
 	isAreaAlive := owner.isSelf() || owner.isUsable() || r.getAwaited()&owner.getAssigned() != orphans
-	helpers := r.listHelpers(now, owner, isAreaAlive || r.getAssigned() == 0)
+	helpers := r.listHelpers(owner, isAreaAlive || r.getAssigned() == 0)
 	switch {
 	case !owner.isSelf() && !hasLostPeer:
 		// With every relay in reach, the helpers see for themselves whom the owner has given up.
@@ -115,7 +115,7 @@ func (r *relay) handleOrphans(now clock.Now, owner *peerEdge, orphans protocol.M
 	}
 	switch {
 	case !isOwnAttemptDue(helpers, owner, orphans, attempt):
-	case owner.partner != nil && owner.isUsable():
+	case owner.isPartner() && owner.isUsable():
 		r.takeOver(now, r.probeMembers(now, orphans))
 	case owner.isUsable() || owner.isPartner() || r.confirmArea(now, owner):
 		r.takeOver(now, orphans)
@@ -161,9 +161,9 @@ func (r *relay) compareHelpers(owner, a, b *peerEdge) int {
 }
 
 // listHelpers returns the first relays, this one included, that could serve or forward the members of owner.
-func (r *relay) listHelpers(now clock.Now, owner *peerEdge, includesStandbys bool) (helpers []*peerEdge) {
+func (r *relay) listHelpers(owner *peerEdge, includesStandbys bool) (helpers []*peerEdge) {
 	if e := owner.partner; e != nil && (e.isSelf() && !r.node.isDraining || e.isUsable()) {
-		return r.appendInitiator(now, []*peerEdge{e}, owner)
+		return []*peerEdge{e}
 	}
 	for index := range r.peers {
 		switch e := &r.peers[index]; {

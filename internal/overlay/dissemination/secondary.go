@@ -5,12 +5,11 @@ import (
 	"time"
 
 	"github.com/pelham-grid/gonogo/internal/base/clock"
-	"github.com/pelham-grid/gonogo/internal/link/transport"
 	"github.com/pelham-grid/gonogo/internal/link/wire"
 )
 
-// A wired relay has a secondary relay in another process, which is the only relay that helps it while that works. Any other
-// would send to the tower without pacing it, and begin with a handshake for each member.
+// A wired relay has a secondary relay in another process, which is its only helper while that works. Any other would send
+// to the tower without pacing it, and begin with a handshake for each member.
 //
 // One process often holds all relays of a route, so each relay hands the offer to its secondary relay at once. That one
 // stays idle: it is told only that all members have voted and how the decision has ended, and watches only its own relay. Once
@@ -56,18 +55,6 @@ func (e *peerEdge) isIdlePartner() bool {
 // needsStandbyOffer reports whether the peer is this relay's secondary relay, and can take the offer now.
 func (e *peerEdge) needsStandbyOffer() bool {
 	return e.isSecondary() && e.isPartner() && !e.relay.hasReleasedSecondary && e.link.IsReachable()
-}
-
-// appendInitiator adds the helper for a member that is cut off from both wired relays, unless owner's whole tower is silent.
-func (r *relay) appendInitiator(now clock.Now, helpers []*peerEdge, owner *peerEdge) []*peerEdge {
-	initiator := &r.peers[r.route.FindRelay(r.id.Initiator())]
-	isTowerHeard := owner.isSelf() && slices.ContainsFunc(r.node.transport.ListLinks(), func(l *transport.Link) bool {
-		return l.Peer().CanBeMember() && l.IsReachable() && l.GetSilence(now.Mono) < r.pacer.getAttemptTimeout()
-	})
-	if initiator.isSelf() && owner.isUsable() || isTowerHeard && initiator.isUsable() {
-		return append(helpers, initiator)
-	}
-	return helpers
 }
 
 // engage makes an idle secondary relay open its channels to the other relays, and expect their reports.
