@@ -106,8 +106,9 @@ func (r *relay) handleOrphans(now clock.Now, owner *peerEdge, orphans protocol.M
 	isAreaAlive := owner.isSelf() || owner.isUsable() || r.getAwaited()&owner.getAssigned() != orphans
 	helpers := r.listHelpers(owner, isAreaAlive || r.getAssigned() == 0)
 	switch {
-	case !owner.isSelf() && !hasLostPeer:
-		// With every relay in reach, the helpers see for themselves whom the owner has given up.
+	case !owner.isSelf() && !hasLostPeer && (owner.partner == nil || r.getAssigned() != 0 || owner.isPartner()):
+		// With every relay in reach, the helpers see for themselves whom the owner has given up. A secondary relay then
+		// reports to the relays that have assigned members, so any other must ask it.
 	case isAreaAlive:
 		requestMembers(helpers, attempt+1, orphans)
 	default:
