@@ -12,6 +12,7 @@ Each file has a problem, the options tried with their numbers, and the choice. A
 - [The API certificate and local commands](decisions/api-certificate.md)
 - [A backup hub for late decisions](decisions/backup-hub.md)
 - [A busy host is not a slow link](decisions/busy-hosts.md)
+- [The catalogue of actions and devices](decisions/catalogue.md)
 - [Ordinary cellular delay: swings, smooth jitter and idle modems](decisions/cellular-delay.md)
 - [Actions at a centre](decisions/centre-actions.md)
 - [Alarms at the centre: its own timer, and a history](decisions/centre-alarms.md)
@@ -27,6 +28,7 @@ Each file has a problem, the options tried with their numbers, and the choice. A
 - [Links that are worse than planned](decisions/degraded-links.md)
 - [Moving levels: routes and streaming links](decisions/dissemination.md)
 - [Drain without abstentions](decisions/drain.md)
+- [Early execution (`max_skew`)](decisions/early-execution.md)
 - [What a protocol's driver has to do](decisions/equipment-driver.md)
 - [The event stream and the cost of the API](decisions/event-stream.md)
 - [Execution splits](decisions/execution.md)
@@ -35,8 +37,10 @@ Each file has a problem, the options tried with their numbers, and the choice. A
 - [Judging each decision by its own faults](decisions/fault-scope.md)
 - [Measurements of 0.1.0](decisions/first-measurements.md)
 - [Flaky tests](decisions/flaky-tests.md)
+- [Publishing signed fleet revisions](decisions/fleet-publishing.md)
 - [Recording and checking a run](decisions/history-check.md)
 - [Names, addresses and the service unit](decisions/hosts.md)
+- [The IEC 104 driver](decisions/iec104-driver.md)
 - [Faults known from other software](decisions/known-faults.md)
 - [Speed for the decisions that are late](decisions/late-decisions.md)
 - [Level encoding](decisions/level-encoding.md)
@@ -44,10 +48,12 @@ Each file has a problem, the options tried with their numbers, and the choice. A
 - [How much slack the level schedule gets](decisions/level-schedule.md)
 - [Decisions and idempotency keys after a lost disk](decisions/lost-keys.md)
 - [Runs on many machines](decisions/many-machines.md)
+- [A member's CPU time, memory and flash](decisions/member-cpu.md)
 - [A station's resident memory](decisions/memory.md)
 - [The bytes of offers and invitations](decisions/offer-bytes.md)
 - [An action switches at most once](decisions/once.md)
 - [One planner, and estimates that recover](decisions/one-planner.md)
+- [Which routes earn their code](decisions/one-route.md)
 - [Serving a delayed tower from outside](decisions/outside-relay.md)
 - [Verifying a pause once for each peer](decisions/pause-verification.md)
 - [Shared periods for decisions with time to spare](decisions/periods.md)
@@ -61,6 +67,7 @@ Each file has a problem, the options tried with their numbers, and the choice. A
 - [Resolving an incident](decisions/resolution.md)
 - [When relays report through a root](decisions/root.md)
 - [One layer for control messages](decisions/rpc-layer.md)
+- [The centre's IEC 104 server](decisions/scada.md)
 - [One scheduler for a station's bottleneck](decisions/scheduler.md)
 - [Exit codes, waiting and alerts](decisions/scripts-and-alerts.md)
 - [Sessions](decisions/sessions.md)
@@ -69,9 +76,12 @@ Each file has a problem, the options tried with their numbers, and the choice. A
 - [Keeping history whole: retention, names, a full disk and migration](decisions/store-history.md)
 - [Telling a torn write from damage](decisions/store-log-damage.md)
 - [The store: a small log in front of pebble](decisions/store.md)
+- [A storm on the centre's page](decisions/storm-view.md)
 - [What to merge, split and delete next](decisions/structure.md)
 - [Where the time goes at 20,000 stations](decisions/time-breakdown.md)
 - [Faults that a station cannot detect](decisions/undetectable-faults.md)
+- [Plans, reservations and pacing for wired cells](decisions/wired-plans.md)
+- [One process for many towers](decisions/wired-relay-process.md)
 
 ## Bugs
 
