@@ -343,11 +343,14 @@ func encodeValue(value storedValue) []byte {
 	return c.Output
 }
 
+// errUndecodable is damage that the checksums of the tables have not shown.
+var errUndecodable = errors.New("corrupt")
+
 func decodeValue(key, encoded []byte, value storedValue) error {
 	c := codec.NewDecoder(encoded)
 	value.codeFields(c)
 	if err := c.Finish(); err != nil {
-		return fmt.Errorf("the value of key %x is corrupt: %w", key, err)
+		return fmt.Errorf("the value of key %x is %w: %w", key, errUndecodable, err)
 	}
 	return nil
 }

@@ -2,6 +2,7 @@ package database
 
 import (
 	"cmp"
+	"errors"
 	"maps"
 	"slices"
 	"time"
@@ -147,15 +148,15 @@ func (t *Transaction) loadSummary(id decision.ID) *Summary {
 	return change.After
 }
 
-// startChange returns the stored summary and a copy of it. A damaged table may hold any ID, so it counts as an absent
-// summary: otherwise no report that shares a transaction with that ID could ever be stored.
+// startChange returns the stored summary and a copy of it. One that is undecodable, or in a damaged table, counts as
+// absent: otherwise no report that shares a transaction with that ID could ever be stored.
 func (d *Database) startChange(id decision.ID) (Change, error) {
 	change := Change{Before: &Summary{ID: id}}
 	_, err := d.readValue(makeSummaryKey(id), change.Before)
 	if err != nil {
 		change.Before = &Summary{ID: id}
 	}
-	if pebble.IsCorruptionError(err) {
+	if pebble.IsCorruptionError(err) || errors.Is(err, errUndecodable) {
 		change.stalePrefixes, err = d.listStaleIndexPrefixes(id), nil
 	}
 	after := *change.Before
