@@ -3,8 +3,10 @@ package cellhost
 import "time"
 
 const (
-	// maxCellCount bounds the memory of a process. Its cores are exhausted by far fewer busy cells.
+	// maxCellCount is the number of cells from which a frame starts no further one. The cores are exhausted by far fewer busy cells.
 	maxCellCount = 1 << 13
+	// maxCellsPerStation is how many cells the frames of one station can start between two fleet changes. It covers the largest group.
+	maxCellsPerStation = 64
 	// maxInboxCount deliveries can wait for one node, which is over a second of a full tower's frames.
 	maxInboxCount = 1 << 13
 	// maxPeerSilence is how long a process counts as reachable while some of the links to it are suspected.

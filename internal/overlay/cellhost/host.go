@@ -64,8 +64,10 @@ type Host struct {
 	// now is the latest time of any call, so that no node sees time go back, or gets a datagram before its arrival.
 	now clock.Now
 	// cells is in order of creation. None is ever removed, since its peers' links would outlive it.
-	cells     []*cell
-	byID      map[fleet.StationID]*cell
+	cells []*cell
+	byID  map[fleet.StationID]*cell
+	// startedBy counts the cells that each node's frames have started since the last fleet change.
+	startedBy map[fleet.StationID]int
 	ready     readyQueue
 	timers    clock.Timers
 	rootInbox inbox
@@ -96,16 +98,25 @@ func listAssignedCells(self *fleet.Station, f *fleet.Fleet) []*fleet.Station {
 func (h *Host) addCells(nodes []*fleet.Station) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
+	h.startedBy = map[fleet.StationID]int{}
 	for _, node := range nodes {
 		h.ensureCell(node.ID)
 	}
 }
 
-// ensureCell returns nil if there is no room for another cell. A station with another fleet file may address one that
-// the own file does not assign.
+// admitCell reports whether a frame of sender may start a cell, and counts it. A peer with another fleet file addresses cells that
+// the own file does not assign, and a cell node does so on behalf of all its members.
+func (h *Host) admitCell(sender fleet.StationID) bool {
+	if len(h.cells) >= maxCellCount || !sender.IsCell() && h.startedBy[sender] >= maxCellsPerStation {
+		return false
+	}
+	h.startedBy[sender]++
+	return true
+}
+
 func (h *Host) ensureCell(id fleet.StationID) *cell {
 	c := h.byID[id]
-	if c == nil && len(h.cells) < maxCellCount {
+	if c == nil {
 		c = &cell{id: id, endpoint: h.sessions.NewEndpoint(id)}
 		c.timer.Fire = func(clock.Now) { h.schedule(c) }
 		h.byID[id], h.cells = c, append(h.cells, c)
@@ -160,10 +171,13 @@ func (h *Host) Receive(now clock.Now, from netip.AddrPort, payload []byte, hostD
 func (h *Host) post(d *mux.Delivery, hostDelay time.Duration) {
 	target := &h.rootInbox
 	if d.Node.IsCell() {
-		c := h.ensureCell(d.Node)
+		c := h.byID[d.Node]
 		if c == nil {
-			h.counters.FramesDropped++
-			return
+			if !h.admitCell(d.Peer) {
+				h.counters.FramesDropped++
+				return
+			}
+			c = h.ensureCell(d.Node)
 		}
 		h.schedule(c)
 		target = &c.inbox

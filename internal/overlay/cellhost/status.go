@@ -12,7 +12,7 @@ type Counters struct {
 	DatagramsSent, BytesSent, DatagramsReceived, BytesReceived uint64
 	// FramesInMemory went to another node of this process, and FramesBundled to another wired relay.
 	FramesInMemory, FramesBundled uint64
-	// FramesDropped found the inbox of their node full.
+	// FramesDropped found the inbox of their node full, or were not allowed to start their cell.
 	FramesDropped uint64
 }
 
