@@ -75,6 +75,7 @@ Each row is one seed that nothing was tuned on, except that the slack in short f
 | `storm-wired` | 3911 | 100% | 4.81 s; 8.6 s | 0.70 s | 60 |
 | The same with no skew, 20 s | 3921 | 100% | 6.74 s; 10.6 s | 2.67 s | 66 |
 | `regional-storm`, before an initiator named its members: 98.5% observed for 99.99% predicted | 3911 | 74.2% under a ceiling of 76.1%; 99.97% of unaffected | 9.96 s; 30.6 s | 4.3 s | 76 |
+| `regional-storm`: 99.8% observed | 3921 | 81.4% under 82.7%; 99.99% | 9.97 s; 26.9 s | 4.2 s | 78 |
 | `storm-area` | 3922 | 85.9% under 87.2%; 99.88% | 9.99 s; 25.7 s | 4.4 s | 29 |
 | `crowded-towers` | 3931 | 100% | 4.76 s; 9.0 s | 1.7 s | 37 |
 | `overload`, 600 stations, wired | 3911 | 100% | 6.96 s; 11.0 s | 2.6 s | 17 |
@@ -88,8 +89,8 @@ failures about four times with prompt controllers. Correcting that needs a measu
 | Family | Fleets | Result |
 |---|---|---|
 | `extreme` | 1,500, half wired | 82.8% GO with wired relays and 65.1% without. One `busy` came after 1.77 s against a limit of 1.50 s, at 430 requests a second on 32 kbit/s links without wired relays (seed 921489). A later commit did not repeat it, and the cause is untraced |
-| `lossless`, 100 stations | Over 50 | No violation |
+| `lossless`, 100 stations | 103, half wired | No violation |
 | `clean`, 150 stations, wired | 80 | 99.9% GO, against 85.8% at 742104a without wired relays |
 | `degraded`, 80 stations, wired | 14 | 83.7% GO. The three fleets under 36% have a delay fault. In the one that I checked, two crossings of it for each round exceed the deadline |
 
-Of 158 `extreme` fleets, 3 had less GO with two wired relays than without. One was the lone station above. Two remain untraced: 62% against 54% on 32 stations (seed 910018), and 27% against 18% on two stations with 12 kbit/s links (910029).
+Of 158 `extreme` fleets, 3 had less GO with two wired relays than without. Two had lone stations, on fast links and on 12 kbit/s, and now keep their field relays. The third, seed 910018, is untraced: it admits 54% of an overload in place of 60%, with a wait of 47 s in place of 131 s.

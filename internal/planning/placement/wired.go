@@ -68,10 +68,12 @@ func (s *site) isFieldRelayFaster(wiredLink fleet.Link, siteCount int) bool {
 	slowest := slices.MaxFunc(s.members, func(a, b *fleet.Station) int { return cmp.Compare(a.Link.Delay, b.Link.Delay) })
 	memberTime := 2 * (slowest.Link.Delay + slowest.Link.GetSendTime(scheduler.FrameBytes))
 	return !slices.ContainsFunc(s.fieldCells, func(cell *Cell) bool {
-		fieldTime := memberTime + 4*getTurnTime(cell.Relay.Link)
+		fieldTime, wiredTime := memberTime+4*getTurnTime(cell.Relay.Link), memberTime+4*getTurnTime(wiredLink)
 		if len(s.members) == 1 {
 			fieldTime = memberTime + slowest.Link.GetSendTime(min(siteCount, typicalLinkCount)*scheduler.FrameBytes)
+			// Only a separate relay sends it invitations, behind which a level may wait.
+			wiredTime += slowest.Link.GetSendTime(scheduler.MaxPacketBytes / 2)
 		}
-		return cell.Relay.Link.Metered || float64(fieldTime) >= maxFieldTimeRatio*float64(memberTime+4*getTurnTime(wiredLink))
+		return cell.Relay.Link.Metered || float64(fieldTime) >= maxFieldTimeRatio*float64(wiredTime)
 	})
 }

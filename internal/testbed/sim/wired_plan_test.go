@@ -41,3 +41,17 @@ func TestDecisionsNameTheMembersOfATowerThatHasJustGoneDark(t *testing.T) {
 		load: {rate: 40, group_size: {min: 5, max: 10}, rounds: 20, deadline: 15s}, faults: [{kind: tower_outage, at: 6s, for: 60s, count: 1, select: busiest}]}`)})
 	require.LessOrEqual(t, result.Prediction.Decisions-result.Prediction.Go, 8, "the NO-GO decisions that opened after the outage and named no member")
 }
+
+// Each station is alone on its tower, and so its own field relay.
+func TestWiredRelaysCostLoneStationsNoDecision(t *testing.T) {
+	t.Parallel()
+	for link, request := range map[string]string{"delay: 1ms, rate: 12kbit": "rounds: 169, deadline: 60s", "delay: 4ms, rate: 1Mbit": "rounds: 100, deadline: 4500ms"} {
+		getGoRate := func(wiredRelayCount int) float64 {
+			return *report.New(checkRun(t, Config{World: expandScenario(t, fmt.Sprintf(`{duration: 12s, network: {loss: 0},
+				fleet: {stations: 2, towers: 2, tower_rate: 10Mbit, wired_relays: %d, links: [{class: a, share: 1, jitter: 0s, %s}]},
+				load: {rate: 1, group_size: {min: 2, max: 2}, %s}}`, wiredRelayCount, link, request))})).GoRate
+		}
+		require.Equal(t, 1.0, getGoRate(0), "the GO rate without wired relays, with "+link)
+		require.Equal(t, 1.0, getGoRate(2), "the GO rate with wired relays, with "+link)
+	}
+}
