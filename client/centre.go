@@ -159,7 +159,7 @@ type MemberState struct {
 	Vote      Vote      `json:"vote,omitempty" enum:"yes,no"`
 	VotedAt   time.Time `json:"voted_at,omitzero"`
 	Outcome   Outcome   `json:"outcome,omitempty" enum:"pending,go,no_go,abstained,unsaved,unknown"`
-	Reason    Reason    `json:"reason,omitempty" enum:"threshold_reached,vetoed,cancelled,refused,duplicate,cloned,no_local_vote,votes_missing,unreachable,below_threshold,no_controller,restarted,clock_offset,risk_above_ceiling,unsupported,draining,overloaded,recovered_from_group,disk_lost"`
+	Reason    Reason    `json:"reason,omitempty" enum:"threshold_reached,vetoed,cancelled,refused,duplicate,cloned,key_revoked,no_local_vote,votes_missing,unreachable,below_threshold,no_controller,restarted,clock_offset,risk_above_ceiling,unsupported,draining,overloaded,recovered_from_group,disk_lost"`
 	Execution Execution `json:"execution,omitempty" enum:"executed,missed,unknown"`
 	Result    Result    `json:"result,omitempty" enum:"switched,failed"`
 	ResultAt  time.Time `json:"result_at,omitzero"`

@@ -61,6 +61,7 @@ const (
 	ReasonVetoed           Reason = "vetoed"
 	ReasonCancelled        Reason = "cancelled"
 	ReasonCloned           Reason = "cloned"
+	ReasonKeyRevoked       Reason = "key_revoked"
 	// ReasonDuplicate means that another attempt of the action, whose ID is the note, was in the way.
 	ReasonDuplicate      Reason = "duplicate"
 	ReasonRefused        Reason = "refused"
@@ -136,7 +137,7 @@ type Decision struct {
 	CreatedAt time.Time `json:"created_at"`
 	Outcome   Outcome   `json:"outcome" enum:"pending,go,no_go,abstained,unsaved,recovering,unknown,expired"`
 
-	Reason        Reason         `json:"reason,omitempty" enum:"threshold_reached,vetoed,cancelled,refused,duplicate,cloned,no_local_vote,votes_missing,unreachable,below_threshold,no_controller,restarted,clock_offset,risk_above_ceiling,unsupported,draining,overloaded,recovered_from_group,disk_lost" doc:"Why this station has its outcome."`
+	Reason        Reason         `json:"reason,omitempty" enum:"threshold_reached,vetoed,cancelled,refused,duplicate,cloned,key_revoked,no_local_vote,votes_missing,unreachable,below_threshold,no_controller,restarted,clock_offset,risk_above_ceiling,unsupported,draining,overloaded,recovered_from_group,disk_lost" doc:"Why this station has its outcome."`
 	HeldUpBy      []string       `json:"held_up_by,omitempty" doc:"The member that vetoed or cancelled, or those that the last level was waiting for."`
 	Note          string         `json:"note,omitempty" doc:"The reason that the member in held_up_by gave."`
 	MissingVotes  []string       `json:"missing_votes,omitempty" doc:"While pending: the members whose yes has not reached this station."`

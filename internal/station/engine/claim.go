@@ -71,6 +71,8 @@ func (m *liveDecision) findWithholdReason(now clock.Now) (reason decision.Reason
 	switch state := m.timers.ClassifyClocks(now); {
 	case m.engine.isCloned(now):
 		return decision.ReasonCloned, true
+	case m.hasRevokedMember:
+		return decision.ReasonKeyRevoked, true
 	case state != timing.ClockConfirmed:
 		return decision.ReasonClockOffset, state == timing.ClockWrong
 	case !m.hasController() && !m.record.Spec.Test:

@@ -237,6 +237,7 @@ func (e *Engine) SetFleet(now clock.Now, f *fleet.Fleet, key fleet.PrivateKey) e
 	case self.PublicKey != key.DerivePublicKey():
 		return fmt.Errorf("the private key does not match the fleet's public key of station %q", self.Name)
 	}
+	previous := e.fleet
 	e.now, e.self, e.fleet = now, self, f
 	e.network.SetFleet(now, self, f, e.replaceKeys(now, key))
 	e.startCells(now)
@@ -244,5 +245,6 @@ func (e *Engine) SetFleet(now clock.Now, f *fleet.Fleet, key fleet.PrivateKey) e
 	e.actions.SetFleet(f)
 	e.timing.SetFleet(self, f)
 	e.updateCentres(now)
+	e.withdrawFromRevokedGroups(now, previous)
 	return nil
 }

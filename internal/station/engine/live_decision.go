@@ -58,6 +58,8 @@ type liveDecision struct {
 	askResultsAt time.Duration
 
 	isRestored bool
+	// hasRevokedMember means that the fleet has lost the key that a member had when this station joined.
+	hasRevokedMember bool
 	// isApproved means that a controller with an interlock has voted YES.
 	isApproved bool
 	// isAwaitingReservation withholds the initiator's YES, and its caller's Answer.

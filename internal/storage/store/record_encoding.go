@@ -36,6 +36,7 @@ var (
 		decision.ReasonRiskCeiling, decision.ReasonDraining, decision.ReasonOverloaded, decision.ReasonRecovered,
 		decision.ReasonDiskLost, decision.ReasonCancelled, decision.ReasonRefused, decision.ReasonNoController,
 		decision.ReasonCloned, decision.ReasonDuplicate, decision.ReasonUnreachable, decision.ReasonUnsupported,
+		decision.ReasonKeyRevoked,
 	}
 	results       = []decision.Result{decision.ResultNone, decision.ResultSwitched, decision.ResultFailed}
 	confirmations = []decision.Confirmation{

@@ -65,6 +65,7 @@ var reasonTexts = map[decision.Reason]string{
 	decision.ReasonRefused:          "The opening call was refused after the member had seen the proposal.",
 	decision.ReasonNoController:     "The member had no responsive controller, so it could not have switched.",
 	decision.ReasonCloned:           "Two running processes held one member's key.",
+	decision.ReasonKeyRevoked:       "A member was removed or re-keyed while the decision ran.",
 	decision.ReasonDuplicate:        "Another attempt at the same action may have switched.",
 	decision.ReasonRecovered:        "The member lost its disk, and the others proved its outcome.",
 	decision.ReasonDiskLost:         "The member lost its disk, and nobody could prove its outcome.",
