@@ -69,6 +69,20 @@ func (e *Endpoint) NeedsRekey(now time.Duration, node fleet.StationID) bool {
 	return e.mux.sessions.NeedsRekey(now, node.GetProcess())
 }
 
+// ComputeMessageMAC is session.Manager.ComputeMessageMAC.
+func (e *Endpoint) ComputeMessageMAC(node fleet.StationID, message []byte) []byte {
+	e.mux.mutex.Lock()
+	defer e.mux.mutex.Unlock()
+	return e.mux.sessions.ComputeMessageMAC(node.GetProcess(), message)
+}
+
+// VerifyMessageMAC is session.Manager.VerifyMessageMAC.
+func (e *Endpoint) VerifyMessageMAC(node fleet.StationID, message, mac []byte) bool {
+	e.mux.mutex.Lock()
+	defer e.mux.mutex.Unlock()
+	return e.mux.sessions.VerifyMessageMAC(node.GetProcess(), message, mac)
+}
+
 // GetNextCounter returns the counter of the next frame for node.
 func (e *Endpoint) GetNextCounter(node fleet.StationID) uint64 {
 	return e.ensureStream(node).nextCounter

@@ -19,10 +19,11 @@ const (
 	SealBytes = sealTagBytes + 2
 )
 
-// Domain separators of the two uses of the threshold key.
+// Domain separators of the uses of the threshold key.
 const (
 	domainTag = iota
 	domainPad
+	domainMessage
 )
 
 // SealThreshold encrypts threshold for member, which may be this station, and binds it to context:

@@ -89,10 +89,10 @@ func (n *Network) sendEnvelope(now clock.Now, envelope *wire.Envelope, hops []*f
 		case index > 0 && !n.node.AllowHandshake(now, l), l.GetQueuedBytes() > maxControlBacklog:
 			return
 		case hop.ID == envelope.Destination && repeatsEndToEnd:
-			l.SendDatagram(now, envelope.Encode(n.config.Self.ID, hop.ID), demand, now.Mono+controlLifetime)
+			l.SendDatagram(now, n.encodeEnvelope(*envelope, hop.ID), demand, now.Mono+controlLifetime)
 			return
 		default:
-			l.SendMessage(now, envelope.Encode(n.config.Self.ID, hop.ID), demand, now.Mono+controlLifetime)
+			l.SendMessage(now, n.encodeEnvelope(*envelope, hop.ID), demand, now.Mono+controlLifetime)
 			return
 		}
 	}
@@ -107,6 +107,8 @@ func (n *Network) receiveEnvelope(now clock.Now, l *transport.Link, message []by
 	case envelope.Source != sender && !n.placement.CanRelay(sender):
 		// Only a relay may speak for another station.
 		n.recordRelayMismatch(now, envelope.Source)
+		return false
+	case envelope.Destination == n.config.Self.ID && n.isForgedCentreMessage(&envelope, sender):
 		return false
 	case envelope.Destination == n.config.Self.ID:
 		n.recordControlArrival(now, envelope.Source, sender)

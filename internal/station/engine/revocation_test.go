@@ -8,8 +8,13 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/pelham-grid/gonogo/internal/base/clock"
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
 	"github.com/pelham-grid/gonogo/internal/domain/fleet"
+	"github.com/pelham-grid/gonogo/internal/overlay/rpc"
+	"github.com/pelham-grid/gonogo/internal/station/engine"
+	"github.com/pelham-grid/gonogo/internal/station/feed"
+	"github.com/pelham-grid/gonogo/internal/testbed/sim"
 )
 
 var revocations = map[string]func(stations []fleet.Station, index int) []fleet.Station{
@@ -47,6 +52,37 @@ func TestRevokedKeyEndsItsDecisionsThroughALaggingRelay(t *testing.T) {
 				f.advanceToDeadline(unaffectedID, decision.ExecuteWindow)
 				f.requireNoGo(updated, id, decision.ReasonKeyRevoked, updated)
 				f.requireExecuted(unaffectedID, others[2], updated)
+			})
+		}
+	}
+}
+
+// The centre reaches the member only through a relay, which has the previous fleet.
+func TestRevokedCentreKeyGivesNoOrderThroughALaggingRelay(t *testing.T) {
+	for name, revoke := range revocations {
+		for _, wiredCount := range []int{0, 2} {
+			t.Run(fmt.Sprint(name, ", wired relays: ", wiredCount), func(t *testing.T) {
+				f := startFleetFrom(t, fmt.Sprint("stations: 6, towers: 1, centres: 1, wired_relays: ", wiredCount), nil)
+				_, others := f.splitByRole()
+				member, centre := others[2], len(f.world.Stations)-1
+				f.hooks.OnSend = func(_ time.Duration, datagram sim.Datagram) sim.Verdict {
+					return sim.Verdict{Drop: datagram.From == centre && datagram.To == member || datagram.From == member && datagram.To == centre}
+				}
+				isCallServed := func() bool {
+					f.centreEvents[centre] = nil
+					f.callEngine(centre, func(now clock.Now, e *engine.Engine) {
+						_, err := e.RPC().Start(now, rpc.Call{
+							Kind: rpc.KindCentreCall, Peers: []fleet.StationID{f.world.Stations[member].ID}, Priority: rpc.PriorityUrgent, Timeout: 20 * time.Second,
+							Body: (&feed.Call{Operation: feed.OperationPing, IssuedAt: now.Wall}).Encode(),
+						})
+						require.NoError(t, err)
+					})
+					f.advance(21 * time.Second)
+					return slices.ContainsFunc(f.centreEvents[centre], func(event rpc.Event) bool { return event.Type == rpc.EventReply })
+				}
+				require.True(t, isCallServed(), "before the revision")
+				f.setFleet(editFleet(t, f.GetFleet(), func(stations []fleet.Station) []fleet.Station { return revoke(stations, centre) }), member)
+				require.False(t, isCallServed(), "after the revision")
 			})
 		}
 	}
