@@ -117,6 +117,22 @@ func TestLevelsMoveToTheBackupLinkAndBack(t *testing.T) {
 	}
 }
 
+// The peer acknowledges the frames of such a link, through the other one.
+func TestPrimaryLinkThatOnlySendsIsDown(t *testing.T) {
+	for _, layout := range backupLayouts {
+		t.Run(layout.name, func(t *testing.T) {
+			p := newBackedUpPair(t, 1, layout)
+			opened, accepted := p.openChannel()
+			p.advance(time.Minute)
+			for _, expected := range []UplinkStatus{UplinkDown, UplinkUp} {
+				p.uplinks[0][fleet.Primary].dropsInbound = expected == UplinkDown
+				require.Less(t, p.runLevels(opened, accepted, 10*time.Second), time.Second)
+				p.expectMemberUplinks(expected, UplinkUp, fmt.Sprint("the primary link is ", expected))
+			}
+		})
+	}
+}
+
 func TestSessionStartsAndRestartsOverTheBackupLink(t *testing.T) {
 	for _, layout := range backupLayouts {
 		t.Run(layout.name, func(t *testing.T) {

@@ -83,9 +83,10 @@ func (p *pathLiveness) expectConfirmation(now time.Duration) {
 	p.unconfirmedSince, p.unconfirmedCount = min(p.unconfirmedSince, now), p.unconfirmedCount+1
 }
 
-// confirm takes the peer's word that a frame has arrived. A path that is down must also deliver in the other direction.
-func (p *pathLiveness) confirm(now time.Duration) {
-	if !p.isDown || p.heardAt >= p.unconfirmedSince {
+// confirm takes the peer's word that a frame has arrived. That word may have taken another path, so a path that is down or
+// active must also deliver in the other direction. The peer answers on any other only if asked to.
+func (p *pathLiveness) confirm(now time.Duration, isActive bool) {
+	if !p.isDown && !isActive || p.heardAt >= p.unconfirmedSince {
 		p.isDown, p.unconfirmedSince, p.unconfirmedCount, p.confirmedAt = false, clock.Never, 0, now
 	}
 }

@@ -136,7 +136,7 @@ func (s *pathSet) recordProbe(now time.Duration, a arrival, section *wire.Paths)
 	}
 	p.address, p.heardAt = a.from, now
 	if section.ProbeKind == wire.PathAnswer {
-		p.confirm(now)
+		p.confirm(now, p == s.active)
 	}
 	return p
 }
@@ -154,7 +154,7 @@ func (s *pathSet) takeReport(isFullAck bool) (section wire.Paths) {
 func (s *pathSet) recordReport(now time.Duration, section *wire.Paths) {
 	for _, p := range s.all {
 		if (section.HeardChange ^ wire.PrimaryPathSet).Has(p.id) {
-			p.confirm(now)
+			p.confirm(now, p == s.active)
 		}
 	}
 }
