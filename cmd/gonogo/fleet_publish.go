@@ -21,9 +21,15 @@ import (
 const progressInterval = 2 * time.Second
 
 type fleetPublishOptions struct {
-	confirmedRemovalCount int
-	isDryRun              bool
-	wait                  time.Duration
+	confirmed keyChanges
+	isDryRun  bool
+	wait      time.Duration
+}
+
+// keyChanges counts the changes that need a confirmation. A station list that is out of date shows only as these.
+type keyChanges struct {
+	// removalCount includes signers, and the keys that others replace.
+	removalCount, restorationCount int
 }
 
 // publishResult is what --json prints.
@@ -40,13 +46,14 @@ func newFleetPublishCommand() *cobra.Command {
 		Short: "Hand a signed fleet file to a control centre, which spreads it to every station",
 		Long: `Hand a signed fleet file to a control centre, which spreads it to every station.
 
-It shows what changes, and asks before it removes a station or a signer. It then shows the
-progress, and fails with a list of the stations that lag after --wait. Those still catch up.
+It shows what changes, and asks before it removes, replaces or restores a key. It then shows the
+progress, and fails with a list of the stations that lag after --wait.
 Run it again with the same file to see who lags now.`,
 		Args: requireArguments("FLEET"),
 	}
 	flags := command.Flags()
-	flags.IntVar(&options.confirmedRemovalCount, "confirm-removals", 0, "`count` of stations and signers that the file removes, in place of the question")
+	flags.IntVar(&options.confirmed.removalCount, "confirm-removals", 0, "`count` of stations and signers that the file removes or re-keys, in place of the question")
+	flags.IntVar(&options.confirmed.restorationCount, "confirm-restorations", 0, "`count` of removed stations that the file restores, in place of the question")
 	flags.BoolVar(&options.isDryRun, "dry-run", false, "only show what would change")
 	flags.DurationVar(&options.wait, "wait", 90*time.Second, "how long to wait for every station; 0s returns once the centre has saved the file")
 	return newClientCommand(command, func(ctx context.Context, centre *stationSession, args []string) error {
@@ -80,11 +87,14 @@ func publishFleetFile(ctx context.Context, centre *stationSession, input io.Read
 	if centre.useJSON {
 		progress = centre.stderr
 	}
-	removalCount := printPublication(progress, current, next)
+	changes, answers := printPublication(progress, current, next), bufio.NewReader(input)
 	if options.isDryRun {
 		return nil
 	}
-	if err := confirmRemovals(centre.stderr, input, removalCount, options.confirmedRemovalCount); err != nil {
+	if err := confirmChanges(centre.stderr, answers, "removals", changes.removalCount, options.confirmed.removalCount); err != nil {
+		return err
+	}
+	if err := confirmChanges(centre.stderr, answers, "restorations", changes.restorationCount, options.confirmed.restorationCount); err != nil {
 		return err
 	}
 	publication, err := centre.PublishFleetFile(ctx, next.GetSignedFile().Encode())
@@ -98,30 +108,38 @@ func publishFleetFile(ctx context.Context, centre *stationSession, input io.Read
 	return followPublication(ctx, centre, progress, publication, options.wait)
 }
 
-// printPublication prints the changes, and returns how many stations and signers they remove.
-func printPublication(output io.Writer, current, next *fleet.Fleet) (removalCount int) {
+// printPublication prints all changes.
+func printPublication(output io.Writer, current, next *fleet.Fleet) (changes keyChanges) {
 	fmt.Fprintf(output, "from serial %d to serial %d:\n", current.GetSerial(), next.GetSerial())
 	printFleetChanges(output, current, next)
-	removalCount = printSignerChanges(output, current, next) + len(current.ListAbsentFrom(next))
+	changes.removalCount = printSignerChanges(output, current, next) + len(current.ListAbsentFrom(next))
 	for _, station := range next.Stations() {
-		if old := current.FindByID(station.ID); old != nil && (old.Name != station.Name || old.PublicKey != station.PublicKey || old.IsCentre != station.IsCentre) {
+		switch old := current.FindByID(station.ID); {
+		case old == nil && current.HasIssuedID(station.ID):
+			changes.restorationCount++
+		case old == nil:
+		case old.PublicKey != station.PublicKey:
+			changes.removalCount++
+			fallthrough
+		case old.Name != station.Name || old.IsCentre != station.IsCentre:
 			fmt.Fprintf(output, "%s lags until it is restarted with its new name, key or role\n", station.Name)
 		}
 	}
-	return removalCount
+	return changes
 }
 
-func confirmRemovals(prompt io.Writer, input io.Reader, removalCount, confirmedCount int) error {
-	if removalCount == confirmedCount {
+// confirmChanges asks unless the flag --confirm-KIND has given count.
+func confirmChanges(prompt io.Writer, answers *bufio.Reader, kind string, count, confirmedCount int) error {
+	if count == confirmedCount {
 		return nil
 	} else if confirmedCount != 0 {
-		return newClientUsageError("--confirm-removals is %d, but the file removes %d; nothing was published", confirmedCount, removalCount)
+		return newClientUsageError("--confirm-%s is %d, but the file has %d; nothing was published", kind, confirmedCount, count)
 	}
-	fmt.Fprintf(prompt, "Publish the %d removals above? Type yes: ", removalCount)
-	answer, _ := bufio.NewReader(input).ReadString('\n') // Without input the answer is no.
+	fmt.Fprintf(prompt, "Publish the %d %s above? Type yes: ", count, kind)
+	answer, _ := answers.ReadString('\n') // Without input the answer is no.
 	if !strings.EqualFold(strings.TrimSpace(answer), "yes") {
 		fmt.Fprintln(prompt)
-		return newClientUsageError("nothing was published; answer yes, or pass --confirm-removals %d", removalCount)
+		return newClientUsageError("nothing was published; answer yes, or pass --confirm-%s %d", kind, count)
 	}
 	return nil
 }
@@ -159,7 +177,8 @@ func followPublication(ctx context.Context, centre *stationSession, progress io.
 		}
 	}
 	return errors.Join(centre.print(result, display.FormatStations(result.Lagging)), &clientExitError{
-		code: exitCodeFailure, message: fmt.Sprintf("%d of %d stations lag after %v; each catches up when it is reachable", len(result.Lagging), result.StationCount, wait),
+		code: exitCodeFailure, message: fmt.Sprintf("%d of %d stations lag after %v; one that stays behind while in contact has no publishing.signers, has refused the revision, "+
+			"or has one that another centre has published", len(result.Lagging), result.StationCount, wait),
 	})
 }
 

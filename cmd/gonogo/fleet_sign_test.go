@@ -1,6 +1,7 @@
 package main
 
 import (
+	"bufio"
 	"bytes"
 	"os"
 	"path/filepath"
@@ -46,7 +47,7 @@ func TestRemovalsNeedAYesOrTheirExactCount(t *testing.T) {
 		removalCount, confirmedCount int
 		isConfirmed                  bool
 	}{{"", 0, 0, true}, {"", 2, 2, true}, {"Yes\r\n", 2, 0, true}, {"", 2, 0, false}, {"no\n", 2, 0, false}, {"yes\n", 2, 1, false}} {
-		err := confirmRemovals(new(bytes.Buffer), strings.NewReader(test.input), test.removalCount, test.confirmedCount)
+		err := confirmChanges(new(bytes.Buffer), bufio.NewReader(strings.NewReader(test.input)), "removals", test.removalCount, test.confirmedCount)
 		require.Equal(t, test.isConfirmed, err == nil, "%+v: %v", test, err)
 	}
 }

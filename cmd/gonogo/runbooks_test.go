@@ -174,6 +174,16 @@ func TestRunbooks(t *testing.T) {
 	require.Contains(t, f.runBlocks(1, ""), "4 of 4 stations have it")
 	require.Contains(t, f.runBlocks(1, ""), "open breaker 1")
 
+	// Another operator's station list still has the stolen key.
+	staleFile, current := filepath.Join(f.workstation, "stale.csv"), requireCommand(t, 0, "", "fleet", "get", atCentre)
+	require.NoError(t, os.WriteFile(staleFile, []byte(current), 0o600))
+	backups, err := filepath.Glob(fleetFile + ".backups/000003-*")
+	require.NoError(t, err)
+	requireCommand(t, 0, "restored hazel", "fleet", "build", backups[0], "--out", staleFile)
+	requireCommand(t, 0, "", "fleet", "sign", staleFile, "--key", filepath.Join(f.workstation, "signing.key"))
+	requireCommand(t, exitCodeUsage, "pass --confirm-restorations 1", "fleet", "publish", staleFile, atCentre, "--wait", "0s")
+	require.Equal(t, current, requireCommand(t, 0, "", "fleet", "get", atCentre))
+
 	// The backup is older than the change of the signers.
 	signerBlocks := slices.Clone(f.blocks[:2])
 	f.blocks = slices.Concat(f.blocks[2:3], signerBlocks, f.blocks[3:])
