@@ -8,6 +8,7 @@ import (
 
 // Revision is a short digest of a fleet's stations and signers, which shows whether two nodes have loaded
 // equivalent fleet files. Row order, file version and the spelling of values do not affect it.
+// With signers it also covers the serial number, so that a report from before an undone change does not pass for one from after it.
 // It is too short to authenticate a file.
 type Revision uint32
 
@@ -23,6 +24,9 @@ func (f *Fleet) GetRevision() Revision {
 		_ = writeStations(digest, f) // A hash.Hash never returns an error.
 		for _, list := range f.signerLists {
 			digest.Write([]byte(list))
+		}
+		if len(f.signerLists) > 0 {
+			digest.Write(binary.BigEndian.AppendUint64(nil, uint64(f.serial)))
 		}
 		return Revision(binary.BigEndian.Uint32(digest.Sum(nil)))
 	}).(Revision)

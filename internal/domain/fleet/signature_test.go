@@ -92,6 +92,17 @@ func TestBuildKeepsTheSignersAndDropsTheSignatureOfAChange(t *testing.T) {
 	require.NoError(t, resigned.GetSignedFile().Verify(getSigners("A")))
 }
 
+// A centre knows only the revision that a station last reported, and that station may have taken the undone file since.
+func TestUndoOfASignedFileHasANewRevision(t *testing.T) {
+	original, err := Parse(strings.NewReader(mustSign(t, formatFleet(t, mustBuild(t, sampleList, nil)), "AB")))
+	require.NoError(t, err)
+	changed, err := original.Revise(original.Stations()[1:])
+	require.NoError(t, err)
+	undone := mustBuild(t, sampleList, changed)
+	require.True(t, undone.HasSameStations(original))
+	require.NotEqual(t, original.GetRevision(), undone.GetRevision())
+}
+
 func TestSigningKeyFileIsNoStationKeyFile(t *testing.T) {
 	signingPath, stationPath := filepath.Join(t.TempDir(), "signing.key"), filepath.Join(t.TempDir(), "station.key")
 	require.NoError(t, WriteSigningKey(signingPath, SigningKey{7}))
