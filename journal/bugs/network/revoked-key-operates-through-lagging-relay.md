@@ -1,0 +1,25 @@
+# A revoked key still switched equipment at stations that had the revision
+
+Found by an independent model's test on real processes, with field relays and with wired ones. Each case passed once the relays had the revision too.
+
+**Cause.** A revocation ended sessions, but a station has no session with most of the nodes whose word it takes. A relay with the previous file, because it
+has no signers or has refused the revision, went on speaking for the key.
+
+| Case | Seen | Fix |
+|---|---|---|
+| A station opens a decision for later, and is then removed | The relay merged its claims, and both other members switched 40 s after the proposal | A change of the fleet marks each live decision that loses a member's key. The station votes no while it can, and otherwise claims no further level. That equals a cut link and does not depend on K |
+| The only centre is re-keyed | The old key's calls reached the members through the relay, under the same ID. All four orders switched | A centre's forwarded envelope has an 8-byte MAC from the pair's static keys. A direct one needs none |
+
+**Not built.** The relay could add a fingerprint of the key that it has authenticated. That would cover every source, but would cost bytes in each forwarded message, and a stolen relay key could still name a centre.
+
+**Open.** A lagging relay still counts the old key's votes in a decision that another station opens with the re-keyed one. The unchanged program cannot join it, since the seal is for the new key.
+
+## The same test, on publishing
+
+| Case | Seen | Fix |
+|---|---|---|
+| A second operator builds from a list that still has the stolen key | `publish` printed `restored`, exited with 0, and the key opened a decision | It asks before a restoration or a re-key. A check of the file's ancestors would not help: a stale list over the newest file does the same |
+| A revision is undone | It had the digest of the earlier file, so `publish` exited with 0 while a dark station had the undone file and had not reported it | The digest of a file with signers covers its serial number |
+| Two centres publish at once | The fleet kept two files with one serial number. A successor of one was refused by the holders of the other, for its lower `next_id` | None in the nodes. A build with both changes reaches all, and the error no longer promises a catch-up |
+
+**Tests.** `TestRevokedKeyEndsItsDecisionsThroughALaggingRelay`, `TestRevokedCentreKeyGivesNoOrderThroughALaggingRelay`, `TestUndoOfASignedFileHasANewRevision`, `TestRunbooks`.
