@@ -188,8 +188,13 @@ func (l *Link) expectAck(now time.Duration, counter uint64, ackDelay time.Durati
 	}
 	l.silentSince, l.overdueAt = min(l.silentSince, now), min(l.overdueAt, now+l.path.getTimeout()+ackDelay)
 	l.lastNeedsAck, l.lastAckDelay = counter, ackDelay
-	l.transport.silentSince = min(l.transport.silentSince, now+ackDelay)
+	if l.sharesStationOutage() {
+		l.transport.silentSince = min(l.transport.silentSince, now+ackDelay)
+	}
 }
+
+// sharesStationOutage is false for a cell node's links outside its tower, which go on while that tower is dark.
+func (l *Link) sharesStationOutage() bool { return l.role.IsInCell || !l.transport.self.ID.IsCell() }
 
 // confirmAlive takes an acknowledgement of a new frame.
 func (l *Link) confirmAlive(now time.Duration, largest uint64) {

@@ -9,7 +9,7 @@ import (
 
 func (l *Link) receiveFrame(now clock.Now, from arrival, counter uint64, frame *wire.Frame, wireBytes int) {
 	t := l.transport
-	if from.path == 0 {
+	if from.path == 0 && l.sharesStationOutage() {
 		if now.Mono-t.silentSince > outageTime+l.path.roundTrip {
 			t.outageEndAt = now.Mono
 		}
