@@ -4,9 +4,10 @@ import (
 	"github.com/pelham-grid/gonogo/internal/base/codec"
 	"github.com/pelham-grid/gonogo/internal/domain/fleet"
 	"github.com/pelham-grid/gonogo/internal/link/wire"
+	"github.com/pelham-grid/gonogo/internal/overlay/rpc"
 )
 
-// A centre's messages operate equipment, so a station does not take a relay's word for their source:
+// A centre's orders operate equipment, so a station does not take a relay's word for their source:
 // a relay with an earlier fleet file forwards for a key that has been replaced.
 
 // centreMACTag is the extension of an envelope that holds the MAC of its body, from a centre to the destination.
@@ -15,15 +16,15 @@ const centreMACTag codec.FieldTag = 1
 // encodeEnvelope returns the message for hop.
 func (n *Network) encodeEnvelope(envelope wire.Envelope, hop fleet.StationID) []byte {
 	self := n.config.Self
-	if self.IsCentre && envelope.Source == self.ID && hop != envelope.Destination {
+	if self.IsCentre && envelope.Source == self.ID && hop != envelope.Destination && rpc.HasOrder(envelope.Body) {
 		envelope.Extensions = envelope.Extensions.With(centreMACTag, n.config.Sessions.ComputeMessageMAC(envelope.Destination, envelope.Body))
 	}
 	return envelope.Encode(self.ID, hop)
 }
 
-// isForgedCentreMessage reports whether sender has forwarded envelope in the name of a centre whose key has not authenticated it.
-func (n *Network) isForgedCentreMessage(envelope *wire.Envelope, sender fleet.StationID) bool {
-	if source := n.config.Fleet.FindByID(envelope.Source); envelope.Source == sender || source == nil || !source.IsCentre {
+// isForgedOrder reports whether sender has forwarded an order in the name of a centre whose key has not authenticated it.
+func (n *Network) isForgedOrder(envelope *wire.Envelope, sender fleet.StationID) bool {
+	if source := n.config.Fleet.FindByID(envelope.Source); envelope.Source == sender || source == nil || !source.IsCentre || !rpc.HasOrder(envelope.Body) {
 		return false
 	}
 	mac, _ := envelope.Extensions.Get(centreMACTag)

@@ -108,7 +108,7 @@ func (n *Network) receiveEnvelope(now clock.Now, l *transport.Link, message []by
 		// Only a relay may speak for another station.
 		n.recordRelayMismatch(now, envelope.Source)
 		return false
-	case envelope.Destination == n.config.Self.ID && n.isForgedCentreMessage(&envelope, sender):
+	case envelope.Destination == n.config.Self.ID && n.isForgedOrder(&envelope, sender):
 		return false
 	case envelope.Destination == n.config.Self.ID:
 		n.recordControlArrival(now, envelope.Source, sender)

@@ -73,7 +73,7 @@ func TestRevokedCentreKeyGivesNoOrderThroughALaggingRelay(t *testing.T) {
 					f.callEngine(centre, func(now clock.Now, e *engine.Engine) {
 						_, err := e.RPC().Start(now, rpc.Call{
 							Kind: rpc.KindCentreCall, Peers: []fleet.StationID{f.world.Stations[member].ID}, Priority: rpc.PriorityUrgent, Timeout: 20 * time.Second,
-							Body: (&feed.Call{Operation: feed.OperationPing, IssuedAt: now.Wall}).Encode(),
+							Body: (&feed.Call{Operation: feed.OperationOpen, IssuedAt: now.Wall}).Encode(), IsAtMostOnce: true,
 						})
 						require.NoError(t, err)
 					})

@@ -8,7 +8,10 @@ has no signers or has refused the revision, went on speaking for the key.
 | Case | Seen | Fix |
 |---|---|---|
 | A station opens a decision for later, and is then removed | The relay merged its claims, and both other members switched 40 s after the proposal | A change of the fleet marks each live decision that loses a member's key. The station votes no while it can, and otherwise claims no further level. That equals a cut link and does not depend on K |
-| The only centre is re-keyed | The old key's calls reached the members through the relay, under the same ID. All four orders switched | A centre's forwarded envelope has an 8-byte MAC from the pair's static keys. A direct one needs none |
+| The only centre is re-keyed | The old key's calls reached the members through the relay, under the same ID. All four orders switched | A centre's forwarded order has an 8-byte MAC from the pair's static keys. A direct one needs none |
+
+**Dropped.** A MAC on every forwarded message of a centre, which would also stop the old key's queries. With those 11 bytes, `TestControlMessagesLeaveRoomForGuaranteedDecisions` lost one decision of 59
+under urgent checks. Charging them, or the relayed copy, to the centre's pacing did not help. That case is marginal without them too: one of 15 seeds lost a decision, outside the five that the test runs.
 
 **Not built.** The relay could add a fingerprint of the key that it has authenticated. That would cover every source, but would cost bytes in each forwarded message, and a stolen relay key could still name a centre.
 
