@@ -80,12 +80,10 @@ With the first part that is about 2,300 lines. A search for repeated lines and f
 
 ## Bounds that are loose
 
-These come from reading, and none has been reproduced.
+The first has a test, and [its entry](loose-bounds.md) says why it is open. The second comes from reading.
 
-- A station with a valid key can make a wired relay create up to 8,192 cells. They are never removed, and a cell that is assigned after that does not start.
-- The catalogue is bounded for each station, at 2,500 items, and not in total.
+- A wired relay never removes a cell, even one that its fleet file no longer assigns.
 - All streams between two wired relays share one replay window of 1,024 datagrams, so reordering counts as loss sooner as their rate rises.
-- One summary that cannot be decoded fails the whole group commit at a centre.
 
 ## Rules that the code relies on and no type enforces
 
