@@ -57,8 +57,9 @@ type CatalogueEntry struct {
 
 // Catalogue is a list of actions, in order of their texts.
 type Catalogue struct {
-	Actions   []CatalogueEntry `json:"actions"`
-	Truncated bool             `json:"truncated,omitempty" doc:"More actions match than limit."`
+	Actions    []CatalogueEntry `json:"actions"`
+	Truncated  bool             `json:"truncated,omitempty" doc:"More actions match than limit."`
+	Incomplete string           `json:"incomplete,omitempty" doc:"Set while the catalogue is full and lacks stations. An action may then have further groups, so take none from this list without checking it."`
 }
 
 // CatalogueRequest selects actions. Zero fields match everything. Letter case and spacing do not matter.

@@ -27,6 +27,9 @@ func newActionsCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
+		if listed.Incomplete != "" {
+			defer fmt.Fprintln(node.stderr, display.Escape(listed.Incomplete))
+		}
 		if listed.Truncated {
 			defer fmt.Fprintf(node.stderr, "stopped at --limit %d; more actions exist\n", request.Limit)
 		}

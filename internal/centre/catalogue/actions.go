@@ -60,9 +60,9 @@ func (c *Catalogue) ListActions(stations *fleet.Fleet, request client.CatalogueR
 		texts = slices.Collect(maps.Keys(c.holders))
 		c.mutex.RUnlock()
 	}
-	texts = slices.DeleteFunc(texts, func(text string) bool { return !strings.Contains(text, search) })
+	texts = slices.DeleteFunc(texts, func(text string) bool { return text == refusalKey.Name || !strings.Contains(text, search) })
 	slices.Sort(texts)
-	result := client.Catalogue{Actions: []client.CatalogueEntry{}}
+	result := client.Catalogue{Actions: []client.CatalogueEntry{}, Incomplete: c.describeRefusals(stations)}
 	for _, text := range texts {
 		for _, entry := range c.listEntries(stations, text) {
 			if request.WarningsOnly && len(entry.Warnings) == 0 {
@@ -148,6 +148,8 @@ func FindGroup(action string, listed client.Catalogue) ([]string, error) {
 	entries := listed.Actions
 	groups := slices.DeleteFunc(slices.Clone(entries), func(entry client.CatalogueEntry) bool { return entry.AnyGroup })
 	switch {
+	case listed.Incomplete != "":
+		return nil, decision.NewError(decision.CodeInvalid, "members", "%s", listed.Incomplete)
 	case len(entries) == 0:
 		return nil, decision.NewError(decision.CodeNotFound, "action", "no controller has reported the action %q", action)
 	case len(groups) == 0:

@@ -51,6 +51,8 @@ type Catalogue struct {
 	holders map[string][]fleet.StationID
 	// unsaved has the stations whose actions have changed since SaveActions.
 	unsaved map[fleet.StationID]bool
+	// itemCount is the sum of stationRecord.countItems. itemLimit replaces maxTotalItemCount unless it is 0.
+	itemCount, itemLimit int
 }
 
 // ApplyUpdate takes feed.Report.Equipment, which may be nil, and returns feed.Acknowledgement.NeedsEquipment.
@@ -59,6 +61,9 @@ func (c *Catalogue) ApplyUpdate(station fleet.StationID, update *feed.EquipmentU
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	record := c.stations[station]
+	if record != nil && record.isRefused() && c.itemCount+maxItemCount <= c.getItemLimit() {
+		record.process = 0
+	}
 	if update == nil {
 		return record == nil || record.process == 0
 	}
@@ -69,11 +74,13 @@ func (c *Catalogue) ApplyUpdate(station fleet.StationID, update *feed.EquipmentU
 		record = &stationRecord{}
 		c.stations[station] = record
 	}
+	previousCount := record.countItems()
+	defer func() { c.enforceLimit(station, record, previousCount) }()
 	if update.Process != record.process || update.Base > record.base {
 		record.process, record.base, record.version, record.changes, record.isReplacement = update.Process, update.Base, 0, nil, true
 	}
 	switch {
-	case update.Base < record.base || update.To <= record.version:
+	case update.Base < record.base || update.To <= record.version || record.isRefused():
 		return false
 	case update.From > record.version:
 		record.process = 0
@@ -133,6 +140,9 @@ func (s itemSet) listItems(kind feed.ItemKind) []feed.Item {
 
 // describeFaults names the devices that cannot be read, with the cause of the first.
 func describeFaults(items itemSet) string {
+	if items.hasRefusal() {
+		return "the centre's catalogue is full, and shows no device of this station"
+	}
 	faulty := slices.DeleteFunc(items.listItems(feed.ItemDevice), func(device feed.Item) bool { return device.Fault == "" })
 	if len(faulty) == 0 {
 		return ""
@@ -177,6 +187,9 @@ func (c *Catalogue) GetReport(stations *fleet.Fleet, station fleet.StationID) (r
 	c.mutex.RLock()
 	defer c.mutex.RUnlock()
 	items := c.getItems(station)
+	if items.hasRefusal() {
+		return report, false
+	}
 	for _, device := range items.listItems(feed.ItemDevice) {
 		report.Devices = append(report.Devices, client.DeviceState{Name: device.Name, Position: device.Position, NotReady: device.NotReady, Fault: device.Fault})
 	}

@@ -14,7 +14,7 @@ export const normalizeAction = (text) => text.toLowerCase().trim().replace(/\s+/
 
 const isSameGroup = (a, b) => JSON.stringify([...a].sort()) === JSON.stringify([...b].sort());
 
-const fetchEntries = async (action) => (await sendRequest(`v1/catalogue?action=${encodeURIComponent(action)}`, undefined, "actions")).actions;
+const fetchAction = (action) => sendRequest(`v1/catalogue?action=${encodeURIComponent(action)}`, undefined, "actions").catch(() => ({ actions: [] }));
 
 function fillGroup(members) {
   [state.group, filledMembers] = [new Set(members), members];
@@ -25,16 +25,16 @@ export async function completeGroup() {
   const action = getElement("action").value;
   const isOwnGroup = () => state.retriedDecision || (state.group.size > 0 && !isSameGroup(state.group, filledMembers));
   if (isOwnGroup()) return;
-  const entries = action.trim() ? await fetchEntries(action).catch(() => []) : [];
+  const { actions: entries, incomplete } = action.trim() ? await fetchAction(action) : { actions: [] };
   if (action !== getElement("action").value || isOwnGroup()) return;
   const groups = entries.filter((entry) => !entry.any_group);
-  fillGroup(groups.length === 1 && entries.every(({ members }) => members.every((name) => groups[0].members.includes(name))) ? groups[0].members : []);
+  fillGroup(!incomplete && groups.length === 1 && entries.every(({ members }) => members.every((name) => groups[0].members.includes(name))) ? groups[0].members : []);
   renderPage();
 }
 
 // fetchWarnings returns what the catalogue has against opening action with members. It never fails, since the controllers decide.
 export async function fetchWarnings({ action, members }) {
-  const entries = (await fetchEntries(action).catch(() => [])).filter((entry) => entry.members.some((name) => members.includes(name)));
+  const entries = (await fetchAction(action)).actions.filter((entry) => entry.members.some((name) => members.includes(name)));
   return [...new Set(entries.filter((entry) => !entry.any_group).flatMap((entry) =>
     (isSameGroup(entry.members, members) ? entry.warnings ?? [] : [`a controller gives the action the group ${formatNames(entry.members, Infinity)}`])))];
 }
@@ -63,6 +63,7 @@ function renderSuggestions() {
     describe("span", { class: "hint line" }, `${any_group ? "Any group of " : ""}${formatNames(members)}`),
     warnings && describe("span", { class: "advice error line" }, warnings.join("; ")),
   ], () => chooseAction(action, any_group ? [] : members), { class: "entry" }))),
+  shown.incomplete && describe("li", { key: "incomplete", class: "advice error" }, shown.incomplete),
   shown.truncated && describe("li", { key: "more", class: "hint" }, "More actions match."));
 }
 
