@@ -99,6 +99,14 @@ func hasLoadChanged(a, b *wire.Advert) bool {
 		differs(a.Loss, b.Loss, lossStep) || math.Abs(a.Slowdown-b.Slowdown) > slowdownStep*b.Slowdown
 }
 
+// listUrgentAnomalies omits those of one link that have only a Delay within the step of hasChanged. One late round trip can cause
+// such an anomaly, so it waits for the keepalives.
+func listUrgentAnomalies(advert *wire.Advert) []wire.Anomaly {
+	return slices.DeleteFunc(slices.Clone(advert.Anomalies), func(a wire.Anomaly) bool {
+		return a == wire.Anomaly{Station: a.Station, Delay: a.Delay} && !differs(a.Delay, 0, minQueueDelay/2)
+	})
+}
+
 func hasChanged(a, b *wire.Advert) bool {
 	return a.IsMeasured != b.IsMeasured || a.ReportsLiveness != b.ReportsLiveness || a.IsIdle != b.IsIdle || a.WasHostBusy != b.WasHostBusy ||
 		!slices.Equal(a.LostRelays, b.LostRelays) || differs(a.Loss, b.Loss, lossStep) || differs(a.Fade, b.Fade, minQueueDelay) ||
@@ -111,7 +119,7 @@ func hasChanged(a, b *wire.Advert) bool {
 			return !differs(getPrecision(a), getPrecision(b), 1) && !differs(a.Sync, b.Sync, minSlowSync) &&
 				!differs(a.Mean+a.Deviation, b.Mean+b.Deviation, minQueueDelay/2)
 		}) ||
-		!slices.EqualFunc(a.Anomalies, b.Anomalies, func(a, b wire.Anomaly) bool {
+		!slices.EqualFunc(listUrgentAnomalies(a), listUrgentAnomalies(b), func(a, b wire.Anomaly) bool {
 			return a.Station == b.Station && a.IsReplaced == b.IsReplaced && a.IsUnreachable == b.IsUnreachable &&
 				!differs(a.Delay+a.Sync, b.Delay+b.Sync, minQueueDelay/2) && !differs(a.RemoteDelay, b.RemoteDelay, minQueueDelay/2) &&
 				!differs(1-a.LostCapacity, 1-b.LostCapacity, loadStep)
