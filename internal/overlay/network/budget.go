@@ -53,14 +53,33 @@ func (n *Network) getControlShare(now clock.Now, relay *fleet.Station) float64 {
 	}
 }
 
-// hasSpareCapacity reads a station's interval scale, which rises with its utilization and its guaranteed
-// reservations. It is false without a recent report, as for a tower that returns from an outage.
-func (n *Network) hasSpareCapacity(now clock.Now, station *fleet.Station) bool {
+// getIntervalScale returns a station's interval scale, which rises with its utilization and its guaranteed
+// reservations. It is infinite without a recent report, as for a tower that returns from an outage.
+func (n *Network) getIntervalScale(now clock.Now, station *fleet.Station) float64 {
 	if station.ID == n.config.Self.ID {
-		return n.scheduler.GetIntervalScale() <= maxSpareIntervalScale
+		return n.scheduler.GetIntervalScale()
 	}
-	load, age := n.transport.EnsureLink(station.ID).GetLoad(now.Mono)
-	return load.IntervalScale > 0 && load.IntervalScale <= maxSpareIntervalScale && age < loadLifetime
+	if load, age := n.transport.EnsureLink(station.ID).GetLoad(now.Mono); load.IntervalScale > 0 && age < loadLifetime {
+		return load.IntervalScale
+	}
+	return math.Inf(1)
+}
+
+func (n *Network) hasSpareCapacity(now clock.Now, station *fleet.Station) bool {
+	return n.getIntervalScale(now, station) <= maxSpareIntervalScale
+}
+
+// getSpareShare returns the share beyond the ledger's that a message of class may take of a bottleneck with intervalScale. For an urgent one
+// it falls as the reservations rise, so that both together stay below the capacity. Any other can wait until there is much to spare.
+func getSpareShare(intervalScale float64, class wire.Class) float64 {
+	switch {
+	case intervalScale <= maxSpareIntervalScale:
+		return spareControlShare
+	case class == wire.ClassUrgent:
+		return spareControlShare * max(admission.MaxFrameShare-intervalScale, 0) / (admission.MaxFrameShare - maxSpareIntervalScale)
+	default:
+		return 0
+	}
 }
 
 // requestLoad keeps the relay's load recent while a packet waits, since an idle link carries none.
@@ -201,6 +220,11 @@ func (n *Network) allowForwarding(now clock.Now, envelope *wire.Envelope, messag
 		return true
 	}
 	source, destination := n.config.Fleet.FindByID(envelope.Source), n.config.Fleet.FindByID(envelope.Destination)
-	return source != nil && destination != nil && n.hasSpareCapacity(now, n.config.Self) &&
-		n.hasSpareCapacity(now, n.listHops(source, destination)[0]) && b.spare.Spend(now, messageBytes)
+	if source == nil || destination == nil {
+		return false
+	}
+	intervalScale := max(n.scheduler.GetIntervalScale(), n.getIntervalScale(now, n.listHops(source, destination)[0]))
+	// The budget has the rate of the largest share, so with a lower one a message costs more.
+	spareShare := getSpareShare(intervalScale, envelope.Class)
+	return spareShare >= minSpareShare && b.spare.Spend(now, int(spareControlShare/spareShare*float64(messageBytes+scheduler.FrameBytes))-scheduler.FrameBytes)
 }

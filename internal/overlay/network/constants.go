@@ -16,6 +16,8 @@ const (
 	spareControlShare     = 0.4
 	spareControlBurst     = 250 * time.Millisecond
 	maxSpareIntervalScale = 0.25
+	// A share below minSpareShare counts as none, so that one message cannot leave the budget in debt for long.
+	minSpareShare = 0.04
 	// From maxGuaranteeLoss on, guaranteed decisions are rare.
 	maxGuaranteeLoss = 0.05
 	// A bulk packet waits for at most normalPacketsPerBulk normal ones.
@@ -34,6 +36,10 @@ const (
 	controlDelay    = 20 * time.Millisecond
 	controlLifetime = 3 * time.Second
 	controlInterval = 100 * time.Millisecond
+	// A request is repeated no earlier than roundTripMargin times its mean round trip, which covers the jitter of all hops.
+	// maxRoundTripEstimate bounds that, so that a queue which has drained does not delay a failover.
+	roundTripMargin      = 1.25
+	maxRoundTripEstimate = 2 * controlLifetime
 	// A control message within maxAnswerDelay of one from its destination is taken for an answer, which gets none.
 	maxAnswerDelay = 100 * time.Millisecond
 	// A peer is tried directly after directAttemptDelay without an answer, which outlasts a restart. If its cell or the

@@ -1,6 +1,8 @@
 package network
 
 import (
+	"time"
+
 	"github.com/pelham-grid/gonogo/internal/base/clock"
 	"github.com/pelham-grid/gonogo/internal/domain/fleet"
 )
@@ -11,6 +13,20 @@ func (n *Network) RequestAcks(now clock.Now, peers []fleet.StationID) {
 		if n.config.Fleet.FindByID(peer) != nil {
 			n.transport.EnsureLink(n.config.Sessions.ChooseNode(peer)).Announce(now)
 		}
+	}
+}
+
+// GetRelayRoundTrip returns the mean round trip to the station's relay, or for a field relay to its secondary one. It is zero without either.
+func (n *Network) GetRelayRoundTrip() time.Duration {
+	switch {
+	case n.home == nil || n.config.Self.RelayOnly:
+		return 0
+	case n.cell == nil:
+		return n.transport.EnsureLink(n.home.Relay.ID).GetRoundTrip()
+	case n.cell.SecondaryRelay != nil:
+		return n.transport.EnsureLink(n.cell.SecondaryRelay.ID).GetRoundTrip()
+	default:
+		return 0
 	}
 }
 

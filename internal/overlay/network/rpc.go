@@ -71,6 +71,24 @@ func (n *Network) sendPacket(now clock.Now, packet *rpc.Packet) {
 			n.sendEnvelope(now, envelope, n.listHops(self, destination)[1:], false)
 		}
 	default:
+		// Each hop repeats what it loses, so a copy before the reply is due would only add load, and get a reply of its own.
+		if packet.HasRequests && packet.Priority != rpc.PriorityCritical && !self.IsCentre && !destination.IsCentre {
+			n.rpc.DelayRetransmissions(packet, now.Mono+n.estimateRoundTrip(destination))
+		}
 		n.routeEnvelope(now, envelope)
 	}
+}
+
+// estimateRoundTrip returns the time for a reply from destination, if each hop that has a station at one end is like the own link.
+func (n *Network) estimateRoundTrip(destination *fleet.Station) time.Duration {
+	cell := n.placement.FindAreaCell(destination.ID)
+	if n.home == nil || cell == nil {
+		return 0
+	}
+	path := slices.Compact([]fleet.StationID{n.config.Self.ID, n.home.Relay.ID, cell.Relay.ID, destination.ID})
+	hopCount := len(path) - 1
+	if cell != n.home && cell.IsWired() && n.home.IsWired() {
+		hopCount--
+	}
+	return min(clock.Scale(n.GetRelayRoundTrip(), roundTripMargin*float64(hopCount)), maxRoundTripEstimate)
 }

@@ -156,7 +156,7 @@ func (e *Endpoint) buildPacket(now clock.Now, l *lane) (packet Packet, found boo
 		}
 		packet.NeedsProbe = packet.NeedsProbe || x.needsProbe()
 		l.exchanges.Remove(x.element)
-		x.lane, x.element = nil, nil
+		x.lane, x.element, packet.exchanges = nil, nil, append(packet.exchanges, x)
 		e.recordTransmission(now, x, request.id)
 	}
 	if writer.messageCount == 0 {
@@ -176,6 +176,15 @@ func (e *Endpoint) DelayRequests(now clock.Now, packet *Packet, at time.Duration
 		e.timers.Set(&l.windowTimer, at)
 	}
 	e.updateLane(l)
+}
+
+// DelayRetransmissions repeats no request of packet, which TakePacket has just returned, before the time at.
+func (e *Endpoint) DelayRetransmissions(packet *Packet, at time.Duration) {
+	for _, x := range packet.exchanges {
+		if e.timers.GetTime(&x.timer) < at {
+			e.timers.Set(&x.timer, at)
+		}
+	}
 }
 
 func (e *Endpoint) closeWindow(now clock.Now, l *lane) {

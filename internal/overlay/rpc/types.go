@@ -132,4 +132,6 @@ type Packet struct {
 	HasRequests bool
 	// ReplyBytes is the sum of Call.ReplyBytes.
 	ReplyBytes int
+	// exchanges are those of the requests.
+	exchanges []*exchange
 }

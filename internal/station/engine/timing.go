@@ -31,6 +31,7 @@ func (e *Engine) updateOrigin() {
 
 func (e *Engine) applyClockSamples(now clock.Now) {
 	e.usedSampleCount = e.clocks.CountSamples()
+	e.timing.SetRoundTrip(e.network.GetRelayRoundTrip())
 	if e.areEarlierDecisionsDated {
 		e.timing.ApplySamples(now)
 	} else {

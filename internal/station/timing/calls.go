@@ -173,6 +173,9 @@ func (t *Timers) getUrgency(now clock.Now) urgency {
 func (t *Timers) addNeeds(now clock.Now, needs needTable, isLinkFree bool) {
 	m := t.monitor
 	elapsed := now.Mono - max(t.since, m.calls.reconnectedAt)
+	if t.isRoutineCheck() {
+		elapsed /= routineSlowdown
+	}
 	width, u := initialPeerCount*(1+bits.Len64(uint64(elapsed/widenInterval))), t.getUrgency(now)
 	ask := func(peers []fleet.StationID, count int, u urgency) {
 		needs.add(peers[:min(count, len(peers))], t, t.since, u)
@@ -219,6 +222,10 @@ func (t *Timers) addNeeds(now clock.Now, needs needTable, isLinkFree bool) {
 		ask(remote, width/initialPeerCount, u)
 	}
 }
+
+// isRoutineCheck reports whether t asks after an execution with no sign of a pause, and no cut from the relay. The usual cause is
+// an overload that delays the results, and the replies with them.
+func (t *Timers) isRoutineCheck() bool { return t.HasExecuted() && t.audit.scope <= scopeTowers }
 
 func (t *Timers) isAboutToExecute(now clock.Now) bool {
 	return t.state.isOpen() && t.progress.Stage == StageAllGo && now.Mono >= t.getDueAt()-exchangeTime

@@ -229,12 +229,13 @@ func (t *Timers) judgeLateExecution(now clock.Now) time.Duration {
 // may have shared a pause, but has then heard from outside, and needs only a moment to report it.
 func (t *Timers) verifyExecution(now clock.Now) time.Duration {
 	m, elapsed := t.monitor, now.Mono-t.executedAt
+	resultTimeout := remoteResultTimeout + m.linkDelay
 	isVerified := t.state == stateExecuted && t.checkedAt >= t.executedAt
 	if !isVerified && elapsed >= exchangeTime {
 		areSamplesFresh := m.probePeers(t.executedAt)
 		switch {
 		case !m.hasContactSince(t.executedAt):
-			if elapsed >= 2*exchangeTime {
+			if elapsed >= 2*exchangeTime+m.linkDelay {
 				t.audit.scope = max(t.audit.scope, scopeIsolated)
 			}
 		case t.state != stateExecuted:
@@ -242,7 +243,7 @@ func (t *Timers) verifyExecution(now clock.Now) time.Duration {
 			t.doubt(now, 0)
 		case areSamplesFresh && t.remoteResultAt != 0:
 			isVerified = now.Mono >= t.remoteResultAt+exchangeTime
-		case elapsed >= remoteResultTimeout || t.remoteResultAt == 0 && t.remote&^t.audit.reported == 0:
+		case elapsed >= resultTimeout || t.remoteResultAt == 0 && t.remote&^t.audit.reported == 0:
 			t.state, t.since = stateQuestioned, now.Mono
 		}
 	}
@@ -253,7 +254,7 @@ func (t *Timers) verifyExecution(now clock.Now) time.Duration {
 	if t.state != stateExecuted {
 		t.audit.scope = max(t.audit.scope, scopeTowers)
 	}
-	wakeAt := now.FindNextTime(t.executedAt+exchangeTime, t.executedAt+remoteResultTimeout, t.timeoutAt, now.Mono+min(max(elapsed, exchangeTime), maxPollInterval))
+	wakeAt := now.FindNextTime(t.executedAt+exchangeTime, t.executedAt+resultTimeout, t.timeoutAt, now.Mono+min(max(elapsed, exchangeTime), maxPollInterval))
 	if t.remoteResultAt != 0 {
 		wakeAt = min(wakeAt, now.FindNextTime(t.remoteResultAt+exchangeTime))
 	}

@@ -58,6 +58,8 @@ type Monitor struct {
 	startedAt time.Duration
 	origin    Origin
 	steps     stepDetector
+	// linkDelay is how much longer than exchangeTime a probe of the relay may take. It is zero except on a slow link.
+	linkDelay time.Duration
 
 	// all has every Timers, and active those that are live or whose execution may still be questioned.
 	all, active timersList
@@ -94,6 +96,11 @@ func (m *Monitor) SetFleet(self *fleet.Station, f *fleet.Fleet) {
 func (m *Monitor) SetOrigin(origin Origin) {
 	m.calls.isDirty = m.calls.isDirty || origin != m.origin
 	m.origin = origin
+}
+
+// SetRoundTrip takes the mean round trip to the relay, so that a slow link does not count as a silent one.
+func (m *Monitor) SetRoundTrip(roundTrip time.Duration) {
+	m.linkDelay = min(max(2*roundTrip-exchangeTime, 0), maxLinkDelay)
 }
 
 // Advance runs what is due, and starts and cancels calls. It must follow any other call that takes a time.

@@ -436,12 +436,19 @@ func (t *Timers) probeBeforeExecution(now clock.Now) (wakeAt time.Duration) {
 	m, dueAt, previous := t.monitor, t.getDueAt(), t.probedUntil
 	hasReached := func(lead time.Duration) bool { return previous < dueAt-lead && dueAt-lead <= now.Mono }
 	t.probedUntil, wakeAt = now.Mono, now.FindNextTime(dueAt-lastCheckLead)
-	for _, probe := range probeSchedule {
+	probes, freshLead := probeSchedule[:], 2*exchangeTime
+	if m.linkDelay > 0 {
+		// The reply to the second probe would miss the last check, so a slow link gets one more, as late as its round trip allows.
+		lead := lastCheckLead + exchangeTime + m.linkDelay
+		freshLead = lead + exchangeTime/2
+		probes = append(probes, probeTime{lead, lead})
+	}
+	for _, probe := range probes {
 		if wakeAt = min(wakeAt, now.FindNextTime(dueAt-probe.lead)); hasReached(probe.lead) {
 			m.probePeers(dueAt - probe.freshLead)
 		}
 	}
-	if hasReached(lastCheckLead) && !m.clocks.CanProvePause(t.checkedAt, dueAt-2*exchangeTime) {
+	if hasReached(lastCheckLead) && !m.clocks.CanProvePause(t.checkedAt, dueAt-freshLead) {
 		t.doubt(now, 0)
 	}
 	return wakeAt

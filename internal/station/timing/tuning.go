@@ -6,12 +6,16 @@ import "time"
 const (
 	// exchangeTime spans a round trip and a retry on a radio link. A quicker reply counts as precise.
 	exchangeTime = time.Second
+	// maxLinkDelay bounds what a slow link adds to that. It covers a round trip of 2.5 s to the relay.
+	maxLinkDelay = 4 * time.Second
 	// minPollInterval and maxPollInterval bound the time from an inconclusive reply to the next call.
 	minPollInterval, maxPollInterval = 250 * time.Millisecond, 30 * time.Second
 	// initialPeerCount members of a decision are asked at first, and as many more whenever the time since then
 	// has doubled from widenInterval. Two make it unlikely that one silent member uses up the window.
 	initialPeerCount = 2
 	widenInterval    = 500 * time.Millisecond
+	// routineSlowdown stretches that schedule for a routine check, whose further calls would mostly add to an overload.
+	routineSlowdown = 8
 	// urgentTime is how long after a doubt, or before the execution of a rebooted member, calls are critical.
 	urgentTime = 2 * time.Second
 	// urgentCallTimeout and directCallTimeout end the calls that are critical, or that need a handshake.
@@ -28,9 +32,11 @@ const (
 	referencesPerTower = 8
 )
 
+type probeTime struct{ lead, freshLead time.Duration }
+
 // probeSchedule has the times before an execution at which a station probes its relay, unless that has answered since
 // freshLead. The first leaves time to prove a pause of 3 s. The last repeats the second on a link that has become idle.
-var probeSchedule = [...]struct{ lead, freshLead time.Duration }{
+var probeSchedule = [...]probeTime{
 	{2050 * time.Millisecond, 2550 * time.Millisecond},
 	{exchangeTime, 2 * exchangeTime},
 	{750 * time.Millisecond, exchangeTime},
