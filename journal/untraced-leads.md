@@ -62,10 +62,6 @@ Wrong answers, seen in records of real processes and not reduced to a test:
 
 Refusals and costs:
 
-- With no fault, 20 real stations at 10 actions a second answer some retries with `unavailable`: 2, 13 and 15 in three runs of 30 s, against none before urgent messages had a budget (6b28437).
-- On 128 kbit/s links, about 5 retries a second made 4 in 10 callers give up, and a retry's `busy` took up to 7.7 s.
+- On 128 kbit/s links, a retry's `busy` took up to 7.7 s. The simulated [overload](bugs/network/retries-unavailable-without-fault.md) gave `unavailable` in its place.
 - Since 6b28437, 12 real stations on 26 kbit/s links are ready after 42 to 45 s, against 24 to 25 s.
-- Since c9f6c90, timer comparisons cost bytes with long deadlines on slow links. Simulated, `extreme` seed 771177 went from 323 to 641 kB for each decision, and `degraded` seed 774004 from 39.7% to 31.1% GO.
-  Over 12 `degraded` fleets the mean fell from 51.5% to 49.9%, and over 250 `extreme` fleets it went from 61.0% to 61.3%. Ten `faults` fleets had 21 splits against 13, within the bound.
-- After a restart of every node, a centre's export waited 42 to 60 s in 8 of 8 cases, and 3 of them then failed.
 - Simulated: a sawtooth delay of 60 s in the whole fleet gives 11 NO-GO in 60 without loss, and a wake-up of 2 s gave one in 360 runs.

@@ -113,6 +113,15 @@ func (d *deliveryTest) restartStation() {
 	}
 }
 
+// narrowCentreLink gives the running station the least rate for its backlog, as in a large fleet.
+func (d *deliveryTest) narrowCentreLink() {
+	rows := slices.Clone(newTestFleet(d.t).Stations())
+	rows[len(rows)-1].Link.Rate = fleet.Mbit / 32
+	narrow, err := fleet.New(rows)
+	require.NoError(d.t, err)
+	d.station.SetFleet(d.now, narrow)
+}
+
 func (d *deliveryTest) startCentre() {
 	var err error
 	d.centreRPC = rpc.New(centreID, d.random)
@@ -362,6 +371,7 @@ func TestLostAcknowledgementSeldomRepeatsAFullReport(t *testing.T) {
 func TestAlarmOvertakesBacklogThatExceedsTheOutbox(t *testing.T) {
 	t.Parallel()
 	d := newDeliveryTest(t, 1, 0.2)
+	d.narrowCentreLink()
 	d.runFor(5 * time.Second)
 	d.stopCentre()
 	for range 1000 {
@@ -502,6 +512,7 @@ func TestUndeliveredRecordsOvertakeTheReplayAfterARestart(t *testing.T) {
 func TestNewRecordOvertakesTheBacklogOfAnOutage(t *testing.T) {
 	t.Parallel()
 	d := newDeliveryTest(t, 1, 0.2)
+	d.narrowCentreLink()
 	d.runFor(5 * time.Second)
 	d.stopCentre()
 	for range 6000 {

@@ -30,6 +30,9 @@ type sender struct {
 	centre  fleet.StationID
 	timer   clock.Timer
 
+	// fleetShareBytesPerSecond is the station's part of what the centre can take from all stations at once.
+	fleetShareBytesPerSecond float64
+
 	urgentRetryInterval time.Duration
 	sequence            uint32
 	receipt             Receipt
@@ -228,12 +231,17 @@ func (s *sender) getSendAt(now clock.Now) time.Duration {
 	case s.isThrottled && !s.isReportDue && !s.hasPromptEquipment():
 	case s.isReportDue || s.hasPromptEquipment() || s.countQueuedBytes(priorityBacklog) >= fullReportBytes:
 		sendAt = now.Mono
+	case s.isCatchingUp && len(s.sent) == 0 && s.countQueuedBytes(priorityBacklog) > 0:
+		sendAt = now.Mono // The centre's exports wait for the end of the backlog, which fills no report.
 	case s.queuedBytes[priorityPrompt] > 0:
 		sendAt = s.partialsPaidAt - burstTime + partialInterval
 	case s.countQueuedBytes(priorityBacklog) > 0:
 		sendAt = s.partialsPaidAt - burstTime + (promptReserve+1)*partialInterval
 	}
 	bytesPerSecond := catchUpBytesPerSecond + 2*s.arrivalBytes.Get(now.Mono)
+	if s.isCatchingUp {
+		bytesPerSecond = max(bytesPerSecond, s.fleetShareBytesPerSecond)
+	}
 	sendAt = max(sendAt, s.lastSentAt+clock.Scale(time.Second, targetReportBytes/bytesPerSecond))
 	if s.hasUrgentData() {
 		sendAt = min(sendAt, s.lastSentAt+urgentInterval)

@@ -97,6 +97,7 @@ func (s *Station) SetFleet(now clock.Now, stations *fleet.Fleet) {
 			added = newSender(now, s, centre.ID)
 		}
 		added.urgentRetryInterval = minUrgentRetryInterval + 4*(stations.FindByID(s.config.Self).Link.Delay+centre.Link.Delay)
+		added.fleetShareBytesPerSecond = min(fleetCatchUpBytesPerSecond, centreLinkShare*centre.Link.Rate.BytesPerSecond()) / float64(len(stations.Stations()))
 		s.senders = append(s.senders, added)
 	}
 	// The poll wakes the senders.

@@ -41,6 +41,10 @@ const (
 	// Twice the rate of new entries is added to it.
 	catchUpBytesPerSecond = 400
 	arrivalWindow         = 10 * time.Second
+	// While a centre waits for a backlog, a station may instead use its part of what the centre can take from the whole fleet at once, if
+	// that is more: fleetCatchUpBytesPerSecond, which its database stores, and at most centreLinkShare of its link.
+	fleetCatchUpBytesPerSecond = 100_000
+	centreLinkShare            = 0.25
 	// urgentInterval keeps a flood of alarms under 15% of a 256 kbit/s link.
 	urgentInterval = 100 * time.Millisecond
 	// scanInterval spaces the reads of the disk, also after an error.
