@@ -36,7 +36,9 @@ const (
 	controlDelay    = 20 * time.Millisecond
 	controlLifetime = 3 * time.Second
 	controlInterval = 100 * time.Millisecond
-	// A request is repeated no earlier than roundTripMargin times its mean round trip, which covers the jitter of all hops.
+	// Below slowRoundTrip to the relay, the retry intervals of the calls cost few needless copies.
+	slowRoundTrip = 500 * time.Millisecond
+	// Above it, a request is repeated no earlier than roundTripMargin times its mean round trip, which covers the jitter of all hops.
 	// maxRoundTripEstimate bounds that, so that a queue which has drained does not delay a failover.
 	roundTripMargin      = 1.25
 	maxRoundTripEstimate = 2 * controlLifetime

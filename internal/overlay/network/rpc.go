@@ -72,7 +72,7 @@ func (n *Network) sendPacket(now clock.Now, packet *rpc.Packet) {
 		}
 	default:
 		// Each hop repeats what it loses, so a copy before the reply is due would only add load, and get a reply of its own.
-		if packet.HasRequests && packet.Priority != rpc.PriorityCritical && !self.IsCentre && !destination.IsCentre {
+		if packet.HasRequests && !self.IsCentre && !destination.IsCentre {
 			n.rpc.DelayRetransmissions(packet, now.Mono+n.estimateRoundTrip(destination))
 		}
 		n.routeEnvelope(now, envelope)
@@ -80,9 +80,10 @@ func (n *Network) sendPacket(now clock.Now, packet *rpc.Packet) {
 }
 
 // estimateRoundTrip returns the time for a reply from destination, if each hop that has a station at one end is like the own link.
+// It is zero unless that link is slow.
 func (n *Network) estimateRoundTrip(destination *fleet.Station) time.Duration {
 	cell := n.placement.FindAreaCell(destination.ID)
-	if n.home == nil || cell == nil {
+	if n.home == nil || cell == nil || n.GetRelayRoundTrip() < slowRoundTrip {
 		return 0
 	}
 	path := slices.Compact([]fleet.StationID{n.config.Self.ID, n.home.Relay.ID, cell.Relay.ID, destination.ID})

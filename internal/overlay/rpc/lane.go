@@ -181,7 +181,7 @@ func (e *Endpoint) DelayRequests(now clock.Now, packet *Packet, at time.Duration
 // DelayRetransmissions repeats no request of packet, which TakePacket has just returned, before the time at.
 func (e *Endpoint) DelayRetransmissions(packet *Packet, at time.Duration) {
 	for _, x := range packet.exchanges {
-		if e.timers.GetTime(&x.timer) < at {
+		if !x.call.IgnoresRoundTrip && x.call.Priority != PriorityCritical && e.timers.GetTime(&x.timer) < at {
 			e.timers.Set(&x.timer, at)
 		}
 	}

@@ -52,6 +52,8 @@ type Call struct {
 	Stagger time.Duration
 	// RetryInterval, unless zero, replaces the priority's least time between transmissions to one peer.
 	RetryInterval time.Duration
+	// IgnoresRoundTrip exempts the call from Endpoint.DelayRetransmissions, whose estimate a passing queue can raise. PriorityCritical implies it.
+	IgnoresRoundTrip bool
 	// IsAtMostOnce makes a receiving process deliver the request once within ReplyRetention, and repeat its reply.
 	IsAtMostOnce bool
 	// IsTimed gives each transmission its own request ID, which makes Event.SentAt exact. IsAtMostOnce overrides it.

@@ -139,6 +139,8 @@ func (m *Monitor) startCall(now clock.Now, peer fleet.StationID, n *need) {
 	parameters := rpc.Call{
 		Kind: rpc.KindTime, Peers: []fleet.StationID{peer}, Body: request.encode(), Timeout: clock.Never, RetryInterval: retryInterval, IsTimed: true, Owner: call,
 	}
+	// Only a check after an execution, with no sign of a pause, has time to wait for a slow path.
+	parameters.IgnoresRoundTrip = len(n.timers) == 0 || slices.ContainsFunc(n.timers, func(t *Timers) bool { return !t.HasExecuted() || t.audit.scope == scopeAll })
 	switch n.urgency {
 	case urgencyHigh:
 		parameters.Priority, parameters.Timeout = rpc.PriorityCritical, urgentCallTimeout

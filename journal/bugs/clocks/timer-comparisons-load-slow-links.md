@@ -10,8 +10,8 @@
 3. In an overload, results are overdue and relays drop the requests. A member then asked more remote members, local ones and other stations at 0.5, 1, 2 and 4 s. About 800 questioned executions made 17,000 calls.
 
 **Fix.** A link with a round trip over 0.5 s gets an earlier probe, and its replies and results get that much longer. The other probes stay, so the samples are as recent as before.
-The network holds a retransmission until the reply is due. After an execution with no sign of a pause and no cut from the relay, the choice of peers widens 8 times slower.
-A sign of a pause keeps the whole earlier schedule, and critical calls their retransmissions.
+On such a link the network holds a retransmission until the reply is due. After an execution with no sign of a pause and no cut from the relay, the choice of peers widens 8 times slower.
+A sign of a pause keeps the whole earlier schedule, and so do the retransmissions of critical calls and of those before an execution.
 
 | Simulated, one run each | Before | Fixes 1 and 2 | All three | No comparisons |
 |---|---|---|---|---|
@@ -26,6 +26,10 @@ The `degraded` fleet is far past its capacity, and the spread of its GO rate bet
 
 **Wrong guess.** Fades were expected to make comparisons a large share of a storm. They are 3% of its bytes, and recovery sends three times as many requests.
 The fixes gain nothing there: it has 10,600 requests of timers against 8,900, and the added ones are copies.
+
+**What failed.** At first retransmissions were held on every link, and `TestTowerWithManyDecisionsThatResumesInTimeExecutesAll` then had 37 absent executions at 10% loss. That was chance: exempting the calls after
+a pause changed nothing, and on 40 other seeds 14 runs had absent executions with the hold and 18 without. So that test passes for its seed only, and the cause is [not traced](../../untraced-leads.md).
+The hold now applies only where it had a measured gain, which leaves that run as it was. The `degraded` and storm figures are from the first version.
 
 **Not built.** An extra probe whenever the first is unanswered needs no round trip. On every radio link it would have replaced the probe at 1 s, and so hidden a later cut.
 
