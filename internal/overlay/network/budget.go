@@ -71,11 +71,12 @@ func (n *Network) hasSpareCapacity(now clock.Now, station *fleet.Station) bool {
 
 // getSpareShare returns the share beyond the ledger's that a message of class may take of a bottleneck with intervalScale. For an urgent one
 // it falls as the reservations rise, so that both together stay below the capacity. Any other can wait until there is much to spare.
-func getSpareShare(intervalScale float64, class wire.Class) float64 {
+// So must all at a relay with a low relayRate, in bytes per second, whose queue holds few frames.
+func getSpareShare(intervalScale, relayRate float64, class wire.Class) float64 {
 	switch {
 	case intervalScale <= maxSpareIntervalScale:
 		return spareControlShare
-	case class == wire.ClassUrgent:
+	case class == wire.ClassUrgent && relayRate >= minRampRate:
 		return spareControlShare * max(admission.MaxFrameShare-intervalScale, 0) / (admission.MaxFrameShare - maxSpareIntervalScale)
 	default:
 		return 0
@@ -225,6 +226,6 @@ func (n *Network) allowForwarding(now clock.Now, envelope *wire.Envelope, messag
 	}
 	intervalScale := max(n.scheduler.GetIntervalScale(), n.getIntervalScale(now, n.listHops(source, destination)[0]))
 	// The budget has the rate of the largest share, so with a lower one a message costs more.
-	spareShare := getSpareShare(intervalScale, envelope.Class)
+	spareShare := getSpareShare(intervalScale, relayRate, envelope.Class)
 	return spareShare >= minSpareShare && b.spare.Spend(now, int(spareControlShare/spareShare*float64(messageBytes+scheduler.FrameBytes))-scheduler.FrameBytes)
 }

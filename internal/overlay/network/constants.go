@@ -18,6 +18,8 @@ const (
 	maxSpareIntervalScale = 0.25
 	// A share below minSpareShare counts as none, so that one message cannot leave the budget in debt for long.
 	minSpareShare = 0.04
+	// At minRampRate bytes per second, a full datagram delays a level by about 10 ms.
+	minRampRate = 50_000
 	// From maxGuaranteeLoss on, guaranteed decisions are rare.
 	maxGuaranteeLoss = 0.05
 	// A bulk packet waits for at most normalPacketsPerBulk normal ones.

@@ -6,13 +6,13 @@
 about 40% of the urgent messages. A round needs a request and a reply to pass two relays, so the retransmissions then failed too.
 
 **Fix.** For urgent messages the spare share falls linearly, from 40% at reservations of 25% to none at 85%. Reservations and control messages together stay at or below 90%.
-Normal messages keep the old limit, because recovery after an outage would fill any share.
+Normal messages keep the old limit, because recovery after an outage would fill any share. So do relays below 50 kB/s: with the gradual share, a flood on towers of 400 kbit/s gave 1 NO-GO in 60 in one of five runs.
 
 | Retries that were `unavailable` or timed out | Before | After |
 |---|---|---|
 | Real processes on a loaded host, 30 s for each run | 65 of 607; 24 of 526 | 1 of 622 |
 | Simulated, 1 Mbit/s, 10 retries and 10 first attempts a second | 29 of 150 | 0 of 150 |
-| Simulated, 128 kbit/s, 5 retries and 1 first attempt a second | 46 of 75 | 41 to 43 of 75 |
+| Simulated, 128 kbit/s, 5 retries and 1 first attempt a second | 46 of 75 | Unchanged; 41 to 43 with the gradual share |
 | Simulated with two wired relays, retries alone: 20 a second at 1 Mbit/s, 5 at 128 kbit/s | 0 of 300; 0 of 75 | |
 
 **Wrong guess.** The retransmissions looked like the cause, since they were half to three quarters of the requests. But the first copies alone exceeded 5% of a relay.
