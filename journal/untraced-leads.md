@@ -67,6 +67,7 @@ Wrong answers, seen in records of real processes and not reduced to a test:
 
 Refusals and costs:
 
+- Simulated: `degraded` seed 774004 has 32.4% GO, against 39.7% before c9f6c90. [Fewer timer comparisons](bugs/clocks/timer-comparisons-load-slow-links.md) have not restored it.
 - Simulated: the `loss` case of `TestTowerWithManyDecisionsThatResumesInTimeExecutesAll` has 1 to 24 absent executions of 900 in 18 of seeds 16 to 55. None was checked for its alarm.
 - On 128 kbit/s links, a retry's `busy` took up to 7.7 s. The simulated [overload](bugs/network/retries-unavailable-without-fault.md) gave `unavailable` in its place.
 - Since 6b28437, 12 real stations on 26 kbit/s links are ready after 42 to 45 s, against 24 to 25 s.
