@@ -39,7 +39,8 @@ func (r *Reconciler) sendRequest(now clock.Now, station fleet.StationID, request
 	if call, isOutstanding := r.requests[key]; isOutstanding {
 		r.config.RPC.SetBody(call, body)
 	} else if call, err := r.config.RPC.Start(now, rpc.Call{
-		Kind: rpc.KindDecisionState, Peers: []fleet.StationID{station}, Body: body, Priority: priority, Timeout: timeout, ReplyBytes: replyBytes, Owner: key,
+		Kind: rpc.KindDecisionState, Peers: []fleet.StationID{station}, Body: body, Priority: priority, Timeout: timeout,
+		RetryInterval: minRetryDelay, ReplyBytes: replyBytes, Owner: key,
 	}); err == nil {
 		r.requests[key] = call
 	}
