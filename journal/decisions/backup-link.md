@@ -63,7 +63,7 @@ Other levers from the same study, none of them built:
 
 The hurricane also showed a fault that has nothing to do with a second link. After a long outage, a restarted station had about 100 background requests outstanding, and its open records stayed
 `recovering` for up to a minute behind them: 41 late results in one run. Making those requests urgent for 30 s left 6 and 10 in two other runs. There the other members had missed the proposal, and
-fetched it behind their own backlog, so that fetch is now urgent too. Asking untried members first made no clear difference, and was dropped.
+fetched it behind their own backlog, so that fetch is now urgent too. One run in three still has 5, for a reason that is not known. Asking untried members first made no clear difference, and was dropped.
 
 ## A slow backup link
 
@@ -101,7 +101,8 @@ Seeds 11 to 13, which were not tuned on. Where a scenario has no backup links of
 | Scenario | GO, % | Wait, s | Other |
 |---|---|---|---|
 | Regional storm, 20,000 stations, a second carrier (two seeds) | 96.2, 94.9 | 6.8 | No execution split. The ceilings are 96.2 and 95.1 |
-HURRICANE
+| Hurricane, neighbouring towers (two seeds) | 91.2, 95.0 | 14.4, 15.7 | 5 late results on the first seed, at a restarted station |
+| Hurricane, a second carrier (one seed) | 93.2 | 15.5 | |
 | `tower-dark` (one seed) | 99.95 | 11.8 | |
 | `fades` at 30 s, on 240 stations | 100, 99.9, 99.9 | 19 | 19% of the bytes on backup links |
 | 5 s fades at 5% loss | 96.1, 99.7, 96.6 | 18.5, 14.2, 14.3 | The aim was 98% and 15 s |
