@@ -110,4 +110,4 @@ Seeds 11 to 13, which were not tuned on. Where a scenario has no backup links of
 | A quiet day | 100 | | 7.7 MB a month on a backup link |
 
 Of 315 fleets of `extreme-backup`, 10 broke promise 2 or had a late `busy`, and none broke another. Nine of them were run again without backup links, and four of those failed too.
-These fleets are far over their capacity when a tower fails. In one of the other five, backup links lowered the GO rate from 84 to 66%.
+The causes of the other five were not traced. In one of them, backup links lowered the GO rate from 84 to 66%.
