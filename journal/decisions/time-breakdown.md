@@ -80,3 +80,52 @@ Under load, towers dropped 865,000 datagrams from full queues, against 3,800. Th
 
 After the action redesign, the RPC layer and the changes to planning (b628413), the same seed in the simulator has 74.3% GO and a mean wait of 16.3 s, and `predicted_go` is still too high
 (99.95% against 98.2%). The run on real processes was not repeated, so what the [busy-host changes](busy-hosts.md) gain at this size is unknown.
+
+## After wired relays and early execution
+
+Commit b54f2a86 ran on one virtual machine of 32 cores (AMD EPYC) with `gonogo run` and data on tmpfs, once for each of the seeds 73501 to 73503. Cells list the seeds in that order.
+CPU time is from `schedstat`, between 15 and 35 s of the load: all station processes, wired relays included, plus the runner, divided by the number of stations.
+Stolen time is from `/proc/stat` in the same interval. **No run had a violation.**
+
+### The loaded area
+
+The scenario is the loaded area of the regional storm alone: 1,200 stations under 30 towers, 4 wired relays, 234 decisions a second for 45 s, with `max_skew` of 2 s and no backup link.
+Four stations are dark throughout, the three busiest towers fail for good at 27 s, and a random tower fails for 3 s in every 11 s. The whole fleet on real disks was not run again,
+so this table and the first differ in scenario, storage and machines as well as in code.
+
+| | Real processes | Simulated |
+|---|---|---|
+| GO rate, % | **85.9, 83.9, 84.3** | 85.8, 84.2, 84.7 |
+| Among unaffected decisions, % | 99.93, 99.98, 99.94 | 100, 100, 99.98 |
+| `busy`, of about 10,600 requests. None was `infeasible` | 0, 0, 3 | 0, 0, 0 |
+| Mean wait, s | **10.3, 10.2, 10.2** | 10.1, 10.0, 10.3 |
+| Slowest 1%, s | 25.1, 24.8, 26.0 | 24.1, 23.9, 26.0 |
+| Last member of the median decision, s: proposal | 0.16, 0.15, 0.16 | 0.15, 0.15, 0.15 |
+| Vote saved | 0.20, 0.20, 0.20 | 0.19, 0.19, 0.19 |
+| GO known | 5.64, 5.51, 5.58 | 5.47, 5.36, 5.42 |
+| `execute` | 9.85, 9.67, 9.72 | 9.62, 9.51, 9.73 |
+| `completed` | 10.23, 10.06, 10.18 | 10.00, 9.90, 10.15 |
+| Saved splits, against a budget of about 210. Execution splits numbered the same | 4, 6, 6 | 7, 10, 6 |
+| CPU time for each station, ms a second: stations + runner | 17.9 + 4.1, 17.6 + 4.1, 17.6 + 4.0 | |
+| Stolen time, % | 0.2, 0.4, 0.7 | |
+
+Real processes are within 0.5 points and 0.2 s of the simulator. The median decision spends 0.2 s on votes, 5.4 s on levels, and **still 4.2 s between knowing GO and executing**.
+The wait is twice the limit of the first table.
+
+### Field relays on a busy machine
+
+`storm-16s` with `fleet.stations=800`, `fleet.towers=20`, `load.rate=120`, `load.zipf=0.5` and `duration=40s` has no wired relay and no skew. The two commits ran alternately.
+
+| | 4e98aa9 | b54f2a86 |
+|---|---|---|
+| GO rate, % | 74.1, 73.0, (23.9) | **99.7, 99.1, 98.0** |
+| Among admitted decisions, % | 98.3, 97.0, (87.8) | 99.9, 99.6, 99.4 |
+| `busy`, of about 4,800 requests | 1,160, 1,211, (2,785) | 7, 24, 70 |
+| `infeasible` | 9, 0, (734) | 0, 0, 0 |
+| Mean wait, s. The slowest 1% took 16.0 s in every run | 11.1, 10.9, (10.3) | 10.6, 10.7, 10.8 |
+| Saved splits and execution splits | 0 | 0 |
+| CPU time for each station, ms a second: stations + runner | 22.7 + 6.0, 23.3 + 6.1, (16.1 + 3.8) | 24.9 + 7.0, 25.3 + 7.0, 25.1 + 6.9 |
+| Stolen time, % | 0.9, 1.1, (25.8) | 0.5, 1.6, 2.2 |
+
+The run in parentheses is void, because the hypervisor withheld a quarter of its CPU time. **The goal of 99% GO held in two runs of three,** and the third had the most stolen time.
+In the two valid pairs a station used 10% to 11% more CPU time than at 4e98aa9, while the fleet admitted a third more decisions. That is roughly 16% less for each admitted decision, far from the [goal of half](member-cpu.md).
