@@ -11,6 +11,7 @@ Each file has a problem, the options tried with their numbers, and the choice. A
 - [Making the 1/R bound checkable](decisions/adversaries.md)
 - [The API certificate and local commands](decisions/api-certificate.md)
 - [A backup hub for late decisions](decisions/backup-hub.md)
+- [A second link for each station](decisions/backup-link.md)
 - [A busy host is not a slow link](decisions/busy-hosts.md)
 - [The catalogue of actions and devices](decisions/catalogue.md)
 - [Ordinary cellular delay: swings, smooth jitter and idle modems](decisions/cellular-delay.md)
@@ -46,6 +47,7 @@ Each file has a problem, the options tried with their numbers, and the choice. A
 - [Level encoding](decisions/level-encoding.md)
 - [The safety of the level schedule](decisions/level-schedule-safety.md)
 - [How much slack the level schedule gets](decisions/level-schedule.md)
+- [Bounds on cells and the catalogue, and an undecodable summary](decisions/loose-bounds.md)
 - [Decisions and idempotency keys after a lost disk](decisions/lost-keys.md)
 - [Runs on many machines](decisions/many-machines.md)
 - [A member's CPU time, memory and flash](decisions/member-cpu.md)
@@ -80,6 +82,7 @@ Each file has a problem, the options tried with their numbers, and the choice. A
 - [What to merge, split and delete next](decisions/structure.md)
 - [Where the time goes at 20,000 stations](decisions/time-breakdown.md)
 - [Faults that a station cannot detect](decisions/undetectable-faults.md)
+- [Wired relays own the cells](decisions/wired-cells.md)
 - [Plans, reservations and pacing for wired cells](decisions/wired-plans.md)
 - [One process for many towers](decisions/wired-relay-process.md)
 

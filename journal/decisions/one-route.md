@@ -62,3 +62,8 @@ take 70% of a tower and had the tighter step of other plans. With 55% and the ol
 |---|---|---|
 | Jitter that keeps the order of frames gave 3 NO-GO without loss | A flood had hidden it. A busy link to the secondary relay had one sample in its history, so the relay counted as the only slow station and was replaced | The median of the newest round trips must be fast too |
 | An anomaly outlasted its delay by 48 s | A round trip within the usual jitter counted as part of a gradual fall | It must exceed 3 deviations |
+
+## The whole storm
+
+The families did not show this cost. `storm-16s` with seed 5101 and no wired relays has 99.60% GO at 742104a, 99.10% directly after the deletion, and 99.04% with the star and all later changes.
+The GO rate of the admitted stays at 99.6%, and about 100 more of 17,800 requests are refused. The backup hub served requests that predicted under 90%, so it is the likely cause. It was not restored alone to confirm that.
