@@ -67,3 +67,9 @@ take 70% of a tower and had the tighter step of other plans. With 55% and the ol
 
 The families did not show this cost. `storm-16s` with seed 5101 and no wired relays has 99.60% GO at 742104a, 99.10% directly after the deletion, and 99.04% with the star and all later changes.
 The GO rate of the admitted stays at 99.6%, and about 100 more of 17,800 requests are refused. The backup hub served requests that predicted under 90%, so it is the likely cause. It was not restored alone to confirm that.
+
+## The star breaks promise 2 after a period of loss
+
+Real processes, 12 stations on two towers: 20 s after 20% loss has ended, 12 requests at once for 20 rounds at the shortest accepted deadline, with votes after 0.9 s. In six runs from a4705158 on,
+1 to 5 of 40 requests ended as `votes_missing` with no datagram lost. Two runs of its parent passed, and so did two without the period of loss. The guess is that these plans still count as lossy, so their
+invitations leave too late for `vote_time`. It is not fixed.
