@@ -59,6 +59,19 @@ func TestPlansFollowTheNumberOfWorkingLinks(t *testing.T) {
 	}
 }
 
+func TestKnownIssueGoRateIsLowSoonAfterPrimaryLinksFailInFades(t *testing.T) {
+	var violation error
+	for _, count := range []int{40, 12} {
+		r, _ := runProductionEngines(t, 1, "network={loss: 0.2, burst: 400ms}", "duration=30s",
+			"load={rate: [{at: 0s, rate: 0.5}, {at: 10s, rate: 2}], group_size: {min: 8, max: 12}, rounds: 20}",
+			"fleet.backup_links=[{class: cellular}]", fmt.Sprintf("faults=[{kind: station_outage, at: 0s, for: 1h, count: %d, link: primary}]", count))
+		if *r.GoRate <= 0.93 {
+			violation = fmt.Errorf("the GO rate is %.3f with %d primary links down, expected over 0.93", *r.GoRate, count)
+		}
+	}
+	testutil.RequireKnownIssue(t, violation)
+}
+
 // countLostOnSlowBackups returns the decisions without GO among those of the seconds from firstSecond up to endSecond. Without
 // backup links every decision would wait for the tower's return.
 func countLostOnSlowBackups(t *testing.T, firstSecond, endSecond int) (lostCount int) {
