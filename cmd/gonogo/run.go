@@ -61,6 +61,9 @@ If the machine is to be replaced, or stays down, first repeat it with --read-dis
 					outputs.historyPath, options.EarlierParts = runner.FindHistoryPart(outputs.historyPath)
 				}
 			}
+			if options.Hosts == nil && hosts.wiredHostCount != 0 {
+				return errors.New("--wired-hosts needs --hosts")
+			}
 			if onlyReadDisks && (options.Hosts == nil || time.Now().Before(options.Hosts.StartAt)) {
 				return errors.New("--read-disks needs --hosts, and a --start-at that has passed")
 			}
@@ -99,9 +102,10 @@ func runAndReport(ctx context.Context, options runner.Options, outputs *reportFl
 
 // hostFlags make a run one of several hosts.
 type hostFlags struct {
-	list, startAt string
-	index         int
-	port          uint16
+	wiredHostCount int
+	list, startAt  string
+	index          int
+	port           uint16
 }
 
 func (f *hostFlags) addFlags(command *cobra.Command) {
@@ -109,6 +113,7 @@ func (f *hostFlags) addFlags(command *cobra.Command) {
 	flags.StringVar(&f.list, "hosts", "", "all hosts of the run, in the same order on each: a `LIST` such as a,b,c:7491, or @FILE")
 	flags.IntVar(&f.index, "host-index", 0, "this host's `INDEX` in --hosts, from 0")
 	flags.StringVar(&f.startAt, "start-at", "", "the `TIME` at which the load starts, as RFC 3339 or Unix seconds")
+	flags.IntVar(&f.wiredHostCount, "wired-hosts", 0, "the last `COUNT` hosts of --hosts run only the wired relays and the centres")
 	flags.Uint16Var(&f.port, "host-port", runner.DefaultHostPort, "UDP `PORT` of the hosts that are listed without one")
 	command.MarkFlagsRequiredTogether("hosts", "host-index", "start-at")
 }
@@ -125,5 +130,5 @@ func (f *hostFlags) resolve(ctx context.Context, outputs *reportFlags) (*runner.
 	if len(addresses) > 1 && (outputs.historyPath == "" || outputs.reportPath != "" || outputs.htmlPath != "") {
 		return nil, errors.New("with several hosts, give --history and neither --report nor --html: gonogo check makes the reports from all hosts' histories")
 	}
-	return &runner.Hosts{Addresses: addresses, Index: f.index, StartAt: startAt}, nil
+	return &runner.Hosts{Addresses: addresses, Index: f.index, WiredHostCount: f.wiredHostCount, StartAt: startAt}, nil
 }

@@ -41,7 +41,7 @@ func TestMissingBundlesAreCountedAndReorderedOnesAreNot(t *testing.T) {
 func TestPlacementSpreadsAHotspotOverTheHosts(t *testing.T) {
 	const hostCount = 5
 	world := newTestWorld(t, 2000, 100, "load.rate=5000", "load.hotspot.area=0.15", "load.hotspot.share=0.9")
-	placement, err := NewPlacement(world, hostCount)
+	placement, err := NewPlacement(world, hostCount, 0)
 	require.NoError(t, err)
 	memberCounts := make([]int, hostCount)
 	for _, decision := range world.Decisions {
@@ -55,7 +55,7 @@ func TestPlacementSpreadsAHotspotOverTheHosts(t *testing.T) {
 func TestPlacementKeepsEachTowerOnOneHostAndUsesEveryHost(t *testing.T) {
 	world := newTestWorld(t, 2000, 50, "fleet.wired_relays=2")
 	for hostCount, maxStationsPerHost := range map[int]int{1: 2002, 20: 121, 50: 41, 75: 41, 100: 21, 1000: 3} {
-		placement, err := NewPlacement(world, hostCount)
+		placement, err := NewPlacement(world, hostCount, 0)
 		if err != nil {
 			t.Fatal(err)
 		}
@@ -71,8 +71,24 @@ func TestPlacementKeepsEachTowerOnOneHostAndUsesEveryHost(t *testing.T) {
 			}
 		}
 	}
-	if _, err := NewPlacement(world, 2001); err == nil {
+	if _, err := NewPlacement(world, 2001, 0); err == nil {
 		t.Error("more hosts than stations were accepted")
+	}
+}
+
+func TestPlacementGivesWiredNodesTheirOwnHosts(t *testing.T) {
+	world := newTestWorld(t, 200, 10, "fleet.wired_relays=3", "fleet.centres=1")
+	placement, err := NewPlacement(world, 7, 2)
+	require.NoError(t, err)
+	require.Equal(t, []int{200, 202}, placement.GetStations(5))
+	require.Equal(t, []int{201, 203}, placement.GetStations(6))
+	require.Equal(t, placement.StationHosts, placement.LinkHosts)
+	for host := range 5 {
+		require.Len(t, placement.GetStations(host), 40)
+	}
+	for _, counts := range []struct{ hosts, wiredHosts int }{{7, 5}, {3, 3}, {7, -1}} {
+		_, err := NewPlacement(world, counts.hosts, counts.wiredHosts)
+		require.ErrorContains(t, err, "wired host count", "%+v", counts)
 	}
 }
 

@@ -26,17 +26,23 @@ type Placement struct {
 }
 
 // NewPlacement gives each host whole towers or, with more hosts than towers, gives each tower a
-// range of hosts. The first host of a range models the tower.
-func NewPlacement(world *scenario.World, hostCount int) (*Placement, error) {
+// range of hosts. The first host of a range models the tower. If wiredHostCount is positive, that many
+// hosts at the end of the list run the wired relays and the centres, and nothing else.
+func NewPlacement(world *scenario.World, hostCount, wiredHostCount int) (*Placement, error) {
 	if limit := min(MaxHosts, world.Scenario.Fleet.Stations); hostCount < 1 || hostCount > limit {
 		return nil, fmt.Errorf("host count %d is outside 1 to %d for %d stations", hostCount, limit, world.Scenario.Fleet.Stations)
 	}
+	wiredCount := len(world.Stations) - world.Scenario.Fleet.Stations
+	if limit := min(wiredCount, hostCount-1); wiredHostCount < 0 || wiredHostCount > limit {
+		return nil, fmt.Errorf("wired host count %d is outside 0 to %d for %d hosts and %d wired relays and centres", wiredHostCount, limit, hostCount, wiredCount)
+	}
 	placement := &Placement{hostCount, make([]int, len(world.Stations)), make([]int, world.CountLinks())}
+	towerHostCount := hostCount - wiredHostCount
 	// A twin has no stations of its own, and shares the host of its tower.
 	towerCount := world.Scenario.Fleet.Towers
 	towerHosts := make([]int, towerCount)
-	getFirstHost := func(tower int) int { return tower * hostCount / towerCount }
-	for rank, towerIndex := range orderTowers(world, hostCount) {
+	getFirstHost := func(tower int) int { return tower * towerHostCount / towerCount }
+	for rank, towerIndex := range orderTowers(world, towerHostCount) {
 		tower, linkHost := &world.Towers[towerIndex], getFirstHost(rank)
 		towerHosts[towerIndex] = linkHost
 		firstHost, rangeLength := linkHost, max(1, getFirstHost(rank+1)-linkHost)
@@ -52,9 +58,11 @@ func NewPlacement(world *scenario.World, hostCount int) (*Placement, error) {
 			placement.LinkHosts[world.GetLinkIndex(index, fleet.Backup)] = towerHosts[station.BackupTower%towerCount]
 		}
 	}
-	wiredCount := len(world.Stations) - world.Scenario.Fleet.Stations
 	for rank := range wiredCount {
 		station, host := world.Scenario.Fleet.Stations+rank, getFirstHost(rank*towerCount/wiredCount)
+		if wiredHostCount > 0 {
+			host = towerHostCount + rank%wiredHostCount
+		}
 		placement.StationHosts[station], placement.LinkHosts[station] = host, host
 	}
 	return placement, nil

@@ -47,7 +47,7 @@ load: {rate: 1, group_size: {min: 2, max: 2}}`, stationCount, towerCount, testLi
 
 func startTestNetwork(t testing.TB, world *scenario.World, hostCount, workerCount int) *testNetwork {
 	t.Helper()
-	placement, err := NewPlacement(world, hostCount)
+	placement, err := NewPlacement(world, hostCount, 0)
 	if err != nil {
 		t.Fatal(err)
 	}

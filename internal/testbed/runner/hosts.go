@@ -35,6 +35,8 @@ const (
 type Hosts struct {
 	Addresses []netip.AddrPort
 	Index     int
+	// WiredHostCount is the number of hosts, at the end of Addresses, that run only wired relays and centres.
+	WiredHostCount int
 	// StartAt is when the load starts, on each host's own wall clock.
 	StartAt time.Time
 }
@@ -118,14 +120,16 @@ func ParseStartTime(text string, now time.Time) (time.Time, error) {
 
 func (c *Config) buildProxyConfig() (config proxy.Config, err error) {
 	config = proxy.Config{World: c.World, RunID: rand.Uint64(), WorkerCount: c.ProxyWorkerCount}
+	wiredHostCount := 0
 	if hosts := c.Hosts; hosts != nil {
+		wiredHostCount = hosts.WiredHostCount
 		if hosts.Index < 0 || hosts.Index >= len(hosts.Addresses) {
 			return config, fmt.Errorf("host index %d is outside 0 to %d", hosts.Index, len(hosts.Addresses)-1)
 		}
 		hash := fnv.New64a()
-		fmt.Fprint(hash, *c.World.Scenario, len(hosts.Addresses), hosts.StartAt.UnixMilli())
+		fmt.Fprint(hash, *c.World.Scenario, len(hosts.Addresses), wiredHostCount, hosts.StartAt.UnixMilli())
 		config.HostAddresses, config.HostIndex, config.RunID = hosts.Addresses, hosts.Index, hash.Sum64()
 	}
-	config.Placement, err = proxy.NewPlacement(c.World, max(len(config.HostAddresses), 1))
+	config.Placement, err = proxy.NewPlacement(c.World, max(len(config.HostAddresses), 1), wiredHostCount)
 	return config, err
 }
