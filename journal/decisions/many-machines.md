@@ -32,3 +32,11 @@ idle ones, gave 96.32% against 99.36%. The 16 s storm has 16 ms to spare in a le
 
 In the run with machine faults, one machine started 7 s after the load. Its tower then had 2% GO for the whole run. Whether that came from its steal
 time or from measurements taken during the start is not known.
+
+## The regional storm on real disks
+
+**The question.** One machine of 32 cores runs the storm's loaded area, 1,200 stations on tmpfs, within half a point of the simulator. It cannot hold the fleet: a station with a
+fleet file of 20,000 takes 23 MB, or 460 GB in all. Does the whole fleet stay within 1 point and 1 s of the simulator with real disks, and with 2,500 stations on each wired relay,
+where no real relay has had over 520? And does a relay's machine that loses power at the peak cost an admitted decision?
+
+Memory sets the size: 24 machines of 8 cores and 32 GB hold 833 stations each. Each of the 8 wired relays gets a machine of 4 cores (`--wired-hosts 8`), so that one can lose power alone.
