@@ -24,9 +24,9 @@ type burst struct {
 // burstSample is the link's part of the round trip of a frame that was sent at sentAt.
 type burstSample struct{ sentAt, delay time.Duration }
 
-// burstSamples holds what one link has measured of a burst.
+// burstSamples holds what one primary path has measured of burst, which is nil unless the path takes part in one.
 type burstSamples struct {
-	isInBurst   bool
+	burst       *burst
 	first, last burstSample
 	// isComplete means that the last probe or a later frame is acknowledged.
 	isComplete bool
@@ -45,7 +45,7 @@ func (t *Transport) updateBurst(now time.Duration) {
 }
 
 func (t *Transport) startBurst(now time.Duration, frameCount int) {
-	links := slices.DeleteFunc(slices.Clone(t.links), func(l *Link) bool { return !l.role.IsInCell || !l.HasSession() || l.isSuspected })
+	links := slices.DeleteFunc(slices.Clone(t.links), func(l *Link) bool { return !l.role.IsInCell || !l.HasSession() || l.liveness.isSuspected })
 	if len(links) == 0 {
 		t.scheduler.RecordBurst(now, scheduler.BurstResult{})
 		return
@@ -54,9 +54,9 @@ func (t *Transport) startBurst(now time.Duration, frameCount int) {
 	links = links[:min(len(links), frameCount/minLinkBurstFrames)]
 	t.burst = burst{links: links, frameCount: min(frameCount, maxLinkBurstFrames*len(links)), startAt: now, endAt: clock.Never}
 	for _, l := range links {
-		t.burst.timeoutAt = max(t.burst.timeoutAt, now+burstTimeout+2*l.path.roundTrip)
-		l.burstSamples = burstSamples{isInBurst: true, firstCounter: t.sessions.GetNextCounter(l.peer.ID)}
-		l.wakeBy(now, maxProbeInterval)
+		t.burst.timeoutAt = max(t.burst.timeoutAt, now+burstTimeout+2*l.paths.active.roundTrip)
+		l.paths.all[0].burst = burstSamples{burst: &t.burst, firstCounter: t.sessions.GetNextCounter(l.peer.ID)}
+		l.pacer.wakeBy(now, maxProbeInterval)
 	}
 }
 
@@ -66,7 +66,7 @@ func (t *Transport) reviewBurst(now time.Duration) {
 	var rises []time.Duration
 	var completeCount, sentCount, arrivedCount int
 	for _, l := range b.links {
-		if samples := &l.burstSamples; b.frameCount == 0 && samples.isComplete {
+		if samples := &l.paths.all[0].burst; b.frameCount == 0 && samples.isComplete {
 			completeCount++
 			if span := float64(min(samples.last.sentAt, b.endAt)-samples.first.sentAt) / float64(b.endAt-b.startAt+1); span >= minBurstSpan {
 				rises = append(rises, clock.Scale(samples.last.delay-samples.first.delay, 1/span))
@@ -83,39 +83,37 @@ func (t *Transport) reviewBurst(now time.Duration) {
 	}
 	t.scheduler.RecordBurst(now, result)
 	for _, l := range b.links {
-		l.burstSamples = burstSamples{}
+		l.paths.all[0].burst = burstSamples{}
 	}
 	*b = burst{}
 }
 
 // hasBurstProbe reports whether the link's next frame is a probe of a burst.
 func (l *Link) hasBurstProbe() bool {
-	return l.burstSamples.isInBurst && l.transport.burst.frameCount > 0 && l.burstSamples.sentCount < maxLinkBurstFrames &&
-		l.transport.sessions.IsEstablished(l.peer.ID)
+	s := &l.paths.all[0].burst
+	return s.burst != nil && s.burst.frameCount > 0 && s.sentCount < maxLinkBurstFrames && l.transport.sessions.IsEstablished(l.peer.ID)
 }
 
-func (l *Link) recordBurstProbe(now time.Duration) {
-	b := &l.transport.burst
-	l.burstSamples.sentCount, l.burstSamples.isComplete = l.burstSamples.sentCount+1, false
-	if b.frameCount--; b.frameCount == 0 {
-		b.endAt = now
-		l.transport.scheduler.EndBurst()
+func (s *burstSamples) recordProbe(now time.Duration) (isLast bool) {
+	s.sentCount, s.isComplete = s.sentCount+1, false
+	if s.burst.frameCount--; s.burst.frameCount == 0 {
+		s.burst.endAt = now
 	}
+	return s.burst.frameCount == 0
 }
 
-// recordBurstSample takes a full acknowledgement, and the round trip of its largest counter.
-func (l *Link) recordBurstSample(ack *wire.Ack, sentAt time.Duration, sample RoundTrip) {
-	samples := &l.burstSamples
-	if !samples.isInBurst || ack.Largest < samples.firstCounter {
+// recordSample takes a full acknowledgement, and the round trip of its largest counter.
+func (s *burstSamples) recordSample(ack *wire.Ack, sentAt time.Duration, sample RoundTrip) {
+	if s.burst == nil || ack.Largest < s.firstCounter {
 		return
 	}
-	index := ack.Largest - samples.firstCounter
-	samples.arrived |= bits.Reverse64(uint64(ack.Earlier)<<1|1) >> (63 - min(index, 63))
-	samples.isComplete = index+1 >= uint64(samples.sentCount)
+	index := ack.Largest - s.firstCounter
+	s.arrived |= bits.Reverse64(uint64(ack.Earlier)<<1|1) >> (63 - min(index, 63))
+	s.isComplete = index+1 >= uint64(s.sentCount)
 	// A later frame may be acknowledged in place of the last probe, and still meets the same queue.
-	if sentAt-l.transport.burst.endAt > burstTail {
+	if sentAt-s.burst.endAt > burstTail {
 		return
 	}
-	samples.last = burstSample{sentAt, sample.Elapsed - sample.Nominal - sample.HostDelay}
-	samples.first = cmp.Or(samples.first, samples.last)
+	s.last = burstSample{sentAt, sample.Elapsed - sample.Nominal - sample.HostDelay}
+	s.first = cmp.Or(s.first, s.last)
 }

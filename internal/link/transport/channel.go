@@ -36,13 +36,13 @@ func newChannel(l *Link, handle wire.Handle, isReply bool) *Channel {
 // Open starts a channel with a reliable message, which is retained and never modified. It returns
 // nil if the link is nil or its queue is full.
 func (l *Link) Open(now clock.Now, opening []byte, demand scheduler.Demand) *Channel {
-	if l == nil || l.isRemoved {
+	if l == nil || l.pacer.isRemoved {
 		return nil
 	}
 	c := newChannel(l, 0, false)
 	if l.isLoopback() {
 		l.openLoopback(c, opening)
-	} else if !l.enqueueMessage(now.Mono, message{body: opening, demand: demand, channel: c, isOpening: true}) {
+	} else if !l.outbox.enqueueMessage(now.Mono, message{body: opening, demand: demand, channel: c, isOpening: true}) {
 		return nil
 	}
 	l.openCount++
@@ -52,7 +52,7 @@ func (l *Link) Open(now clock.Now, opening []byte, demand scheduler.Demand) *Cha
 // Send delivers an opening message that needs no channel. It gives up if it cannot start by expiresAt.
 func (l *Link) Send(now clock.Now, opening []byte, demand scheduler.Demand, expiresAt time.Duration) {
 	if l != nil {
-		l.enqueueMessage(now.Mono, message{body: opening, demand: demand, expiresAt: expiresAt, isOpening: true})
+		l.outbox.enqueueMessage(now.Mono, message{body: opening, demand: demand, expiresAt: expiresAt, isOpening: true})
 	}
 }
 
@@ -84,12 +84,15 @@ func (c *Channel) Set(now clock.Now, value wire.Value, demand scheduler.Demand) 
 	l := c.link
 	if l.isLoopback() {
 		c.out.value = value
-		l.deliverLoopback(c)
+		if other := l.channels[newChannelKey(c.handle, !c.isReply)]; other != nil {
+			other.in.value = value
+			l.transport.emit(Event{Kind: EventValue, Link: l, Channel: other})
+		}
 		return
 	}
-	l.writer.setValue(&c.out, value, !c.item.isPending)
+	l.outbox.writer.setValue(&c.out, value, !c.item.isPending)
 	c.item.restart(demand)
-	l.addItem(now.Mono, &c.item)
+	l.outbox.addItem(now.Mono, &c.item)
 }
 
 // Withdraw stops sending the channel's value, which the peer no longer needs, and frees its slot.
@@ -97,7 +100,7 @@ func (c *Channel) Set(now clock.Now, value wire.Value, demand scheduler.Demand) 
 func (c *Channel) Withdraw() {
 	if c.IsOpen() && !c.isFinal {
 		c.item.isPending = false
-		c.link.writer.freeSlot(&c.out)
+		c.link.outbox.writer.freeSlot(&c.out)
 	}
 }
 
@@ -122,7 +125,7 @@ func (c *Channel) Close() {
 	if c.isOpen {
 		l.openCount--
 	}
-	l.writer.freeSlot(&c.out)
+	l.outbox.writer.freeSlot(&c.out)
 	l.reader.unbind(&c.in)
 	delete(l.channels, newChannelKey(c.handle, c.isReply))
 }
@@ -148,9 +151,8 @@ func (l *Link) openLoopback(c *Channel, opening []byte) {
 	l.transport.emit(Event{Kind: EventOpened, Link: l, Channel: other, Message: opening})
 }
 
-func (l *Link) deliverLoopback(c *Channel) {
-	if other := l.channels[newChannelKey(c.handle, !c.isReply)]; other != nil {
-		other.in.value = c.out.value
-		l.transport.emit(Event{Kind: EventValue, Link: l, Channel: other})
+func (c *Channel) announceValue() {
+	if c.isOpen && !c.isFinal {
+		c.link.transport.emit(Event{Kind: EventValue, Link: c.link, Channel: c})
 	}
 }

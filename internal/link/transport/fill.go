@@ -4,19 +4,20 @@ import (
 	"time"
 
 	"github.com/pelham-grid/gonogo/internal/base/clock"
+	"github.com/pelham-grid/gonogo/internal/link/mux"
 	"github.com/pelham-grid/gonogo/internal/link/wire"
 )
 
 // filler chooses the items of one frame.
 type filler struct {
-	*Link
+	*outbox
 	frame   *wire.Frame
 	space   frameSpace
 	now     time.Duration
 	counter uint64
 	// messageBytes is what further fragments may take. The last may exceed it.
 	messageBytes int
-	// If Link.items has fragments, those from index nextItem on may need a copy.
+	// If outbox.items has fragments, those from index nextItem on may need a copy.
 	hasFragments bool
 	nextItem     int
 	// ackDelay is the shortest AckDelay of the items so far, or clock.Never.
@@ -24,23 +25,24 @@ type filler struct {
 }
 
 // fillItems adds every parity that is unacknowledged, the entries and fragments that need a copy,
-// and new fragments. It returns the shortest AckDelay among them, or clock.Never.
-func (l *Link) fillItems(now time.Duration, frame *wire.Frame, counter uint64, spacing time.Duration) (ackDelay time.Duration) {
-	f := filler{Link: l, frame: frame, now: now, counter: counter, ackDelay: clock.Never}
-	wasFull := l.hasLeftOverItem
-	l.hasLeftOverItem = false
+// and new fragments. A suspected peer gets only the parities. It returns the shortest AckDelay among them, or clock.Never.
+func (o *outbox) fillItems(now time.Duration, frame *wire.Frame, counter uint64, spacing time.Duration, scratch []byte, isSuspected bool) (ackDelay time.Duration) {
+	f := filler{outbox: o, frame: frame, now: now, counter: counter, ackDelay: clock.Never}
+	wasFull := o.hasLeftOverItem
+	o.hasLeftOverItem = false
 	f.addParities(true)
-	if l.isSuspected {
+	if isSuspected {
 		return f.ackDelay
 	}
-	f.space = newFrameSpace(frame, l.transport.plaintext, l.getMuxOverhead())
+	overhead := min(o.pacer.wiredEndCount, 1) * mux.MaxOverhead
+	f.space = frameSpace{frame: frame, scratch: scratch, overhead: overhead, freeBytes: maxBodyBytes - overhead - len(frame.Advert) - frame.Parities.Count/8}
 	// On a slow link a long frame would hold up the values that follow it.
-	f.messageBytes = max(int(l.path.getSlowerRate().BytesPerSecond()*min(spacing, maxProbeInterval).Seconds()), minFragmentBytes)
-	if l.isLeftOver(l.outbox.peekMessage(now)) {
+	f.messageBytes = max(int(o.pacer.paths.active.getSlowerRate().BytesPerSecond()*min(spacing, maxProbeInterval).Seconds()), minFragmentBytes)
+	if o.isLeftOver(o.peekMessage(now)) {
 		f.messageBytes *= backlogFactor
 	}
 	// One fragment goes before the entries, so that neither kind can starve the other.
-	isWindowOpen := l.isWindowOpen()
+	isWindowOpen := o.isWindowOpen()
 	hasFragment := f.repeatFragment() || isWindowOpen && f.addFragment()
 	if wasFull {
 		f.addEntries(true)
@@ -59,7 +61,7 @@ func (f *filler) recordCopy(it *item) {
 
 // needsCopy is false for an item that the frame already has.
 func (f *filler) needsCopy(it *item) bool {
-	return it.isSendable() && !it.carriers.endsWith(f.counter) && it.needsCopy(f.getRedundancy())
+	return it.isSendable() && !it.carriers.endsWith(f.counter) && it.needsCopy(f.pacer.redundancy)
 }
 
 // takeSpace reports whether the frame has room for an item of at most size bytes, which the caller must then add.
@@ -74,8 +76,8 @@ func (f *filler) takeSpace(it *item, size int) bool {
 }
 
 // fillParities adds only what every frame must have, since the peer reads the parities of its newest frame alone.
-func (l *Link) fillParities(frame *wire.Frame, counter uint64) {
-	(&filler{Link: l, frame: frame, counter: counter}).addParities(false)
+func (o *outbox) fillParities(frame *wire.Frame, counter uint64) {
+	(&filler{outbox: o, frame: frame, counter: counter}).addParities(false)
 }
 
 func (f *filler) addParities(countsAsCopy bool) {
@@ -84,7 +86,7 @@ func (f *filler) addParities(countsAsCopy bool) {
 		f.hasFragments = f.hasFragments || it.fragment != nil
 		if it.isPending && it.isFlip() {
 			firstSlot, lastSlot = min(firstSlot, it.channel.out.slot), max(lastSlot, it.channel.out.slot)
-			if countsAsCopy && it.needsCopy(f.getRedundancy()) {
+			if countsAsCopy && it.needsCopy(f.pacer.redundancy) {
 				f.recordCopy(it)
 			} else {
 				it.carriers.add(f.counter)
@@ -99,7 +101,7 @@ func (f *filler) addParities(countsAsCopy bool) {
 func (f *filler) addEntries(isFirstCopyOnly bool) {
 	for _, it := range f.items {
 		if c := it.channel; c != nil && !it.isFlip() && f.needsCopy(it) && (it.copyCount == 0 || !isFirstCopyOnly) {
-			if it.demand.IsDiagnostic && !f.transport.scheduler.AllowDiagnostic() {
+			if it.demand.IsDiagnostic && !f.pacer.station.scheduler.AllowDiagnostic() {
 				continue
 			}
 			if entry := f.writer.buildEntry(&c.out, c.handle, c.isReply); f.takeSpace(it, entry.GetMaxBytes()) {
@@ -133,8 +135,8 @@ func (f *filler) addFragment() bool {
 	case m.isDatagram && restBytes <= roomBytes:
 		f.space.consume(restBytes + wire.MaxFragmentOverhead)
 		f.appendFragment(wire.Fragment{IsFirst: true, IsLast: true, Body: m.body})
-		f.outbox.queuedBytes -= restBytes
-		f.outbox.removeFirst()
+		f.queuedBytes -= restBytes
+		f.removeFirst()
 	case !m.isDatagram && cutBytes >= min(restBytes, minFragmentBytes):
 		it := f.cutFragment(m, cutBytes)
 		f.space.consume(cutBytes + wire.MaxFragmentOverhead)

@@ -41,43 +41,28 @@ type Link struct {
 	transport *Transport
 	peer      *fleet.Station
 	role      Role
-	flow      scheduler.Flow
-	// isRemoved means that the peer has left the fleet.
-	isRemoved bool
-	// redundancy is nil unless the peer's cell has more loss than the station's other links.
-	redundancy *scheduler.Redundancy
 
+	// Each part refers only to those above it, and never to the link.
+	paths    pathSet
+	pacer    pacer
+	liveness liveness
 	exchange
 
-	paths pathSet
-	// path is paths.active.
-	path *Path
-	// lastSentAt is when the last frame was sent, and minGap the time that the slower end needs for it.
-	lastSentAt, minGap time.Duration
-	// spacing is the time between frames that the link's values last asked for.
-	spacing time.Duration
-	sent    *[sentFrameCount]sentFrame
-	fates   lossCounter
-	load    wire.Load
-	loadAt  time.Duration
-
-	burstSamples burstSamples
-	wakeup       wakeup
-
-	liveness
+	sent  *[sentFrameCount]sentFrame
+	fates lossCounter
+	// longSilence is the current silence as of the last call of measureLongFades, if it counts as a fade.
+	longSilence silenceSum
+	// hasRestarted means that the peer has lost its session since measureLongFades last found it answering.
+	hasRestarted bool
 }
 
 // exchange is the part of a link that belongs to one process of the peer.
 type exchange struct {
 	channels  map[channelKey]*Channel
 	openCount int
-	items     []*item
-	// hasLeftOverItem means that the last frame had no room for the first copy of an item.
-	hasLeftOverItem bool
-	writer          parityWriter
-	reader          parityReader
-	outbox          outbox
-	inbox           inbox
+	reader    parityReader
+	outbox    outbox
+	inbox     inbox
 
 	// Bit i of arrived is set if the peer's frame largest-i arrived; zero means that none has.
 	largest, arrived uint64
@@ -106,27 +91,26 @@ type exchange struct {
 }
 
 func newLink(t *Transport, peer *fleet.Station) *Link {
-	l := &Link{
-		transport: t, lastSentAt: distantPast, loadAt: distantPast, spacing: minSpacing,
-		liveness: liveness{silentSince: clock.Never, overdueAt: clock.Never, initiatedAt: distantPast, heardAt: distantPast, returnedAt: distantPast},
-	}
-	l.flow.Send = l.transmit
+	l := &Link{transport: t}
+	l.pacer = pacer{station: &t.pacing, paths: &l.paths, flow: scheduler.Flow{Send: l.transmit}, lastSentAt: distantPast, loadAt: distantPast, spacing: minSpacing}
+	l.liveness = liveness{pacer: &l.pacer, silentSince: clock.Never, overdueAt: clock.Never, initiatedAt: distantPast, heardAt: distantPast, returnedAt: distantPast}
 	l.setPeer(peer)
-	l.updateRedundancy()
 	l.startExchange()
 	return l
 }
 
 func (l *Link) setPeer(peer *fleet.Station) {
+	l.peer = peer
 	l.paths.setStations(l.transport.self, peer)
-	l.peer, l.path = peer, l.paths.active
-	l.flow.IsUnpaced = l.isWired()
+	l.pacer.setStations(l.transport.self, peer)
 }
 
 func (l *Link) startExchange() {
 	next := l.transport.sessions.GetNextCounter(l.peer.ID)
-	l.exchange = exchange{channels: map[channelKey]*Channel{}, ackAt: clock.Never, ackedEnd: next, fateCounter: next}
-	l.wakeup.trial = wakeupTrial{}
+	l.exchange = exchange{channels: map[channelKey]*Channel{}, outbox: outbox{pacer: &l.pacer}, ackAt: clock.Never, ackedEnd: next, fateCounter: next}
+	for _, p := range l.paths.all {
+		p.wakeup.trial = wakeupTrial{}
+	}
 }
 
 // reset closes every channel, because the peer has lost its side of them.
@@ -159,69 +143,37 @@ func (l *Link) Peer() *fleet.Station { return l.peer }
 
 func (l *Link) isLoopback() bool { return l == l.transport.loopback }
 
+// isInCell reports whether the link's frames count as those of a member. A wired relay counts every field station,
+// since a secondary relay serves members that are not yet its own.
+func (l *Link) isInCell() bool {
+	return l.role.IsInCell || l.transport.self.RelayOnly && !l.pacer.flow.IsUnpaced
+}
+
 // GetRole returns the link's role.
 func (l *Link) GetRole() Role { return l.role }
 
 // SetRole replaces the link's role.
 func (l *Link) SetRole(now clock.Now, role Role) {
-	l.role = role
+	l.role, l.pacer.probeSpacing = role, role.ProbeSpacing
 	if role.Keepalive > 0 && !l.isLoopback() {
-		l.wakeBy(now.Mono, role.Keepalive)
+		l.pacer.wakeBy(now.Mono, role.Keepalive)
 	}
 }
 
 // GetLoad returns the peer's last load, and its age.
 func (l *Link) GetLoad(now time.Duration) (load wire.Load, age time.Duration) {
-	return l.load, now - l.loadAt
+	return l.pacer.load, now - l.pacer.loadAt
 }
 
 // GetTimeout returns the time from a frame to its acknowledgement, if that is not held back.
-func (l *Link) GetTimeout() time.Duration { return l.path.getTimeout() }
+func (l *Link) GetTimeout() time.Duration { return l.paths.active.getTimeout() }
 
 // GetRoundTrip returns the mean round trip, or zero for a nil link or that to the station itself.
 func (l *Link) GetRoundTrip() time.Duration {
 	if l == nil || l.isLoopback() {
 		return 0
 	}
-	return l.path.roundTrip
-}
-
-// getIntervalScale follows the fuller of the link's two ends.
-func (l *Link) getIntervalScale(now time.Duration) float64 {
-	return max(l.getOwnIntervalScale(now), l.getPeerIntervalScale(now))
-}
-
-// getOwnIntervalScale is that of this end. A link that bypasses the station's relay still crosses its tower,
-// which only the relay measures.
-func (l *Link) getOwnIntervalScale(now time.Duration) float64 {
-	intervalScale := l.transport.scheduler.GetIntervalScale()
-	if relay := l.transport.homeRelay; relay != nil && relay != l {
-		return max(intervalScale, relay.getPeerIntervalScale(now))
-	}
-	return intervalScale
-}
-
-// getPeerIntervalScale returns zero if the peer's last report is outdated.
-func (l *Link) getPeerIntervalScale(now time.Duration) float64 {
-	if now-l.loadAt >= advertPeriod+2*l.path.roundTrip+fullAckPeriod*min(l.spacing, maxProbeInterval) {
-		return 0
-	}
-	return l.load.IntervalScale
-}
-
-// SetHomeRelay names the link to the relay of the station's own cell, or nil.
-func (t *Transport) SetHomeRelay(l *Link) { t.homeRelay = l }
-
-// getSlot returns the earliest time of the next frame at the given spacing.
-func (l *Link) getSlot(spacing time.Duration) time.Duration {
-	return l.lastSentAt + max(spacing, l.minGap)
-}
-
-// wakeBy moves the link's transmit opportunity earlier. An early one is harmless: transmit recomputes the time.
-func (l *Link) wakeBy(at, spacing time.Duration) {
-	if !l.isRemoved {
-		l.transport.scheduler.Expedite(&l.flow, at, spacing)
-	}
+	return l.paths.active.roundTrip
 }
 
 func (l *Link) getSentFrame(counter uint64) *sentFrame {

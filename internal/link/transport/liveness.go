@@ -1,25 +1,21 @@
 package transport
 
 import (
-	"cmp"
 	"math"
 	"time"
 
 	"github.com/pelham-grid/gonogo/internal/base/clock"
 )
 
-// liveness tracks whether the peer answers.
+// liveness tracks whether the peer answers on any path, and when it must be probed.
 type liveness struct {
+	pacer *pacer
 	// silentSince is the send time of the first frame since the last acknowledgement that needs one,
 	// and overdueAt is when that is late.
 	silentSince, overdueAt time.Duration
-	// longSilence is the current silence as of the last call of measureLongFades, if it counts as a fade.
-	longSilence silenceSum
 	// lastNeedsAck is the counter of the last such frame, and lastAckDelay its allowance.
 	lastNeedsAck uint64
 	lastAckDelay time.Duration
-	// isAckOverdue means that a value has timed out, so the next frame asks for an acknowledgement.
-	isAckOverdue bool
 	// unansweredCount frames have asked for an acknowledgement since overdueAt.
 	unansweredCount int
 	isSuspected     bool
@@ -27,8 +23,6 @@ type liveness struct {
 	heardAt         time.Duration
 	returnedAt      time.Duration
 	initiatedAt     time.Duration
-	// hasRestarted means that the peer has lost its session since measureLongFades last found it answering.
-	hasRestarted bool
 	// The link probes until probeUntil, unless a frame from probeCounter on is acknowledged.
 	// startAt delays its first handshake.
 	probeUntil, startAt time.Duration
@@ -40,12 +34,12 @@ type liveness struct {
 
 // IsReachable is false for a nil link, and while the peer is suspected: it has acknowledged nothing
 // for longer than loss and fades explain. That covers a cut in either direction.
-func (l *Link) IsReachable() bool { return l != nil && !l.isSuspected }
+func (l *Link) IsReachable() bool { return l != nil && !l.liveness.isSuspected }
 
 // IsSteady reports whether the peer is reachable, and has not only just returned. When a tower comes
 // back its links recover one by one, and for a moment a member is heard while its relay is not.
 func (l *Link) IsSteady(now time.Duration) bool {
-	return l.IsReachable() && now-l.returnedAt > 2*maxProbeInterval
+	return l.IsReachable() && now-l.liveness.returnedAt > 2*maxProbeInterval
 }
 
 // GetSilence returns the time since the peer's last frame, which is zero on the link to the station itself.
@@ -53,19 +47,21 @@ func (l *Link) GetSilence(now time.Duration) time.Duration {
 	if l.isLoopback() {
 		return 0
 	}
-	return now - l.heardAt
+	return now - l.liveness.heardAt
 }
 
 // GetUnansweredTime returns for how long the peer has left frames unacknowledged, or zero.
-func (l *Link) GetUnansweredTime(now time.Duration) time.Duration { return max(now-l.silentSince, 0) }
+func (l *Link) GetUnansweredTime(now time.Duration) time.Duration {
+	return max(now-l.liveness.silentSince, 0)
+}
 
 // GetIdleTime returns the time since the last frame to the peer.
-func (l *Link) GetIdleTime(now time.Duration) time.Duration { return now - l.lastSentAt }
+func (l *Link) GetIdleTime(now time.Duration) time.Duration { return now - l.pacer.lastSentAt }
 
 // VerifySession adds a handshake to the next frame, if the peer may have restarted since it was last heard. Without
 // a keepalive, only a timeout would show that it has lost the session.
 func (l *Link) VerifySession(now time.Duration) {
-	l.needsHandshake = l.needsHandshake || l.role.Keepalive == 0 && l.GetSilence(now) > max(initiationInterval, 2*l.path.getTimeout()) && l.overdueAt == clock.Never
+	l.liveness.needsHandshake = l.liveness.needsHandshake || l.role.Keepalive == 0 && l.GetSilence(now) > max(initiationInterval, 2*l.GetTimeout()) && l.liveness.overdueAt == clock.Never
 }
 
 // HasAckedSince reports whether the peer has acknowledged a frame that was sent at or after since.
@@ -76,65 +72,54 @@ func (l *Link) HasSession() bool { return l.isLoopback() || l.arrived != 0 }
 
 // Probe sets up a session, or tests the peer, unless it has just been heard.
 func (l *Link) Probe(now clock.Now) {
-	if l != nil && !l.isLoopback() && (l.isSuspected || now.Mono-l.heardAt > l.path.getTimeout()) {
+	if l != nil && !l.isLoopback() && (l.liveness.isSuspected || now.Mono-l.liveness.heardAt > l.GetTimeout()) {
 		l.Announce(now)
 	}
 }
 
 // Announce sends frames until the peer acknowledges one, which then has the current advert.
 func (l *Link) Announce(now clock.Now) {
-	l.probeUntil, l.probeCounter = now.Mono+probeLifetime, l.transport.sessions.GetNextCounter(l.peer.ID)
-	l.wakeBy(now.Mono, l.path.roundTrip)
+	l.liveness.probeUntil, l.liveness.probeCounter = now.Mono+probeLifetime, l.transport.sessions.GetNextCounter(l.peer.ID)
+	l.pacer.wakeBy(now.Mono, l.paths.active.roundTrip)
 }
 
 // DelayStart postpones the link's first handshake, so that stations that start together are staggered.
-func (l *Link) DelayStart(until time.Duration) { l.startAt = until }
+func (l *Link) DelayStart(until time.Duration) { l.liveness.startAt = until }
 
 // Measure sends frameCount probes: up to half alone, for the delay, and the others close
 // together, for the length of fades.
 func (l *Link) Measure(now clock.Now, frameCount int) {
-	l.measurementCount, l.delaySampleTarget = frameCount, max(measurementDelaySamples, frameCount/2-measurementDelaySamples)
-	l.wakeBy(now.Mono, l.path.roundTrip)
+	l.liveness.measurementCount, l.liveness.delaySampleTarget = frameCount, max(measurementDelaySamples, frameCount/2-measurementDelaySamples)
+	l.pacer.wakeBy(now.Mono, l.paths.active.roundTrip)
 }
 
 // IsMeasuring reports whether probes of Measure remain.
-func (l *Link) IsMeasuring() bool { return l.measurementCount > 0 && !l.isSuspected }
+func (l *Link) IsMeasuring() bool { return l.liveness.measurementCount > 0 && !l.liveness.isSuspected }
 
-func (l *Link) getMeasurementSpacing() time.Duration {
-	if l.path.undisturbedCount < l.delaySampleTarget {
-		return max(l.getProbeSpacing(), l.path.getReorderTime(), l.path.roundTrip/2)
+func (v *liveness) getMeasurementSpacing() time.Duration {
+	path := v.pacer.paths.active
+	if path.undisturbedCount < v.delaySampleTarget {
+		return max(v.pacer.getProbeSpacing(), path.getReorderTime(), path.roundTrip/2)
 	}
-	return max(l.getProbeSpacing(), l.path.roundTrip/8)
+	return max(v.pacer.getProbeSpacing(), path.roundTrip/8)
 }
-
-// getProbeSpacing keeps probes and handshakes within the rate of the link's values. Congestion causes
-// timeouts too, and must not be answered with more traffic.
-func (l *Link) getProbeSpacing() time.Duration {
-	if l.countWiredEnds() == 2 {
-		return wiredProbeSpacing
-	}
-	return max(cmp.Or(l.role.ProbeSpacing, l.transport.probeSpacing), min(l.spacing, maxProbeInterval))
-}
-
-// SetProbeSpacing sets Role.ProbeSpacing for the links that have none.
-func (t *Transport) SetProbeSpacing(spacing time.Duration) { t.probeSpacing = spacing }
 
 // getSuspicionAt returns when the silent peer becomes suspected, if enough probes go unanswered.
-func (l *Link) getSuspicionAt() time.Duration {
-	if l.overdueAt == clock.Never {
+func (v *liveness) getSuspicionAt() time.Duration {
+	if v.overdueAt == clock.Never {
 		return clock.Never
 	}
-	return l.overdueAt + max(minSuspicionTime, l.path.getTimeout()) + 2*l.getProbeSpacing() + clock.Scale(l.getRedundancy().Fade, suspicionAssurance)
+	return v.overdueAt + max(minSuspicionTime, v.pacer.paths.active.getTimeout()) + 2*v.pacer.getProbeSpacing() + clock.Scale(v.pacer.redundancy.Fade, suspicionAssurance)
 }
 
 // getProbeCount returns how many probes in a row loss alone cannot plausibly leave unanswered.
-func (l *Link) getProbeCount() int {
+func (v *liveness) getProbeCount() int {
 	// The queue of a relay that was last full drops probes too. Where loss is rare, suspecting it would
 	// let decisions skip its admission and break its guarantees.
-	if l.getRedundancy().Probability < rareLoss && l.load.IntervalScale >= 1 && l.countWiredEnds() < 2 {
+	if v.pacer.redundancy.Probability < rareLoss && v.pacer.load.IntervalScale >= 1 && v.pacer.wiredEndCount < 2 {
 		return countUnlikelyLosses(0.5)
 	}
-	return countUnlikelyLosses(l.getRedundancy().Probability)
+	return countUnlikelyLosses(v.pacer.redundancy.Probability)
 }
 
 // countUnlikelyLosses returns how many round trips in a row are implausible to fail at the given loss.
@@ -143,80 +128,92 @@ func countUnlikelyLosses(loss float64) int {
 	return int(suspicionAssurance / -math.Log(loss*(2-loss)))
 }
 
-func (l *Link) checkSuspicion(now time.Duration) {
-	if !l.isSuspected && now >= l.getSuspicionAt() && l.unansweredCount > l.getProbeCount() {
-		l.isSuspected = true
-		l.transport.emit(Event{Kind: EventReachability, Link: l})
-	}
-}
-
-// isNeeded reports whether anything waits for the peer.
-func (l *Link) isNeeded(now time.Duration) bool {
-	return len(l.items) > 0 || l.outbox.peekMessage(now) != nil || now < l.probeUntil || l.isSuspected && l.openCount > 0
+// updateSuspicion reports whether the peer has just become suspected.
+func (v *liveness) updateSuspicion(now time.Duration) (hasChanged bool) {
+	hasChanged = !v.isSuspected && now >= v.getSuspicionAt() && v.unansweredCount > v.getProbeCount()
+	v.isSuspected = v.isSuspected || hasChanged
+	return hasChanged
 }
 
 // getProbeAt returns when the link must next ask for an acknowledgement, with or without values.
 func (l *Link) getProbeAt(now time.Duration) time.Duration {
+	v, pacer := &l.liveness, &l.pacer
 	if l.hasBurstProbe() {
-		return l.getSlot(0)
+		return pacer.getSlot(0)
 	}
-	isNeeded := l.isNeeded(now)
+	isNeeded := len(l.outbox.items) > 0 || l.outbox.peekMessage(now) != nil || now < v.probeUntil || v.isSuspected && l.openCount > 0
 	probeAt := clock.Never
 	switch {
-	case l.overdueAt != clock.Never && (isNeeded || l.role.Keepalive > 0 || !l.isSuspected):
-		spacing := max(l.getProbeSpacing(), min((now-l.silentSince)/probeBackoffDivisor, maxProbeInterval))
-		if !isNeeded && l.isSuspected {
-			spacing = max(spacing, min((now-l.silentSince)/2, max(idleProbeInterval, l.role.Keepalive)))
+	case v.overdueAt != clock.Never && (isNeeded || l.role.Keepalive > 0 || !v.isSuspected):
+		spacing := max(pacer.getProbeSpacing(), min((now-v.silentSince)/probeBackoffDivisor, maxProbeInterval))
+		if !isNeeded && v.isSuspected {
+			spacing = max(spacing, min((now-v.silentSince)/2, max(idleProbeInterval, l.role.Keepalive)))
 		}
-		probeAt = max(l.overdueAt, l.getSlot(spacing))
-	case now < l.probeUntil:
-		probeAt = l.getSlot(l.getProbeSpacing())
+		probeAt = max(v.overdueAt, pacer.getSlot(spacing))
+	case now < v.probeUntil:
+		probeAt = pacer.getSlot(pacer.getProbeSpacing())
 	case l.role.Keepalive > 0:
-		keepalive := l.getKeepalive(now)
-		probeAt = max(min(l.heardAt, l.lastSentAt)+keepalive, l.getSlot(keepalive/2), l.startAt)
+		keepalive := l.paths.active.wakeup.getKeepalive(now, &l.role, l.openCount > 0)
+		probeAt = max(min(v.heardAt, pacer.lastSentAt)+keepalive, pacer.getSlot(keepalive/2), v.startAt)
 	}
 	if l.IsMeasuring() {
-		probeAt = min(probeAt, l.getSlot(l.getMeasurementSpacing()))
+		probeAt = min(probeAt, pacer.getSlot(v.getMeasurementSpacing()))
 	}
 	return probeAt
 }
 
 // expectAck records a frame that the peer must acknowledge within ackDelay of its arrival.
-func (l *Link) expectAck(now time.Duration, counter uint64, ackDelay time.Duration) {
-	if now >= l.overdueAt {
-		l.unansweredCount++
+func (v *liveness) expectAck(now time.Duration, counter uint64, ackDelay time.Duration) {
+	if now >= v.overdueAt {
+		v.unansweredCount++
 	}
-	l.silentSince, l.overdueAt = min(l.silentSince, now), min(l.overdueAt, now+l.path.getTimeout()+ackDelay)
-	l.lastNeedsAck, l.lastAckDelay = counter, ackDelay
-	if l.sharesStationOutage() {
-		l.transport.silentSince = min(l.transport.silentSince, now+ackDelay)
-	}
+	v.silentSince, v.overdueAt = min(v.silentSince, now), min(v.overdueAt, now+v.pacer.paths.active.getTimeout()+ackDelay)
+	v.lastNeedsAck, v.lastAckDelay = counter, ackDelay
 }
 
 // sharesStationOutage is false for a cell node's links outside its tower, which go on while that tower is dark.
 func (l *Link) sharesStationOutage() bool { return l.role.IsInCell || !l.transport.self.ID.IsCell() }
 
-// confirmAlive takes an acknowledgement of a new frame.
+// confirm takes an acknowledgement of a new frame, and reports whether that ends a suspicion. hasUnackedItem means that an item has been sent and is still pending.
+func (v *liveness) confirm(now time.Duration, largest uint64, hasUnackedItem bool) (hasChanged bool) {
+	v.silentSince, v.overdueAt, v.unansweredCount = clock.Never, clock.Never, 0
+	if largest >= v.probeCounter {
+		v.probeUntil = 0
+	}
+	if largest < v.lastNeedsAck && hasUnackedItem {
+		v.silentSince, v.overdueAt = now, now+v.pacer.paths.active.getTimeout()+v.lastAckDelay
+	}
+	if hasChanged = v.isSuspected; hasChanged {
+		v.isSuspected, v.returnedAt = false, now
+		v.pacer.wakeBy(now, v.pacer.spacing)
+	}
+	return hasChanged
+}
+
 func (l *Link) confirmAlive(now time.Duration, largest uint64) {
-	l.silentSince, l.overdueAt, l.unansweredCount = clock.Never, clock.Never, 0
-	if largest >= l.probeCounter {
-		l.probeUntil = 0
-	}
-	if largest < l.lastNeedsAck && hasUnackedItem(l.items) {
-		l.silentSince, l.overdueAt = now, now+l.path.getTimeout()+l.lastAckDelay
-	}
-	if l.isSuspected {
-		l.isSuspected, l.returnedAt = false, now
+	if l.liveness.confirm(now, largest, l.outbox.hasUnackedItem()) {
 		l.transport.emit(Event{Kind: EventReachability, Link: l})
-		l.wakeBy(now, l.spacing)
 	}
 }
 
-func hasUnackedItem(items []*item) bool {
-	for _, it := range items {
-		if it.isPending && it.carriers.bits != 0 {
-			return true
+// minSilentLinkCount links fade independently, so that their silence at once shows an outage of the tower.
+const minSilentLinkCount = 4
+
+// IsCellSilent reports whether a wired relay's tower seems dark: several members are overdue, and none has been heard
+// for a timeout. In fades that shows seconds before any one link is suspected.
+func (t *Transport) IsCellSilent(now time.Duration) bool {
+	if !t.self.RelayOnly {
+		return false // A fade of a field relay's own link silences its cell too.
+	}
+	overdueCount := 0
+	for _, l := range t.links {
+		switch {
+		case !l.role.IsInCell:
+		case l.GetSilence(now) < l.GetTimeout():
+			return false
+		case now >= l.liveness.overdueAt && !l.liveness.isSuspected:
+			overdueCount++
 		}
 	}
-	return false
+	return overdueCount >= minSilentLinkCount
 }

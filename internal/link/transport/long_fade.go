@@ -48,12 +48,12 @@ func (t *Transport) measureLongFades(now time.Duration) scheduler.Loss {
 		}
 		// A longer gap between two samples is a start or a pause of this station, in which it observed nothing.
 		e.linkSeconds += min(elapsed, outageTime).Seconds()
-		silentSince, heardAt := l.silentSince, l.heardAt
+		silentSince, heardAt := l.liveness.silentSince, l.liveness.heardAt
 		if l.paths.hasBackup() {
 			// The other paths would hide the fades of the primary one.
 			silentSince, heardAt = l.paths.all[0].unconfirmedSince, l.paths.all[0].heardAt
 		}
-		switch silence := now - silentSince - l.path.roundTrip; {
+		switch silence := now - silentSince - l.paths.active.roundTrip; {
 		case silentSince == clock.Never || silence <= outageTime:
 			e.ended.add(l.longSilence)
 			if startAt := now - outageTime - clock.FromSeconds(l.longSilence.excessSeconds); l.longSilence.count > 0 && !l.hasRestarted {

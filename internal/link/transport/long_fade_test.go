@@ -23,7 +23,7 @@ func measureCell(hasLongFades bool, duration time.Duration, isSilent func(linkIn
 func runCell(hasLongFades bool, duration time.Duration, isSilent func(l *Link, linkIndex int, now time.Duration) bool) (relay *Transport, loss scheduler.Loss) {
 	relay = &Transport{silentSince: clock.Never, hasLongFades: hasLongFades}
 	for range cellLinkCount {
-		relay.links = append(relay.links, &Link{role: Role{IsInCell: true}, path: &Path{}, liveness: liveness{silentSince: clock.Never}})
+		relay.links = append(relay.links, &Link{role: Role{IsInCell: true}, paths: pathSet{active: &Path{}}, liveness: liveness{silentSince: clock.Never}})
 	}
 	for range minLossSamples {
 		relay.loss.addFate(0, false, false)
@@ -31,9 +31,9 @@ func runCell(hasLongFades bool, duration time.Duration, isSilent func(l *Link, l
 	for now := time.Duration(0); now <= duration; now += 250 * time.Millisecond {
 		relay.silentSince = min(relay.silentSince, now)
 		for index, l := range relay.links {
-			l.silentSince = min(l.silentSince, now)
+			l.liveness.silentSince = min(l.liveness.silentSince, now)
 			if !isSilent(l, index, now) {
-				l.silentSince, relay.silentSince = clock.Never, clock.Never
+				l.liveness.silentSince, relay.silentSince = clock.Never, clock.Never
 			}
 		}
 		loss = relay.MeasureLoss(now).Loss

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/pelham-grid/gonogo/internal/base/clock"
-	"github.com/pelham-grid/gonogo/internal/domain/fleet"
 	"github.com/pelham-grid/gonogo/internal/link/scheduler"
 )
 
@@ -125,15 +124,6 @@ func (e *lossEstimator) countMissingLosses(now time.Duration, linkCount int) flo
 	return expectedCount
 }
 
-func (t *Transport) countMeasuredLinks() (count int) {
-	for _, l := range t.links {
-		if l.role.MeasuresLoss {
-			count++
-		}
-	}
-	return count
-}
-
 // LossReport is what a station has measured of the loss on all its links.
 type LossReport struct {
 	scheduler.Loss
@@ -150,66 +140,20 @@ func (t *Transport) MeasureLoss(now time.Duration) LossReport {
 	if t.hasLongFades {
 		loss = combineLosses(loss, longFades)
 	}
+	linkCount := 0
+	for _, l := range t.links {
+		if l.role.MeasuresLoss {
+			linkCount++
+		}
+	}
 	switch {
 	case e.hasNewLoss:
 		e.last, e.lostAt, e.hasNewLoss = loss, now, false
-	case e.countMissingLosses(now, t.countMeasuredLinks()) > lossEndAssurance:
+	case e.countMissingLosses(now, linkCount) > lossEndAssurance:
 		*e = lossEstimator{count: float64(e.arrivedCount), decayedAt: now}
 		e.cells[0][0].count, loss = e.count, scheduler.Loss{}
 	}
-	return LossReport{Loss: loss, SampleCount: e.count, MayHaveEnded: e.countMissingLosses(now, t.countMeasuredLinks()) > lossDoubtAssurance}
-}
-
-// SetLoss sets the loss between two field stations, for which the links send copies.
-func (t *Transport) SetLoss(loss scheduler.Loss) {
-	for wiredEndCount := range t.redundancies {
-		t.redundancies[wiredEndCount] = newRedundancy(loss, wiredEndCount)
-	}
-	t.scheduler.SetLoss(loss.Probability)
-}
-
-// SetPeerLoss sets the loss of each link, now and when it is created. A zero Loss stands for that of SetLoss.
-func (t *Transport) SetPeerLoss(getLoss func(peer fleet.StationID) scheduler.Loss) {
-	t.getPeerLoss = getLoss
-	for _, l := range t.links {
-		l.updateRedundancy()
-	}
-}
-
-func (l *Link) updateRedundancy() {
-	l.redundancy = nil
-	if getLoss := l.transport.getPeerLoss; getLoss != nil {
-		if loss := getLoss(l.peer.ID); loss.Probability > 0 {
-			l.redundancy = new(newRedundancy(loss, l.countWiredEnds()))
-		}
-	}
-}
-
-func (l *Link) getRedundancy() *scheduler.Redundancy {
-	if l.redundancy != nil {
-		return l.redundancy
-	}
-	return &l.transport.redundancies[l.countWiredEnds()]
-}
-
-func (l *Link) countWiredEnds() (count int) {
-	for _, end := range [...]*fleet.Station{l.transport.self, l.peer} {
-		if end.RelayOnly {
-			count++
-		}
-	}
-	return count
-}
-
-// newRedundancy takes the loss between two field stations, of which a wired relay's link causes none.
-func newRedundancy(loss scheduler.Loss, wiredEndCount int) scheduler.Redundancy {
-	switch wiredEndCount {
-	case 1:
-		loss.Probability = 1 - math.Sqrt(1-loss.Probability)
-	case 2:
-		loss = scheduler.Loss{}
-	}
-	return scheduler.NewRedundancy(loss)
+	return LossReport{Loss: loss, SampleCount: e.count, MayHaveEnded: e.countMissingLosses(now, linkCount) > lossDoubtAssurance}
 }
 
 // recordFates takes the frames of a full acknowledgement whose fate is certain: those sent before

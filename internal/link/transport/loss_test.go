@@ -77,7 +77,7 @@ func TestEndOfAnOutageThatAnotherLinkHasSeenIsNotLoss(t *testing.T) {
 	p.advance(time.Second)
 	e := p.ends[0]
 	e.isCut, p.ends[1].isCut = true, true
-	newLink(e.Transport, e.link.peer).expectAck(p.now.Mono, 0, 0)
+	e.silentSince = p.now.Mono // Another link waits for an acknowledgement.
 	p.advance(outageTime)
 	p.exchangeLevels(opened, accepted, 50*time.Millisecond, outageTime/3)
 	e.isCut, p.ends[1].isCut = false, false

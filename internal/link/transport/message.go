@@ -22,10 +22,17 @@ type message struct {
 	sentBytes int
 }
 
-// outbox holds the messages that are not yet cut into fragments. A fragment gets its sequence number
-// when it is first sent, so a message that is dropped before then leaves no gap.
+// outbox holds all that the peer has yet to acknowledge. A fragment gets its sequence number when it is
+// first sent, so a message that is dropped before then leaves no gap.
 type outbox struct {
-	// queue is in order of DueAt.
+	pacer  *pacer
+	items  []*item
+	writer parityWriter
+	// hasLeftOverItem means that the last frame had no room for the first copy of an item.
+	hasLeftOverItem bool
+	// isAckOverdue means that an item has timed out, so the next frame asks for an acknowledgement.
+	isAckOverdue bool
+	// queue holds the messages that are not yet cut into fragments, in order of DueAt.
 	queue                      []message
 	queuedBytes, inFlightBytes int
 	lastSequence               uint64
@@ -36,23 +43,22 @@ type outbox struct {
 // SendMessage delivers body, which is retained and never modified, at most once. It gives up if it
 // cannot start by expiresAt.
 func (l *Link) SendMessage(now clock.Now, body []byte, demand scheduler.Demand, expiresAt time.Duration) {
-	l.enqueueMessage(now.Mono, message{body: body, demand: demand, expiresAt: expiresAt})
+	l.outbox.enqueueMessage(now.Mono, message{body: body, demand: demand, expiresAt: expiresAt})
 }
 
 // SendDatagram is SendMessage without acknowledgement or repeats, if body fits one frame.
 func (l *Link) SendDatagram(now clock.Now, body []byte, demand scheduler.Demand, expiresAt time.Duration) {
-	l.enqueueMessage(now.Mono, message{body: body, demand: demand, expiresAt: expiresAt, isDatagram: len(body) <= MaxDatagramMessageBytes})
+	l.outbox.enqueueMessage(now.Mono, message{body: body, demand: demand, expiresAt: expiresAt, isDatagram: len(body) <= MaxDatagramMessageBytes})
 }
 
 // GetQueuedBytes returns the length of the messages that the peer has yet to acknowledge.
 func (l *Link) GetQueuedBytes() int { return l.outbox.queuedBytes + l.outbox.inFlightBytes }
 
-func (l *Link) enqueueMessage(now time.Duration, m message) (ok bool) {
-	o := &l.outbox
+func (o *outbox) enqueueMessage(now time.Duration, m message) (ok bool) {
 	if o.queuedBytes+len(m.body) > maxQueuedMessageBytes {
 		o.queue = slices.DeleteFunc(o.queue, func(queued message) bool { return o.dropIfObsolete(now, &queued) })
 	}
-	if l.isRemoved || len(m.body) > MaxMessageBytes || o.queuedBytes+len(m.body) > maxQueuedMessageBytes {
+	if o.pacer.isRemoved || len(m.body) > MaxMessageBytes || o.queuedBytes+len(m.body) > maxQueuedMessageBytes {
 		return false
 	}
 	m.demand.DueAt = max(m.demand.DueAt, now)
@@ -62,7 +68,7 @@ func (l *Link) enqueueMessage(now time.Duration, m message) (ok bool) {
 	}
 	index := sort.Search(len(o.queue), func(index int) bool { return o.queue[index].demand.DueAt > m.demand.DueAt })
 	o.queue, o.queuedBytes = slices.Insert(o.queue, index, m), o.queuedBytes+len(m.body)
-	l.expedite(now, &m.demand)
+	o.pacer.expedite(now, &m.demand)
 	return true
 }
 
@@ -96,11 +102,11 @@ func (o *outbox) peekMessage(now time.Duration) *message {
 }
 
 // chooseMessage is peekMessage for a sender. Without a guarantee the messages keep their order.
-func (l *Link) chooseMessage(now time.Duration) *message {
-	if l.outbox.peekMessage(now) != nil && l.transport.scheduler.HasGuarantee() {
-		l.outbox.promoteOpening(now)
+func (o *outbox) chooseMessage(now time.Duration) *message {
+	if o.peekMessage(now) != nil && o.pacer.station.scheduler.HasGuarantee() {
+		o.promoteOpening(now)
 	}
-	return l.outbox.peekMessage(now)
+	return o.peekMessage(now)
 }
 
 // promoteOpening moves the first opening that is due ahead of the other messages. Admission has planned its time, and
@@ -120,25 +126,24 @@ func (o *outbox) promoteOpening(now time.Duration) {
 }
 
 // isLeftOver reports whether m was already due when the last frame was sent.
-func (l *Link) isLeftOver(m *message) bool { return m != nil && m.demand.DueAt <= l.lastSentAt }
+func (o *outbox) isLeftOver(m *message) bool { return m != nil && m.demand.DueAt <= o.pacer.lastSentAt }
 
 // isWindowOpen reports whether a further fragment may be sent before an acknowledgement comes.
-func (l *Link) isWindowOpen() bool {
-	if l.outbox.inFlightBytes == 0 {
+func (o *outbox) isWindowOpen() bool {
+	if o.inFlightBytes == 0 {
 		return true
 	}
-	for _, it := range l.items {
+	for _, it := range o.items {
 		if it.isPending && it.fragment != nil {
-			windowBytes := max(l.path.getSlowerRate().BytesPerSecond()*l.path.getTimeout().Seconds(), maxPacketBytes)
-			return l.outbox.lastSequence-it.fragment.Sequence < messageWindow-maxPacketBytes && float64(l.outbox.inFlightBytes) < windowBytes
+			windowBytes := max(o.pacer.paths.active.getSlowerRate().BytesPerSecond()*o.pacer.paths.active.getTimeout().Seconds(), maxPacketBytes)
+			return o.lastSequence-it.fragment.Sequence < messageWindow-maxPacketBytes && float64(o.inFlightBytes) < windowBytes
 		}
 	}
 	return true
 }
 
 // cutFragment takes up to maxBytes from the first message.
-func (l *Link) cutFragment(m *message, maxBytes int) *item {
-	o := &l.outbox
+func (o *outbox) cutFragment(m *message, maxBytes int) *item {
 	end := min(m.sentBytes+maxBytes, len(m.body))
 	o.lastSequence++
 	fragment := &wire.Fragment{
@@ -146,14 +151,14 @@ func (l *Link) cutFragment(m *message, maxBytes int) *item {
 	}
 	if c := m.channel; c != nil && fragment.IsFirst {
 		c.handle = wire.Handle(fragment.Sequence)
-		l.channels[newChannelKey(c.handle, false)] = c
+		c.link.channels[newChannelKey(c.handle, false)] = c
 	}
 	it := &item{fragment: fragment, isListed: true}
 	it.restart(m.demand)
-	if !l.flow.IsUnpaced && !l.transport.scheduler.RecordMessage(len(fragment.Body)) {
+	if !o.pacer.flow.IsUnpaced && !o.pacer.station.scheduler.RecordMessage(len(fragment.Body)) {
 		it.demand.Assurance = 0
 	}
-	l.items = append(l.items, it)
+	o.items = append(o.items, it)
 	m.sentBytes, o.queuedBytes, o.inFlightBytes = end, o.queuedBytes-len(fragment.Body), o.inFlightBytes+len(fragment.Body)
 	if fragment.IsLast {
 		o.removeFirst()

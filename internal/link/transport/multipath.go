@@ -23,7 +23,7 @@ func (t *Transport) queueOnPaths(now time.Duration, l *Link, arena []byte, needs
 	}
 	s, payload := &l.paths, t.takePayload(arena)
 	wireBytes = len(payload) + HeaderBytes
-	isPeerSilent := (l.isSuspected || !l.HasSession()) && l.GetSilence(now) > probeLifetime
+	isPeerSilent := (l.liveness.isSuspected || !l.HasSession()) && l.GetSilence(now) > probeLifetime
 	send := func(uplink fleet.UplinkID, address netip.AddrPort) {
 		datagram := Datagram{Peer: l.peer.ID, Address: address, Source: t.getSource(uplink, s.source.current), Payload: payload, IsPeerSilent: isPeerSilent}
 		t.queueDatagram(now, datagram, l.isInCell(), uplink == s.active.id.GetLocal())
@@ -37,13 +37,13 @@ func (t *Transport) queueOnPaths(now time.Duration, l *Link, arena []byte, needs
 		if p != s.active && (!isCopyNeeded || !p.address.IsValid() || !t.reserveCopy(now, p, wireBytes)) {
 			continue
 		}
-		send(p.id.GetLocal(), p.chooseAddress(t.random, l.isSuspected))
+		send(p.id.GetLocal(), p.chooseAddress(t.random, l.liveness.isSuspected))
 		used, p.sentAt = used.With(p.id), now
 		if needsAck {
 			p.expectConfirmation(now)
 		}
 	}
-	l.minGap = max(l.minGap, s.active.getSendTime(wireBytes))
+	l.pacer.minGap = max(l.pacer.minGap, s.active.getSendTime(wireBytes))
 	return wireBytes, used
 }
 
@@ -51,10 +51,10 @@ func (t *Transport) queueOnPaths(now time.Duration, l *Link, arena []byte, needs
 // this end. If they are heard on the active local link, the other one gets copies only after a further timeout. If they are heard only
 // on the other one, it gets them without any timeout.
 func (t *Transport) mayBypassFault(now time.Duration, l *Link, p *Path) bool {
-	active, isOverdue := l.path, now+earlySend >= l.overdueAt && now-l.silentSince >= minCopySilence
-	if loss := l.getRedundancy(); loss.Fade == 0 && loss.Probability >= rareLoss {
+	active, isOverdue := l.paths.active, now+earlySend >= l.liveness.overdueAt && now-l.liveness.silentSince >= minCopySilence
+	if loss := l.pacer.redundancy; loss.Fade == 0 && loss.Probability >= rareLoss {
 		// Independent loss explains a few unanswered frames, and a repeat on the same path does as well as a copy.
-		isOverdue = isOverdue && max(active.unconfirmedCount, l.unansweredCount) > countUnlikelyLosses(loss.Probability)
+		isOverdue = isOverdue && max(active.unconfirmedCount, l.liveness.unansweredCount) > countUnlikelyLosses(loss.Probability)
 	}
 	heardAt := t.uplinks[active.id.GetLocal()].heardAt
 	switch {
@@ -63,7 +63,7 @@ func (t *Transport) mayBypassFault(now time.Duration, l *Link, p *Path) bool {
 	case t.uplinks[p.id.GetLocal()].heardAt-heardAt > active.getSilenceLimit():
 		return isOverdue || !l.paths.needsReplyCopy()
 	default:
-		return isOverdue && (heardAt <= l.heardAt || now-heardAt > active.roundTrip/2 || now > l.overdueAt+active.getTimeout())
+		return isOverdue && (heardAt <= l.liveness.heardAt || now-heardAt > active.roundTrip/2 || now > l.liveness.overdueAt+active.getTimeout())
 	}
 }
 
@@ -83,24 +83,24 @@ func (l *Link) updatePaths(now time.Duration) {
 	if !l.paths.hasBackup() {
 		return
 	}
-	redundancy := l.getRedundancy()
+	redundancy := l.pacer.redundancy
 	downTime := min(max(minPathDownTime, pathDownFades*redundancy.Fade), outageTime)
 	wasInOutage := l.paths.isPrimaryInOutage
 	l.paths.updateActive(now, downTime, countUnlikelyLosses(redundancy.Probability))
-	if l.path = l.paths.active; l.paths.isPrimaryInOutage != wasInOutage {
+	if l.paths.isPrimaryInOutage != wasInOutage {
 		l.fateCounter, l.hasFate = l.transport.sessions.GetNextCounter(l.peer.ID), false // The frames of an outage have no fate.
 	}
 	if _, _, dueAt := l.findPathProbe(now); dueAt != clock.Never {
-		l.wakeBy(max(dueAt, now), maxProbeInterval)
+		l.pacer.wakeBy(max(dueAt, now), maxProbeInterval)
 	}
 }
 
 // findPathProbe returns nothing while the peer is silent, since every frame is then copied onto every path.
 func (l *Link) findPathProbe(now time.Duration) (p *Path, kind wire.PathProbeKind, dueAt time.Duration) {
-	if !l.paths.hasBackup() || !l.HasSession() || now >= l.overdueAt {
+	if !l.paths.hasBackup() || !l.HasSession() || now >= l.liveness.overdueAt {
 		return nil, wire.NoPathProbe, clock.Never
 	}
-	return l.paths.findNextProbe(now, probeContext{ackedSentAt: l.ackedSentAt, keepsBackupOpen: l.role.KeepsBackupOpen, isBusy: l.openCount > 0})
+	return l.paths.findNextProbe(now, l.ackedSentAt, l.role.KeepsBackupOpen, l.openCount > 0)
 }
 
 // sendPathProbe sends a frame with a fresh counter on p alone.
@@ -109,7 +109,7 @@ func (l *Link) sendPathProbe(now time.Duration, p *Path, kind wire.PathProbeKind
 	counter, frame := t.sessions.GetNextCounter(l.peer.ID), &t.sending
 	frame.Reset()
 	frame.Paths = wire.Paths{ProbeKind: kind, ProbePath: p.id}
-	l.fillParities(frame, counter)
+	l.outbox.fillParities(frame, counter)
 	t.plaintext = frame.Append(t.plaintext[:0])
 	if p.sentAt = now; kind == wire.PathRequest {
 		p.requestedAt = now
@@ -120,7 +120,7 @@ func (l *Link) sendPathProbe(now time.Duration, p *Path, kind wire.PathProbeKind
 			Peer: l.peer.ID, Address: p.chooseAddress(t.random, p.isDown && kind == wire.PathRequest && p.heardAt < p.unconfirmedSince),
 			Source: t.getSource(p.id.GetLocal(), l.paths.source.selected), Payload: t.takePayload(arena),
 		}
-		t.queueDatagram(now, datagram, l.isInCell(), p.id.GetLocal() == l.path.id.GetLocal())
+		t.queueDatagram(now, datagram, l.isInCell(), p.id.GetLocal() == l.paths.active.id.GetLocal())
 		*l.getSentFrame(counter) = sentFrame{sentAt: now, isPathProbe: true}
 	}
 }
@@ -153,7 +153,9 @@ func (s *UplinkStatuses) addEvidence(isWorking [fleet.UplinkCount]bool) {
 	}
 }
 
-func (l *Link) testsUplinks() bool { return l.role.KeepsBackupOpen && l.HasSession() && !l.isSuspected }
+func (l *Link) testsUplinks() bool {
+	return l.role.KeepsBackupOpen && l.HasSession() && !l.liveness.isSuspected
+}
 
 // GetUplinkStatuses returns the states of the links of a station with a backup link: this one, or a peer. A link that has
 // failed after failedAfter still counts as up.
@@ -172,4 +174,11 @@ func (t *Transport) GetUplinkStatuses(station *fleet.Station, failedAfter time.D
 		statuses.addEvidence(remote)
 	}
 	return statuses
+}
+
+// TryAddress makes a link whose peer does not answer send to address, until an authenticated datagram or a new fleet replaces that.
+func (l *Link) TryAddress(address netip.AddrPort) {
+	if !l.pacer.isRemoved && (l.liveness.isSuspected || !l.HasSession()) {
+		l.paths.all[0].address = address
+	}
 }

@@ -185,8 +185,8 @@ func TestReplayFromAnotherAddressMovesNoPath(t *testing.T) {
 	datagrams, _ := member.Transmit(p.now)
 	require.Len(t, datagrams, 2)
 	for _, datagram := range datagrams {
-		relay.Receive(p.now, p.uplinks[0][datagram.Source.GetUplink()].address, datagram.Payload)
-		relay.Receive(p.now, newLocalAddress(999), datagram.Payload)
+		relay.ReceiveOn(p.now, fleet.Primary, p.uplinks[0][datagram.Source.GetUplink()].address, datagram.Payload)
+		relay.ReceiveOn(p.now, fleet.Primary, newLocalAddress(999), datagram.Payload)
 	}
 	for id, path := range relay.link.paths.all {
 		require.Equal(t, p.uplinks[0][id].address, path.address)

@@ -25,6 +25,8 @@ type Path struct {
 
 	roundTripEstimator
 	pathLiveness
+	wakeup wakeup
+	burst  burstSamples
 }
 
 // pathLiveness tracks whether a path delivers. It is used only on a link with several paths.
@@ -43,7 +45,8 @@ func newPath(id wire.PathID, self, peer *fleet.Station) *Path {
 		isDown: id != 0, unconfirmedSince: clock.Never, sentAt: distantPast, requestedAt: distantPast, heardAt: distantPast, confirmedAt: distantPast,
 	}}
 	p.setStations(self, peer)
-	p.roundTripEstimator = newRoundTripEstimator(2 * p.getHopTime(scheduler.FrameBytes))
+	nominal := 2 * p.getHopTime(scheduler.FrameBytes)
+	p.roundTrip, p.deviation = nominal+nominal/2, nominal/4
 	return p
 }
 

@@ -200,16 +200,9 @@ func (s *pathSet) updateActive(now, downTime time.Duration, minCount int) {
 	s.isPrimaryInOutage = s.active != s.all[0] && now-s.all[0].unconfirmedSince > outageTime
 }
 
-// probeContext is what the schedule of path probes needs to know of the link.
-type probeContext struct {
-	// ackedSentAt is the send time of the newest acknowledged frame.
-	ackedSentAt time.Duration
-	// keepsBackupOpen is that of the link's role. isBusy means that the link has an open channel.
-	keepsBackupOpen, isBusy bool
-}
-
-// findNextProbe returns the path probe that is due first, or clock.Never.
-func (s *pathSet) findNextProbe(now time.Duration, context probeContext) (next *Path, kind wire.PathProbeKind, dueAt time.Duration) {
+// findNextProbe returns the path probe that is due first, or clock.Never. ackedSentAt is the send time of the newest acknowledged
+// frame, keepsBackupOpen is that of the link's role, and isBusy means that the link has an open channel.
+func (s *pathSet) findNextProbe(now, ackedSentAt time.Duration, keepsBackupOpen, isBusy bool) (next *Path, kind wire.PathProbeKind, dueAt time.Duration) {
 	dueAt = clock.Never
 	offer := func(p *Path, offeredKind wire.PathProbeKind, at time.Duration) {
 		if at < dueAt {
@@ -218,19 +211,19 @@ func (s *pathSet) findNextProbe(now time.Duration, context probeContext) (next *
 	}
 	// An acknowledgement that does not confirm a path, or an unanswered request, puts it in doubt. Silence on all paths does not.
 	isInDoubt := func(p *Path) bool {
-		return p.unconfirmedSince != clock.Never && max(context.ackedSentAt, p.requestedAt) >= p.unconfirmedSince
+		return p.unconfirmedSince != clock.Never && max(ackedSentAt, p.requestedAt) >= p.unconfirmedSince
 	}
 	isSearching := isInDoubt(s.active)
 	for _, p := range s.all {
 		switch {
 		case !p.address.IsValid():
 		case isInDoubt(p):
-			if context.isBusy && (p.id == 0 || isSearching) {
+			if isBusy && (p.id == 0 || isSearching) {
 				offer(p, wire.PathRequest, p.getRetryAt(now, busyPathProbeSpacing))
-			} else if context.keepsBackupOpen || isSearching && !p.isDown {
+			} else if keepsBackupOpen || isSearching && !p.isDown {
 				offer(p, wire.PathRequest, p.getRetryAt(now, backupKeepalive))
 			}
-		case !context.keepsBackupOpen || p == s.active || p.id == 0:
+		case !keepsBackupOpen || p == s.active || p.id == 0:
 		case p.isDown && (p.id.GetLocal() == fleet.Backup || p.heardAt > distantPast):
 			offer(p, wire.PathRequest, p.requestedAt+minPathProbeSpacing)
 		case !p.isDown && s.all[0].isDown && p.confirmedAt < s.all[0].unconfirmedSince:

@@ -234,9 +234,9 @@ func (w *workload) finish() {
 	}
 	for _, e := range w.ends {
 		l := e.link
-		counts := []int{len(l.channels), l.openCount, len(l.items), len(l.outbox.queue), l.GetQueuedBytes(), len(l.inbox.later), int(e.GetCounters().DatagramsUnknownVersion)}
+		counts := []int{len(l.channels), l.openCount, len(l.outbox.items), len(l.outbox.queue), l.GetQueuedBytes(), len(l.inbox.later), int(e.GetCounters().DatagramsUnknownVersion)}
 		require.Equal(w, make([]int, len(counts)), counts, "the counts of retained state")
-		require.Equal(w, [wire.MaxSlots / 64]uint64{}, l.writer.used, "the used slots")
+		require.Equal(w, [wire.MaxSlots / 64]uint64{}, l.outbox.writer.used, "the used slots")
 		for slot, binding := range l.reader.slots {
 			if binding.owner != nil {
 				w.Fatalf("slot %d is still bound", slot)

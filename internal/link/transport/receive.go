@@ -10,14 +10,14 @@ import (
 func (l *Link) receiveFrame(now clock.Now, from arrival, counter uint64, frame *wire.Frame, wireBytes int) {
 	t := l.transport
 	if from.path == 0 && l.sharesStationOutage() {
-		if now.Mono-t.silentSince > outageTime+l.path.roundTrip {
+		if now.Mono-t.silentSince > outageTime+l.paths.active.roundTrip {
 			t.outageEndAt = now.Mono
 		}
 		t.silentSince = clock.Never
 	}
 	isFirst, isPathProbe := l.arrived == 0, frame.Paths.ProbeKind != wire.NoPathProbe
-	if !isPathProbe {
-		l.recordIdleEnd(now.Mono)
+	if !isPathProbe && !isFirst && l.liveness.overdueAt == clock.Never {
+		l.paths.active.wakeup.recordIdleEnd(l.getTimeWithoutFrames(now.Mono))
 	}
 	isNewest := isFirst || counter > l.largest
 	l.unackedCount++
@@ -43,27 +43,29 @@ func (l *Link) receiveFrame(now clock.Now, from arrival, counter uint64, frame *
 	} else if p := l.paths.recordProbe(now.Mono, from, &frame.Paths); p != nil && frame.Paths.ProbeKind == wire.PathRequest {
 		l.sendPathProbe(now.Mono, p, wire.PathAnswer)
 	}
-	if isFirst || !isPathProbe && now.Mono-l.heardAt > clockSilence {
+	if isFirst || !isPathProbe && now.Mono-l.liveness.heardAt > clockSilence {
 		l.clockNeededSince = now.Mono
 	}
 	if isFirst || !isPathProbe {
-		l.heardAt = now.Mono
+		l.liveness.heardAt = now.Mono
 	}
 	if isFirst {
 		// The handshake has shown that the peer is alive.
-		l.startAt = 0
-		l.confirmAlive(now.Mono, l.lastNeedsAck)
-		l.wakeBy(now.Mono, l.spacing)
+		l.liveness.startAt = 0
+		l.confirmAlive(now.Mono, l.liveness.lastNeedsAck)
+		l.pacer.wakeBy(now.Mono, l.pacer.spacing)
 		t.emit(Event{Kind: EventConnected, Link: l})
 	}
 	// Acknowledgements must be read in order, since a short one is relative to the last.
 	if isNewest && frame.HasAck {
 		l.receiveAck(now, from, frame, wireBytes)
 	}
-	if now.Mono < l.overdueAt {
+	if now.Mono < l.liveness.overdueAt {
 		l.updatePaths(now.Mono)
 	}
-	l.reviewWakeupTrial(now)
+	if l.paths.active.wakeup.reviewTrial(l.largest, l.arrived) {
+		l.Announce(now)
+	}
 	if isNewest && len(frame.Advert) > 0 {
 		t.emit(Event{Kind: EventAdvert, Link: l, Message: frame.Advert})
 	}
@@ -76,13 +78,13 @@ func (l *Link) receiveFrame(now clock.Now, from arrival, counter uint64, frame *
 			hasNewData = true
 		} else if l.reader.applyEntry(&c.in, entry, counter) {
 			hasNewData = true
-			l.announceValue(c)
+			c.announceValue()
 		}
 	}
 	if isNewest && frame.Parities.Count > 0 {
 		t.changed = l.reader.applyParities(&frame.Parities, t.changed[:0])
 		for _, in := range t.changed {
-			l.announceValue(in.channel)
+			in.channel.announceValue()
 		}
 		hasNewData = hasNewData || len(t.changed) > 0
 	}
@@ -90,22 +92,16 @@ func (l *Link) receiveFrame(now clock.Now, from arrival, counter uint64, frame *
 	case frame.AckNow:
 		l.needsFullAck = true
 		l.scheduleAck(now.Mono)
-	case frame.AckSoon && (hasNewData || l.getRedundancy().Fade > 0 && now.Mono-l.lastSentAt > l.path.roundTrip+l.path.getReorderTime()):
+	case frame.AckSoon && (hasNewData || l.pacer.redundancy.Fade > 0 && now.Mono-l.pacer.lastSentAt > l.paths.active.roundTrip+l.paths.active.getReorderTime()):
 		// Repeats that go on for longer than a round trip mean that the acknowledgement was lost.
-		l.scheduleAck(now.Mono + l.path.getAckWait())
+		l.scheduleAck(now.Mono + l.paths.active.getAckWait())
 	}
 }
 
 func (l *Link) scheduleAck(at time.Duration) {
-	spacing := min(l.spacing, l.path.getAckWait())
-	l.ackAt = min(l.ackAt, max(at, l.getSlot(spacing)))
-	l.wakeBy(l.ackAt, spacing)
-}
-
-func (l *Link) announceValue(c *Channel) {
-	if c.isOpen && !c.isFinal {
-		l.transport.emit(Event{Kind: EventValue, Link: l, Channel: c})
-	}
+	spacing := min(l.pacer.spacing, l.paths.active.getAckWait())
+	l.ackAt = min(l.ackAt, max(at, l.pacer.getSlot(spacing)))
+	l.pacer.wakeBy(l.ackAt, spacing)
 }
 
 // getOrCreateChannel returns the channel of an entry, or nil if it is closed. A value that overtakes its
@@ -156,7 +152,7 @@ func (l *Link) acceptChannel(handle wire.Handle, opening []byte) {
 	l.openCount++
 	l.transport.emit(Event{Kind: EventOpened, Link: l, Channel: c, Message: opening})
 	if c.in.value.Kind != wire.KindNone {
-		l.announceValue(c)
+		c.announceValue()
 	}
 }
 
@@ -171,39 +167,41 @@ func (l *Link) receiveAck(now clock.Now, from arrival, frame *wire.Frame, wireBy
 	lostBefore := distantPast
 	if isRemembered {
 		sent := l.getSentFrame(largest)
-		lostBefore, l.ackedSentAt = sent.sentAt-l.path.getReorderTime(), sent.sentAt
+		lostBefore, l.ackedSentAt = sent.sentAt-l.paths.active.getReorderTime(), sent.sentAt
 		l.transport.clocks.RecordAck(l.peer.ID, sent.sentAt)
 		if sent.hasClock {
 			l.ackedClockSentAt = sent.sentAt
 		}
 	}
-	if isNew && now.Mono-l.silentSince > outageTime+l.path.roundTrip {
+	if isNew && now.Mono-l.liveness.silentSince > outageTime+l.paths.active.roundTrip {
 		// The frames of an outage have no fate, whichever acknowledgement is the first to arrive.
 		l.fateCounter, l.hasFate = largest, false
 	}
 	if frame.IsFullAck {
-		ackWidth, l.load, l.loadAt = wire.FullAckWidth, frame.Ack.Load, now.Mono
+		ackWidth, l.pacer.load, l.pacer.loadAt = wire.FullAckWidth, frame.Ack.Load, now.Mono
 		if isRemembered && frame.Ack.Delay < wire.MaxAckDelay {
 			hasQueued := l.sampleRoundTrip(now, from, frame, largest, next, wireBytes)
 			// A needless repeat costs one frame, but a false loss would mislead every plan.
 			// Except in its outage the loss is that of the primary path alone, which is known up to its newest arrival.
 			if backupOnly := frame.Paths.BackupOnly; l.paths.isPrimaryInOutage {
-				l.recordFates(largest, arrived, next, lostBefore-l.path.getReorderTime(), hasQueued)
+				l.recordFates(largest, arrived, next, lostBefore-l.paths.active.getReorderTime(), hasQueued)
 			} else if backupOnly&1 == 0 {
-				l.recordFates(largest, arrived&^backupOnly, next, lostBefore-l.path.getReorderTime(), hasQueued)
+				l.recordFates(largest, arrived&^backupOnly, next, lostBefore-l.paths.active.getReorderTime(), hasQueued)
 			}
 		}
 	}
-	l.recordWakeupAck(now.Mono, frame.Ack.HostDelay+l.transport.receiveDelay, largest, arrived)
+	if l.paths.active.wakeup.recordAck(now.Mono, l.getSentFrame(largest).sentAt, frame.Ack.HostDelay+l.transport.receiveDelay, largest, arrived) {
+		l.pacer.wakeBy(now.Mono, l.pacer.spacing)
+	}
 	l.isAdvertPending = l.isAdvertPending && !l.advertCarriers.hasArrived(largest, arrived)
-	wasWindowOpen := len(l.outbox.queue) == 0 || l.isWindowOpen()
-	l.ackItems(now.Mono, largest, arrived, ackWidth, lostBefore)
+	wasWindowOpen := len(l.outbox.queue) == 0 || l.outbox.isWindowOpen()
+	l.outbox.ackItems(now.Mono, largest, arrived, ackWidth, lostBefore)
 	if !wasWindowOpen {
-		l.expedite(now.Mono, &l.outbox.queue[0].demand)
+		l.pacer.expedite(now.Mono, &l.outbox.queue[0].demand)
 	}
 	l.ackedEnd = largest + 1
 	if isNew {
-		if l.paths.source.recordAck(largest, arrived, l.isSuspected) {
+		if l.paths.source.recordAck(largest, arrived, l.liveness.isSuspected) {
 			l.transport.lastSource = l.paths.source.selected
 		}
 		l.paths.recordReport(now.Mono, &frame.Paths)
@@ -221,21 +219,21 @@ func (l *Link) sampleRoundTrip(now clock.Now, from arrival, frame *wire.Frame, l
 	if !l.paths.isActiveRoundTrip(sent.paths, from, &frame.Paths) {
 		return false
 	}
-	nominal := l.path.getHopTime(int(sent.wireBytes)) + l.path.getHopTime(ackBytes)
-	gap := l.path.roundTrip / 3
+	nominal := l.paths.active.getHopTime(int(sent.wireBytes)) + l.paths.active.getHopTime(ackBytes)
+	gap := l.paths.active.roundTrip / 3
 	isAlone := (largest == 0 || sent.sentAt-l.getSentFrame(largest-1).sentAt >= gap) && (largest == next-1 || l.getSentFrame(largest+1).sentAt-sent.sentAt >= gap)
 	// A peer that resumes from a pause repeats its acknowledgement of one old frame, and each repeat would multiply the timeout.
-	if largest >= l.ackedEnd || roundTrip <= l.path.getTimeout() {
-		l.path.addSample(roundTrip, nominal)
+	if largest >= l.ackedEnd || roundTrip <= l.GetTimeout() {
+		l.paths.active.addSample(roundTrip, nominal)
 	}
 	sample := RoundTrip{Elapsed: roundTrip, Nominal: nominal, IsUndisturbed: isAlone && sent.isQuiet && largest >= l.ackedEnd, IsQuiet: sent.isQuiet}
 	sample.HostDelay = min(clock.FromSeconds(float64(sent.hostDelaySeconds))+frame.Ack.HostDelay+t.receiveDelay, roundTrip)
-	l.recordBurstSample(&frame.Ack, sent.sentAt, sample)
-	if l.wakeup.trial.mayHaveHeld(sent.sentAt, roundTrip) {
+	l.paths.all[0].burst.recordSample(&frame.Ack, sent.sentAt, sample)
+	if l.paths.active.wakeup.trial.mayHaveHeld(sent.sentAt, roundTrip) {
 		return true
 	}
 	if sample.IsUndisturbed {
-		l.path.undisturbedCount++
+		l.paths.active.undisturbedCount++
 	}
 	sample.IsUndisturbed = sample.IsUndisturbed && l.paths.isActiveRepresentative()
 	return t.host.RecordRoundTrip(now, l, sample)

@@ -38,10 +38,6 @@ type roundTripEstimator struct {
 	sampleCount, undisturbedCount int
 }
 
-func newRoundTripEstimator(nominal time.Duration) roundTripEstimator {
-	return roundTripEstimator{roundTrip: nominal + nominal/2, deviation: nominal / 4}
-}
-
 func (p *roundTripEstimator) addSample(roundTrip, nominal time.Duration) {
 	const warmupSamples = 8
 	// One sample from a paused peer must not inflate the timeouts for long.
@@ -62,3 +58,16 @@ func (p *roundTripEstimator) getTimeout() time.Duration {
 
 // getReorderTime returns how much later than a frame another must be sent to rarely overtake it.
 func (p *roundTripEstimator) getReorderTime() time.Duration { return 4*p.deviation + time.Millisecond }
+
+// A round trip includes the time for which both hosts lacked a processor. Timeouts and plans must cover that time, but
+// it is no sign of a queue on the link, so RoundTrip.HostDelay states it.
+
+// SetReceiveDelay sets how long the datagram of the following calls of ReceiveOn has waited in this host.
+func (t *Transport) SetReceiveDelay(delay time.Duration) { t.receiveDelay = delay }
+
+// RecordSendDelay takes in that the datagrams of the last Transmit left this host up to delay after the time of that call.
+func (t *Transport) RecordSendDelay(delay time.Duration) {
+	for _, frame := range t.lastFrames {
+		frame.hostDelaySeconds = float32(delay.Seconds())
+	}
+}

@@ -1,7 +1,6 @@
 package transport
 
 import (
-	"github.com/pelham-grid/gonogo/internal/link/mux"
 	"github.com/pelham-grid/gonogo/internal/link/session"
 	"github.com/pelham-grid/gonogo/internal/link/wire"
 )
@@ -23,17 +22,6 @@ type frameSpace struct {
 	// overhead is what the frame may grow by on its way into a datagram.
 	overhead, freeBytes int
 	isExact             bool
-}
-
-func (l *Link) getMuxOverhead() int {
-	if l.peer.RelayOnly || l.transport.self.RelayOnly {
-		return mux.MaxOverhead
-	}
-	return 0
-}
-
-func newFrameSpace(frame *wire.Frame, scratch []byte, overhead int) frameSpace {
-	return frameSpace{frame: frame, scratch: scratch, overhead: overhead, freeBytes: maxBodyBytes - overhead - len(frame.Advert) - frame.Parities.Count/8}
 }
 
 // getFreeBytes returns a lower bound, which is exact if it is less than neededBytes.

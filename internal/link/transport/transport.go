@@ -51,7 +51,7 @@ const (
 	EventReachability
 )
 
-// Event is something that happened on a link. Message is valid until the next call of Receive.
+// Event is something that happened on a link. Message is valid until the next call of ReceiveOn.
 type Event struct {
 	Kind    EventKind
 	Link    *Link
@@ -111,8 +111,6 @@ type Transport struct {
 	loopback *Link
 	// absent stands for the link to every station that is not in the fleet.
 	absent *Link
-	// homeRelay is the link to the relay of the station's cell, or nil.
-	homeRelay *Link
 	// lastSource is the source that a link last found to work.
 	lastSource Source
 	uplinks    [fleet.UplinkCount]uplinkState
@@ -125,14 +123,11 @@ type Transport struct {
 	receiveDelay time.Duration
 	lastFrames   []*sentFrame
 
-	burst burst
+	pacing stationPacing
+	burst  burst
 
 	loss         lossEstimator
 	hasLongFades bool
-	// redundancies is indexed by the number of a link's ends that are wired relays.
-	redundancies [3]scheduler.Redundancy
-	getPeerLoss  func(peer fleet.StationID) scheduler.Loss
-	probeSpacing time.Duration
 	counters     Counters
 
 	// events holds those from index nextEvent on.
@@ -150,10 +145,11 @@ func New(config Config) *Transport {
 	t := &Transport{
 		self: config.Self, fleet: config.Fleet, sessions: config.Sessions, scheduler: config.Scheduler, clocks: config.Clocks,
 		random: config.Random, host: config.Host, byPeer: map[fleet.StationID]*Link{}, silentSince: clock.Never,
+		pacing: stationPacing{scheduler: config.Scheduler},
 	}
 	t.loopback = newLink(t, t.self)
 	t.absent = newLink(t, &fleet.Station{Link: t.self.Link})
-	t.absent.isRemoved, t.absent.isSuspected = true, true
+	t.absent.pacer.isRemoved, t.absent.liveness.isSuspected = true, true
 	t.SetLoss(t.loss.estimate())
 	return t
 }
@@ -201,11 +197,6 @@ func (t *Transport) TakeEvent() (event Event, found bool) {
 	return event, true
 }
 
-// Receive is ReceiveOn for the primary link.
-func (t *Transport) Receive(now clock.Now, from netip.AddrPort, datagram []byte) {
-	t.ReceiveOn(now, fleet.Primary, from, datagram)
-}
-
 // ReceiveOn takes one datagram that has arrived on a local link. The caller must take the resulting events before the next call.
 func (t *Transport) ReceiveOn(now clock.Now, uplink fleet.UplinkID, from netip.AddrPort, datagram []byte) {
 	t.counters.DatagramsReceived++
@@ -216,7 +207,7 @@ func (t *Transport) ReceiveOn(now clock.Now, uplink fleet.UplinkID, from netip.A
 	}
 }
 
-// Accept is Receive for a node of a wired relay, whose process has authenticated the datagram.
+// Accept is ReceiveOn for a node of a wired relay, whose process has authenticated the datagram.
 func (t *Transport) Accept(now clock.Now, delivery *mux.Delivery) {
 	t.acceptOn(now, fleet.Primary, delivery)
 }
@@ -254,21 +245,21 @@ func (t *Transport) acceptOn(now clock.Now, uplink fleet.UplinkID, delivery *mux
 		}
 	case session.KindResponse:
 		// A response does not name the initiation that it answers. After a wrong guess the link is suspected again, or a trial succeeds.
-		if source := &l.paths.source; l.isSuspected {
+		if source := &l.paths.source; l.liveness.isSuspected {
 			source.selectSource(source.current)
 			t.lastSource = source.selected
 		}
 		l.paths.newest, l.paths.newestAt = l.paths.identifyArrival(uplink, from), now.Mono
 		// The peer cannot use the session before it gets a frame.
-		l.confirmAlive(now.Mono, l.lastNeedsAck)
-		l.lastSentAt = distantPast
+		l.confirmAlive(now.Mono, l.liveness.lastNeedsAck)
+		l.pacer.lastSentAt = distantPast
 		l.Announce(now)
 	default:
 		l.receiveFrame(now, l.paths.identifyArrival(uplink, from), received.Counter, &t.received, wireBytes)
 	}
 }
 
-// Transmit returns the datagrams that are due, valid until the next call of Receive or Transmit, and
+// Transmit returns the datagrams that are due, valid until the next call of ReceiveOn or Transmit, and
 // the time at which to call it again.
 func (t *Transport) Transmit(now clock.Now) (datagrams []Datagram, wakeAt time.Duration) {
 	t.lastFrames = t.lastFrames[:0]
@@ -326,7 +317,7 @@ func (t *Transport) SetFleet(self *fleet.Station, f *fleet.Fleet, rekeyed []flee
 			l.reset()
 		}
 		if station == nil {
-			l.isRemoved, l.isSuspected = true, true
+			l.pacer.isRemoved, l.liveness.isSuspected = true, true
 			delete(t.byPeer, l.peer.ID)
 			return true
 		}
@@ -355,11 +346,11 @@ func (t *Transport) ListPeers(now clock.Now) []PeerStatus {
 	peers := make([]PeerStatus, 0, len(t.links))
 	for _, l := range t.links {
 		status := PeerStatus{
-			Station: l.peer.ID, Reachable: l.HasSession() && !l.isSuspected, Loss: l.fates.lostCount / max(l.fates.count, 1),
-			UsesBackup: l.path.id != 0, ClockOffset: t.clocks.GetPeerOffset(now, l.peer.ID),
+			Station: l.peer.ID, Reachable: l.HasSession() && !l.liveness.isSuspected, Loss: l.fates.lostCount / max(l.fates.count, 1),
+			UsesBackup: l.paths.active.id != 0, ClockOffset: t.clocks.GetPeerOffset(now, l.peer.ID),
 		}
-		if l.path.sampleCount > 0 {
-			status.RoundTrip = l.path.roundTrip
+		if l.paths.active.sampleCount > 0 {
+			status.RoundTrip = l.paths.active.roundTrip
 		}
 		peers = append(peers, status)
 	}

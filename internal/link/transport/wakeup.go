@@ -3,15 +3,13 @@ package transport
 import (
 	"math/bits"
 	"time"
-
-	"github.com/pelham-grid/gonogo/internal/base/clock"
 )
 
 // A cellular modem leaves its connected state after some seconds without a datagram, and then holds the next ones until
 // it has woken up. A decision would meet that delay at each station on its way, so a link that shows it sends its keepalives
 // often enough to keep the modem awake.
 
-// wakeup is what a link knows of that delay.
+// wakeup is what a path knows of that delay.
 type wakeup struct {
 	trial wakeupTrial
 	// safeIdleTime is the longest time without frames after which the peer has answered promptly.
@@ -32,20 +30,20 @@ type wakeupTrial struct {
 	isLate bool
 }
 
-// getKeepalive returns the longest time for which the link stays idle, or zero.
-func (l *Link) getKeepalive(now time.Duration) time.Duration {
-	keepalive := l.role.Keepalive
-	if l.role.IdleKeepalive > 0 && l.openCount == 0 {
-		keepalive = l.role.IdleKeepalive
+// getKeepalive returns the longest time for which a link with role stays idle. isBusy means that it has an open channel.
+func (w *wakeup) getKeepalive(now time.Duration, role *Role, isBusy bool) time.Duration {
+	keepalive := role.Keepalive
+	if role.IdleKeepalive > 0 && !isBusy {
+		keepalive = role.IdleKeepalive
 	}
-	if now < l.wakeup.limitUntil {
-		return min(keepalive, max(l.wakeup.keepaliveLimit, l.role.MinKeepalive))
+	if now < w.limitUntil {
+		return min(keepalive, max(w.keepaliveLimit, role.MinKeepalive))
 	}
 	return keepalive
 }
 
 func (l *Link) getTimeWithoutFrames(now time.Duration) time.Duration {
-	return now - max(l.lastSentAt, l.heardAt)
+	return now - max(l.pacer.lastSentAt, l.liveness.heardAt)
 }
 
 // MayNeedWakeup reports whether a modem on the link may be idle: the link has never been without frames for so long,
@@ -54,9 +52,9 @@ func (l *Link) MayNeedWakeup(now time.Duration) bool {
 	if l == nil || l.role.MinKeepalive == 0 || !l.HasSession() {
 		return false
 	}
-	w := &l.wakeup
+	w := &l.paths.active.wakeup
 	idleTime := l.getTimeWithoutFrames(now)
-	if l.isSuspected && now-w.trial.sentAt > maxWakeupTime {
+	if l.liveness.isSuspected && now-w.trial.sentAt > maxWakeupTime {
 		return false // The peer is down.
 	}
 	if w.trial.answerTime == 0 || w.trial.isLate {
@@ -65,17 +63,17 @@ func (l *Link) MayNeedWakeup(now time.Duration) bool {
 	return idleTime > max(w.safeIdleTime+w.safeIdleTime/4, minModemIdleTime) || now < w.limitUntil && w.safeIdleTime == 0
 }
 
-// startWakeupTrial precedes a frame that asks for a prompt acknowledgement.
-func (l *Link) startWakeupTrial(now time.Duration, counter uint64) {
-	if idleTime := l.getTimeWithoutFrames(now); l.role.MinKeepalive > 0 && l.HasSession() && idleTime >= minModemIdleTime/2 && l.overdueAt > now {
-		l.wakeup.trial = wakeupTrial{idleTime: idleTime, sentAt: now, timeout: l.path.getTimeout(), counter: counter, peerCounter: l.largest}
+// startTrial precedes a frame that asks for a prompt acknowledgement.
+func (w *wakeup) startTrial(trial wakeupTrial) {
+	if trial.idleTime >= minModemIdleTime/2 {
+		w.trial = trial
 	}
 }
 
-// recordIdleEnd precedes a received frame. If that ends an idle time, the peer has made the trial.
-func (l *Link) recordIdleEnd(now time.Duration) {
-	if idleTime := l.getTimeWithoutFrames(now); l.HasSession() && idleTime >= minModemIdleTime/2 && l.overdueAt == clock.Never {
-		l.wakeup.safeIdleTime = max(l.wakeup.safeIdleTime, idleTime)
+// recordIdleEnd precedes a received frame that ends idleTime. The peer has then made the trial.
+func (w *wakeup) recordIdleEnd(idleTime time.Duration) {
+	if idleTime >= minModemIdleTime/2 {
+		w.safeIdleTime = max(w.safeIdleTime, idleTime)
 	}
 }
 
@@ -84,40 +82,41 @@ func (t *wakeupTrial) mayHaveHeld(sentAt, roundTrip time.Duration) bool {
 	return t.idleTime > 0 && sentAt >= t.sentAt && (t.answerTime == 0 || sentAt < t.sentAt+t.answerTime) && sentAt+roundTrip >= t.sentAt+t.timeout+minWakeupTime
 }
 
-// recordWakeupAck takes an acknowledgement. Bit i of arrived is set if frame largest-i arrived.
-func (l *Link) recordWakeupAck(now, hostDelay time.Duration, largest, arrived uint64) {
-	trial := &l.wakeup.trial
+// recordAck takes an acknowledgement, and reports whether it has shortened the keepalive. Frame largest was sent at sentAt.
+// Bit i of arrived is set if frame largest-i arrived.
+func (w *wakeup) recordAck(now, sentAt, hostDelay time.Duration, largest, arrived uint64) (isShortened bool) {
+	trial := &w.trial
 	if trial.idleTime == 0 || largest < trial.counter {
-		return
+		return false
 	}
 	if trial.answerTime == 0 {
 		trial.answerTime = max(now-trial.sentAt-hostDelay, 1)
 	}
 	trial.hasArrived = trial.hasArrived || arrived>>(largest-trial.counter)&1 != 0
-	if sentAt := l.getSentFrame(largest).sentAt; trial.isLate && sentAt >= trial.sentAt+trial.answerTime {
-		if trial.answerTime-(now-sentAt) > minWakeupTime {
-			l.limitKeepalive(now)
+	if trial.isLate && sentAt >= trial.sentAt+trial.answerTime {
+		if isShortened = trial.answerTime-(now-sentAt) > minWakeupTime; isShortened {
+			w.limitKeepalive(now)
 		}
 		*trial = wakeupTrial{}
 	}
+	return isShortened
 }
 
-// reviewWakeupTrial follows each received frame, since those that a modem has held arrive in any order.
-func (l *Link) reviewWakeupTrial(now clock.Now) {
-	w, trial := &l.wakeup, &l.wakeup.trial
-	switch {
+// reviewTrial follows each received frame, since those that a modem has held arrive in any order. Bit i of arrived is set if the
+// peer's frame largest-i has arrived. It reports whether the trial needs another round trip.
+func (w *wakeup) reviewTrial(largest, arrived uint64) (needsProbe bool) {
+	switch trial := &w.trial; {
 	case trial.answerTime == 0 || trial.isLate:
 	case trial.answerTime < trial.timeout+minWakeupTime:
 		w.safeIdleTime, *trial = max(w.safeIdleTime, trial.idleTime), wakeupTrial{}
-	case trial.hasArrived && uint64(bits.TrailingZeros64(^l.arrived)) >= l.largest-trial.peerCounter:
-		trial.isLate = true
-		l.Announce(now)
+	case trial.hasArrived && uint64(bits.TrailingZeros64(^arrived)) >= largest-trial.peerCounter:
+		trial.isLate, needsProbe = true, true
 	}
+	return needsProbe
 }
 
 // limitKeepalive ends after a while, since one late answer may be chance. It lasts longer each time that the wake-up then returns.
-func (l *Link) limitKeepalive(now time.Duration) {
-	w := &l.wakeup
+func (w *wakeup) limitKeepalive(now time.Duration) {
 	switch {
 	case now < w.limitUntil:
 	case w.limitUntil > 0 && w.safeIdleTime <= w.keepaliveLimit+w.keepaliveLimit/4:
@@ -126,5 +125,4 @@ func (l *Link) limitKeepalive(now time.Duration) {
 		w.limitLifetime = minLimitLifetime
 	}
 	w.keepaliveLimit, w.limitUntil, w.safeIdleTime = w.trial.idleTime/2, now+w.limitLifetime, 0
-	l.wakeBy(now, l.spacing)
 }

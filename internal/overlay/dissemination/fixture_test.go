@@ -368,7 +368,7 @@ func (c *cluster) advance(duration time.Duration) {
 		for c.inFlight.GetNextTime() <= at {
 			if _, next := c.inFlight.Pop(); c.stations[next.path[1]] != nil {
 				s := c.stations[next.path[1]]
-				s.transport.Receive(c.now, c.fleet.FindByID(next.path[0]).Address, next.payload)
+				s.transport.ReceiveOn(c.now, fleet.Primary, c.fleet.FindByID(next.path[0]).Address, next.payload)
 				c.step(s)
 			}
 		}

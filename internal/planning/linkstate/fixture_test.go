@@ -150,7 +150,7 @@ func (c *cluster) advance(duration time.Duration) {
 		c.now = clock.Now{Mono: at, Wall: c.now.Wall.Add(at - c.now.Mono)}
 		for c.inFlight.GetNextTime() <= at {
 			_, next := c.inFlight.Pop()
-			next.receiver.config.Transport.Receive(c.now, next.sender.self.Address, next.payload)
+			next.receiver.config.Transport.ReceiveOn(c.now, fleet.Primary, next.sender.self.Address, next.payload)
 			c.step(next.receiver)
 		}
 	}
