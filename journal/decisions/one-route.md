@@ -72,4 +72,9 @@ The GO rate of the admitted stays at 99.6%, and about 100 more of 17,800 request
 
 Real processes, 12 stations on two towers: 20 s after 20% loss has ended, 12 requests at once for 20 rounds at the shortest accepted deadline, with votes after 0.9 s. In six runs from a4705158 on,
 1 to 5 of 40 requests ended as `votes_missing` with no datagram lost. Two runs of its parent passed, and so did two without the period of loss. The guess is that these plans still count as lossy, so their
-invitations leave too late for `vote_time`. It is not fixed.
+invitations leave too late for `vote_time`.
+
+That was the cause, and the star only exposed it: a relay counted a lossy plan's time for invitations from two round trips after the offer's arrival, and `vote_by` counts it from the creation. On the virtual
+clock, 5 to 7 of 11 admitted requests failed. The longer wait now needs a frame that the relay has lost within two round trips of the creation, or an empty queue, so nothing changes while the loss lasts.
+Of that burst 3 are now admitted, and 14 to 16 of 30 with a deadline that is 0.6 s longer (`TestBurstAfterLossHasEndedLeavesAllOfVoteTime`). I did not try the strict time for all lossy plans, since it would refuse each offer
+that loss has delayed.

@@ -57,6 +57,9 @@ func (s *Scheduler) RecordDelay(roundTrip, excess, tolerance time.Duration) {
 
 // RecordFate takes in whether a frame that was sent at sentAt has passed the station's bottleneck.
 func (s *Scheduler) RecordFate(sentAt time.Duration, isLost bool) {
+	if isLost {
+		s.lostAt = max(s.lostAt, sentAt)
+	}
 	e := &s.estimator
 	if sentAt < e.fatesSince {
 		return
@@ -66,6 +69,9 @@ func (s *Scheduler) RecordFate(sentAt time.Duration, isLost bool) {
 		e.arrivedCount++
 	}
 }
+
+// HasLostSince reports whether a frame that was sent to a member after sentAt is known to be lost.
+func (s *Scheduler) HasLostSince(sentAt time.Duration) bool { return s.lostAt > sentAt }
 
 // SetIdle sets whether the station carries no decision. Unless it sends messages, a delay then lowers no estimate.
 func (s *Scheduler) SetIdle(hasNoDecision bool) {

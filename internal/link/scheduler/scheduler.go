@@ -99,6 +99,8 @@ type Scheduler struct {
 	copyCount           float64
 	period, periodStart time.Duration
 	traffic             traffic
+	// lostAt is when the newest lost frame was sent.
+	lostAt time.Duration
 }
 
 // New returns an idle scheduler.

@@ -31,8 +31,8 @@ type Pace struct {
 	WaitTime time.Duration
 	// RoundTrip is what the plan allows a member from a relay's frame to its answer, sync included.
 	RoundTrip time.Duration
-	// OfferTime is by when a relay must have sent its invitations. It counts from the decision's creation if
-	// that is guaranteed, so that an offer that comes too late is refused, and else from the offer's arrival.
+	// OfferTime is by when a relay must have sent its invitations. It counts from the decision's creation, so that
+	// an offer that comes too late is refused. While a lossy plan meets loss, it counts from the offer's arrival.
 	OfferTime time.Duration
 	// Reserve is how long before the settle period the last level is due.
 	Reserve time.Duration

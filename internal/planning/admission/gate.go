@@ -188,12 +188,8 @@ func (g *Gate) Reserve(now, createdAt time.Duration, offer *wire.Offer, relayInd
 		}
 		grant.Slacks[index] = clock.FromSeconds(prediction.GetSlack(pace.RoundTrip.Seconds(), tail.BoundRoundTrip(own, crossing), len(spec.Members), g.conditions.Loss))
 	}
-	if pace.IsLossy {
-		// An invitation may as well wait in the queue for the time that a lost one waits for its repeat.
-		createdAt = now + repeatRoundTrips*pace.RoundTrip
-	}
 	grant.Reservation = g.ledger.Reserve(now, spec.ID, Cost{
-		DueAt: createdAt + pace.OfferTime, MayDelayOthers: pace.IsUrgent && pace.IsLossy, IsLossy: pace.IsLossy, Headroom: g.takeHeadroom(now, pace),
+		DueAt: g.getDueAt(now, createdAt, pace), MayDelayOthers: pace.IsUrgent && pace.IsLossy, IsLossy: pace.IsLossy, Headroom: g.takeHeadroom(now, pace),
 		Links: ListLinkCosts(offer, relayIndex, Terms{
 			Fleet: g.fleet, Initiator: spec.ID.Initiator(), Loss: g.conditions.GetLoss(),
 			GetSlack: func(member *fleet.Station) float64 {
@@ -209,6 +205,17 @@ func (g *Gate) Reserve(now, createdAt time.Duration, offer *wire.Offer, relayInd
 		g.periods[pace.Period]++
 	}
 	return grant
+}
+
+// getDueAt returns the Cost.DueAt of an offer. vote_by allows for pace.OfferTime from the creation, so a longer wait in the
+// queue shortens a controller's vote_time. Only loss that is seen now excuses that, since an estimate outlasts the loss.
+func (g *Gate) getDueAt(now, createdAt time.Duration, pace *wire.Pace) time.Duration {
+	repeatTime := repeatRoundTrips * pace.RoundTrip
+	if pace.IsLossy && (g.scheduler.HasLostSince(createdAt-repeatTime) || g.ledger.queue.isEmpty(now)) {
+		// The offer may have been repeated, and an invitation may as well wait for as long as a lost one does.
+		return now + repeatTime + pace.OfferTime
+	}
+	return createdAt + pace.OfferTime
 }
 
 // takeHeadroom returns the Cost.Headroom of an offer. Under loss an urgent request may delay the others, and needs none.

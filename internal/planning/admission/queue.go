@@ -46,6 +46,11 @@ func (q *dispatchQueue) getOfferWait(now time.Duration) float64 {
 	return q.offers.drain(q.shares, now-q.updatedAt).getTime(q.shares)
 }
 
+// isEmpty reports whether a new reservation would be dispatched at once.
+func (q *dispatchQueue) isEmpty(now time.Duration) bool {
+	return len(q.waiting) == 0 && q.started.drain(q.shares, now-q.updatedAt) == work{}
+}
+
 // findIndex returns the position of a new reservation.
 func (q *dispatchQueue) findIndex(cost *Cost) int {
 	return sort.Search(len(q.waiting), func(index int) bool {
@@ -98,7 +103,7 @@ func (q *dispatchQueue) getWaitRatio(now time.Duration, shares work, links linkF
 
 // add dispatches r at once if nothing is ahead of it. setShares must have been called for now.
 func (q *dispatchQueue) add(r *Reservation) {
-	r.isWaiting = len(q.waiting) > 0 || q.started != (work{})
+	r.isWaiting = !q.isEmpty(q.updatedAt)
 	if r.isWaiting {
 		q.waiting = slices.Insert(q.waiting, q.findIndex(&r.cost), r)
 	} else {

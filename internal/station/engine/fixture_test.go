@@ -110,6 +110,9 @@ func startScenario(t *testing.T, text string, configure func(station int, config
 
 func (f *testFleet) handleEvent(at time.Duration, station int, event *decision.Event) {
 	f.events[station] = append(f.events[station], *event)
+	if f.hooks.OnEvent != nil {
+		f.hooks.OnEvent(at, station, event)
+	}
 	if id := event.View.Spec.ID; event.Type == decision.EventExecute {
 		f.executeTimes[id] = append(f.executeTimes[id], at)
 	}
