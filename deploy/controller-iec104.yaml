@@ -1,4 +1,4 @@
-# Configuration of gonogo-controller for an IEC 60870-5-104 outstation. docs/integrating/controller.md describes every key.
+# Configuration of gonogo-controller for an IEC 60870-5-104 outstation. docs/integrating/controller.md and iec104.md describe every key.
 api: 127.0.0.1:7480
 token_file: controller.token
 directory: /var/lib/gonogo-controller

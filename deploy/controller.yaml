@@ -1,4 +1,4 @@
-# Configuration of gonogo-controller. docs/integrating/controller.md describes every key.
+# Configuration of gonogo-controller. docs/integrating/controller.md and modbus.md describe every key.
 api: 127.0.0.1:7480
 token_file: controller.token
 directory: /var/lib/gonogo-controller
