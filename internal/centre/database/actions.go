@@ -22,11 +22,11 @@ func (a *storedActions) codeFields(c *codec.Coder) {
 
 // SaveActions replaces the actions of each given station.
 func (d *Database) SaveActions(actionsByStation map[fleet.StationID][]feed.Item) error {
-	if err := d.lockWrites(); err != nil {
+	if err := d.disk.lockWrites(); err != nil {
 		return err
 	}
-	defer d.unlockWrites()
-	return d.writeBatch(func(batch *pebble.Batch) error {
+	defer d.disk.unlockWrites()
+	return d.disk.writeBatch(func(batch *pebble.Batch) error {
 		for station, actions := range actionsByStation {
 			_ = batch.Set(binary.BigEndian.AppendUint32([]byte{actionsPrefix}, uint32(station)), encodeValue((*storedActions)(&actions)), nil)
 		}
@@ -36,12 +36,5 @@ func (d *Database) SaveActions(actionsByStation map[fleet.StationID][]feed.Item)
 
 // ScanActions passes what SaveActions has stored to visit.
 func (d *Database) ScanActions(visit func(fleet.StationID, []feed.Item)) error {
-	return d.scanPrefix([]byte{actionsPrefix}, func(key, value []byte) error {
-		var actions storedActions
-		err := decodeValue(key, value, &actions)
-		if err == nil {
-			visit(parseStationKey(key), actions)
-		}
-		return err
-	})
+	return scanValues(&d.disk, actionsPrefix, func(key []byte, actions storedActions) { visit(parseStationKey(key), actions) })
 }

@@ -7,31 +7,23 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"io"
 	"log/slog"
 	"maps"
 	"math"
-	"sync"
 	"sync/atomic"
-	"syscall"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/pelham-grid/gonogo/internal/base/codec"
-	"github.com/pelham-grid/gonogo/internal/base/durable"
 	"github.com/pelham-grid/gonogo/internal/domain/alarm"
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
 	"github.com/pelham-grid/gonogo/internal/domain/fleet"
 	"github.com/pelham-grid/gonogo/internal/station/feed"
-	"github.com/pelham-grid/gonogo/internal/storage/store"
 )
 
-const (
-	formatVersion = 4
-	lockName      = "LOCK"
-)
+const formatVersion = 4
 
 // Options configure Open.
 type Options struct {
@@ -118,35 +110,11 @@ func (h *header) codeFields(c *codec.Coder) {
 
 // Database is safe for concurrent use.
 type Database struct {
-	options       Options
-	directory     *store.GuardedDirectory
-	directoryLock io.Closer
-	// current is nil while the directory cannot be read, and after Close.
-	current atomic.Pointer[instance]
-	// reopenCause is why current is nil or read-only.
-	reopenCause                         atomic.Pointer[error]
-	isShortOfSpace, isIncomplete, isNew atomic.Bool
-	names                               atomic.Pointer[nameTable]
-
-	// writeLock orders transactions, and is held during a sync. It guards the uptime, and changes of current.
-	writeLock      chan struct{}
-	writeStartedAt atomic.Pointer[time.Time]
-	header         header
-	// namedRevision is that of the fleet whose names were last saved.
+	disk                  disk
+	cache                 cache
+	isShortOfSpace, isNew atomic.Bool
+	// namedRevision is that of the fleet whose names were last saved. It requires disk.writeLock.
 	namedRevision fleet.Revision
-	loadedAt      time.Time
-	uptimeAtLoad  time.Duration
-
-	// mutex guards the copies in memory. Changing them needs writeLock too.
-	mutex       sync.Mutex
-	stations    map[fleet.StationID]Station
-	alarmCounts alarm.Counts
-	// refills holds each refill.until.
-	refills map[fleet.StationID]time.Time
-	// timerStarts holds each Summary.GetTimerStart that is set.
-	timerStarts map[decision.ID]time.Time
-	// stationAlarms is replaced, never modified.
-	stationAlarms map[StationAlarmKey]StationAlarm
 }
 
 // Open opens the database, and creates it if it is absent. It reads the stations and the open alarms,
@@ -158,10 +126,10 @@ func Open(options Options) (*Database, error) {
 	if options.FS == nil {
 		options.FS = vfs.Default
 	}
-	d := &Database{options: options, writeLock: make(chan struct{}, 1)}
-	err := d.lockDirectory()
+	d := &Database{disk: disk{options: options, writeLock: make(chan struct{}, 1)}}
+	err := d.disk.lockDirectory()
 	if err == nil {
-		err = d.openDirectory()
+		err = d.disk.openDirectory(d.loadState)
 	}
 	if err != nil {
 		return nil, errors.Join(fmt.Errorf("open %s: %w", options.Directory, err), d.Close())
@@ -169,161 +137,81 @@ func Open(options Options) (*Database, error) {
 	return d, nil
 }
 
-func (d *Database) lockDirectory() error {
-	fs, path := d.options.FS, d.options.Directory
-	if _, err := fs.Stat(path); err != nil {
-		if err := cmp.Or(fs.MkdirAll(path, 0o755), durable.SyncDirectory(fs.OpenDir, fs.PathDir(path))); err != nil {
-			return err
-		}
-	}
-	lock, err := fs.Lock(fs.PathJoin(path, lockName))
-	if errors.Is(err, syscall.EROFS) {
-		// The lock of the enclosing data directory still keeps a second process out.
-		lock, err = fs.Open(fs.PathJoin(path, lockName))
-	}
-	if err == nil {
-		d.directoryLock = lock
-		d.directory, err = store.GuardDirectory(fs, path, lockName)
-	}
-	return err
-}
-
 // loadState replaces the copies in memory.
 func (d *Database) loadState(isReadOnly bool) error {
-	d.header = header{version: formatVersion}
-	isFound, err := d.readValue([]byte{headerKey}, &d.header)
+	d.disk.header = header{version: formatVersion}
+	isFound, err := d.disk.readValue([]byte{headerKey}, &d.disk.header)
 	if d.isNew.Store(!isFound && err == nil); d.isNew.Load() {
-		d.header.stateIndexVersion = stateIndexVersion
+		d.disk.header.stateIndexVersion = stateIndexVersion
 	}
-	d.header.fingerprint = cmp.Or(d.header.fingerprint, d.directory.Fingerprint)
+	d.disk.header.fingerprint = cmp.Or(d.disk.header.fingerprint, d.disk.fingerprint)
 	if pebble.IsCorruptionError(err) && !isReadOnly {
 		return errHeaderDamaged
 	}
-	if d.header.version < 1 || d.header.version > formatVersion {
-		return fmt.Errorf("its format version is %d, expected 1 to %d", d.header.version, formatVersion)
+	if d.disk.header.version < 1 || d.disk.header.version > formatVersion {
+		return fmt.Errorf("its format version is %d, expected 1 to %d", d.disk.header.version, formatVersion)
 	}
 	if err == nil {
-		err = d.verifySequence()
+		err = d.disk.verifySequence()
 	}
-	err = d.tolerateDamage(err)
-	if d.loadedAt, d.uptimeAtLoad = time.Now(), d.header.uptime; err == nil && !isReadOnly {
+	err = d.disk.tolerateDamage(err)
+	if d.disk.loadedAt, d.disk.uptimeAtLoad = time.Now(), d.disk.header.uptime; err == nil && !isReadOnly {
 		err = d.prepareForWrites()
 	}
-	for _, load := range []func() error{d.loadStations, d.loadRefills, d.countAlarms, d.loadTimers, d.loadStationAlarms, d.loadNames} {
-		if err == nil {
-			err = d.tolerateDamage(load())
-		}
+	if err != nil {
+		return err
 	}
-	return err
+	return cmp.Or(d.cache.load(&d.disk), d.disk.tolerateDamage(d.loadTimers()))
 }
 
 func (d *Database) prepareForWrites() (err error) {
-	if d.header.version == 1 {
+	if d.disk.header.version == 1 {
 		err = d.migrateFormat1()
 	}
 	if err != nil {
 		return err
 	}
-	if d.header.version == 2 {
-		err = d.migrateFormat2()
+	if d.disk.header.version == 2 {
+		err = d.disk.migrateFormat2()
 	} else {
 		err = d.restoreOperations()
 	}
-	if err == nil && d.header.version == 3 {
-		err = d.migrateFormat3()
+	if err == nil && d.disk.header.version == 3 {
+		err = d.disk.migrateFormat3()
 	}
-	if err == nil && d.header.stateIndexVersion != stateIndexVersion {
-		err = d.resetStateIndex()
+	if err == nil && d.disk.header.stateIndexVersion != stateIndexVersion {
+		err = d.disk.resetStateIndex()
 	}
 	if err == nil {
-		err = d.tolerateDamage(d.backfillTagIndex())
+		err = d.disk.tolerateDamage(d.backfillTagIndex())
 	}
 	if err != nil {
 		return err
 	}
-	return d.useDisk(d.resetOperationLog)
-}
-
-func (d *Database) loadStations() error {
-	stations := map[fleet.StationID]Station{}
-	err := d.scanPrefix([]byte{stationPrefix}, func(key, value []byte) error {
-		var station Station
-		err := decodeValue(key, value, &station)
-		stations[parseStationKey(key)] = station
-		return err
-	})
-	d.mutex.Lock()
-	defer d.mutex.Unlock()
-	d.stations = stations
-	return err
-}
-
-func (d *Database) countAlarms() error {
-	var counts alarm.Counts
-	err := d.scanPrefix([]byte{alarmPrefix}, func(key, _ []byte) error {
-		counts[key[1]]++
-		return nil
-	})
-	d.mutex.Lock()
-	defer d.mutex.Unlock()
-	d.alarmCounts = counts
-	return err
+	return d.disk.useInstance(d.disk.resetOperationLog)
 }
 
 // Close waits for the disk operations in progress, and releases the directory. Call it once.
-func (d *Database) Close() error {
-	d.writeLock <- struct{}{}
-	defer d.unlockWrites()
-	err := d.replaceInstance(nil)
-	if d.reopenCause.Store(nil); d.directoryLock != nil {
-		err = errors.Join(err, d.directoryLock.Close())
-	}
-	return err
-}
-
-// writeBatch saves what fill adds to a batch, with one sync. Set and Delete cannot fail on that batch. It requires writeLock.
-func (d *Database) writeBatch(fill func(*pebble.Batch) error) error {
-	return d.writeBatchWithHeader(new(d.header), fill)
-}
-
-// writeBatchWithHeader is writeBatch that also replaces the header by next.
-func (d *Database) writeBatchWithHeader(next *header, fill func(*pebble.Batch) error) error {
-	return d.useDisk(func(current *instance) error {
-		batch := current.db.NewBatch()
-		defer batch.Close()
-		if err := fill(batch); err != nil || batch.Empty() && *next == d.header {
-			return err
-		}
-		next.sequence, next.uptime = next.sequence+1, d.getUptime()
-		_ = batch.Set([]byte{headerKey}, encodeValue(next), nil)
-		_ = batch.Delete(makeSequenceKey(d.header.sequence), nil)
-		_ = batch.Set(makeSequenceKey(next.sequence), nil, nil)
-		err := cmp.Or(batch.Commit(pebble.Sync), current.fence.VerifyUsable())
-		if err == nil {
-			d.header = *next
-		}
-		return err
-	})
-}
+func (d *Database) Close() error { return d.disk.close() }
 
 // ListStations returns every station that has ever reported.
 func (d *Database) ListStations() map[fleet.StationID]Station {
-	d.mutex.Lock()
-	defer d.mutex.Unlock()
-	return maps.Clone(d.stations)
+	d.cache.mutex.Lock()
+	defer d.cache.mutex.Unlock()
+	return maps.Clone(d.cache.stations)
 }
 
 // GetAlarmCounts returns the number of decisions with an open alarm of each type.
 func (d *Database) GetAlarmCounts() alarm.Counts {
-	d.mutex.Lock()
-	defer d.mutex.Unlock()
-	return d.alarmCounts
+	d.cache.mutex.Lock()
+	defer d.cache.mutex.Unlock()
+	return d.cache.alarmCounts
 }
 
 // GetDiskBytes returns the size of the files.
 func (d *Database) GetDiskBytes() (byteCount uint64) {
-	_ = d.useDisk(func(current *instance) error {
-		byteCount = current.db.Metrics().DiskSpaceUsage()
+	_ = d.disk.useInstance(func(current *instance) error {
+		byteCount = current.db.GetMetrics().DiskSpaceUsage()
 		return nil
 	})
 	return byteCount
@@ -353,18 +241,4 @@ func decodeValue(key, encoded []byte, value storedValue) error {
 		return fmt.Errorf("the value of key %x is %w: %w", key, errUndecodable, err)
 	}
 	return nil
-}
-
-func (d *Database) readValue(key []byte, value storedValue) (isFound bool, err error) {
-	err = d.useDisk(func(current *instance) error {
-		encoded, closer, err := current.db.Get(key)
-		if err != nil {
-			return err
-		}
-		return errors.Join(decodeValue(key, encoded, value), closer.Close())
-	})
-	if errors.Is(err, pebble.ErrNotFound) {
-		return false, nil
-	}
-	return err == nil, err
 }

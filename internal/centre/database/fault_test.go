@@ -2,7 +2,6 @@ package database
 
 import (
 	"fmt"
-	"io"
 	"os"
 	"path/filepath"
 	"slices"
@@ -19,7 +18,8 @@ import (
 
 	"github.com/pelham-grid/gonogo/internal/domain/alarm"
 	"github.com/pelham-grid/gonogo/internal/domain/fleet"
-	"github.com/pelham-grid/gonogo/internal/storage/store"
+	"github.com/pelham-grid/gonogo/internal/storage/kv"
+	"github.com/pelham-grid/gonogo/internal/storage/kv/kvtest"
 )
 
 // injectWriteErrors gives each operation that changes fs the error of inject.
@@ -101,10 +101,10 @@ func TestLostDirectoryConfirmsNothingUntilItIsBack(t *testing.T) {
 		if isReplaced {
 			require.NoError(t, os.CopyFS(path, os.DirFS(path+".moved")))
 		}
-		require.ErrorIs(t, useKeys(d, benchmarkStart, "key"), store.ErrDirectoryLost, "error of a write")
-		require.ErrorIs(t, d.CheckDisk(), store.ErrDirectoryLost, "fault")
+		require.ErrorIs(t, useKeys(d, benchmarkStart, "key"), kv.ErrDirectoryLost, "error of a write")
+		require.ErrorIs(t, d.CheckDisk(), kv.ErrDirectoryLost, "fault")
 		_, err = d.ListAlarmed(alarm.Failed, Span{})
-		require.ErrorIs(t, err, store.ErrDirectoryLost, "error of a read")
+		require.ErrorIs(t, err, kv.ErrDirectoryLost, "error of a read")
 		require.NoError(t, os.RemoveAll(path))
 		require.NoError(t, os.Rename(path+".moved", path))
 		require.NoError(t, d.CheckDisk())
@@ -173,27 +173,23 @@ func TestStalledCheckOfTheDirectoryIsAFault(t *testing.T) {
 	})
 }
 
-// flipBit damages the largest file with suffix at the given share of its length.
-func flipBit(t *testing.T, fs vfs.FS, suffix string, share float64) {
+func readLargestFile(t *testing.T, fs vfs.FS, suffix string) (path string, content []byte) {
 	names, err := fs.List("centre")
 	require.NoError(t, err)
-	var path string
-	var content []byte
 	for _, name := range slices.DeleteFunc(names, func(name string) bool { return !strings.HasSuffix(name, suffix) }) {
-		file, err := fs.Open("centre/" + name)
-		require.NoError(t, err)
-		read, err := io.ReadAll(file)
-		require.NoError(t, err)
-		if require.NoError(t, file.Close()); len(read) > len(content) {
+		read, err := kv.ReadFile(fs, "centre/"+name)
+		if require.NoError(t, err); len(read) > len(content) {
 			path, content = "centre/"+name, read
 		}
 	}
+	return path, content
+}
+
+// flipBit damages the largest file with suffix at the given share of its length.
+func flipBit(t *testing.T, fs vfs.FS, suffix string, share float64) {
+	path, content := readLargestFile(t, fs, suffix)
 	content[int(share*float64(len(content)))] ^= 4
-	file, err := fs.Create(path, vfs.WriteCategoryUnspecified)
-	require.NoError(t, err)
-	_, err = file.Write(content)
-	require.NoError(t, err)
-	require.NoError(t, file.Close())
+	require.NoError(t, kv.WriteNewFile(fs, path, content))
 }
 
 func TestFlippedBitInALogLosesNoOperation(t *testing.T) {
@@ -220,6 +216,18 @@ func TestFlippedBitInALogLosesNoOperation(t *testing.T) {
 }
 
 func TestDamagedTableFailsOnlyTheReadsThatNeedIt(t *testing.T) {
+	t.Run("flipped bit", func(t *testing.T) {
+		checkDamagedTable(t, func(disk vfs.FS) vfs.FS { flipBit(t, disk, ".sst", 0.25); return disk })
+	})
+	t.Run("unreadable sector", func(t *testing.T) {
+		checkDamagedTable(t, func(disk vfs.FS) vfs.FS {
+			path, content := readLargestFile(t, disk, ".sst")
+			return kvtest.FailSector(disk, path, int64(len(content)/4))
+		})
+	})
+}
+
+func checkDamagedTable(t *testing.T, damage func(vfs.FS) vfs.FS) {
 	const decisionCount = 1000
 	disk := vfs.NewMem()
 	d := reopenDatabase(t, nil, disk)
@@ -229,8 +237,7 @@ func TestDamagedTableFailsOnlyTheReadsThatNeedIt(t *testing.T) {
 		stored.reportRecord(0, setFailed)
 	}
 	require.NoError(t, reopenDatabase(t, d, disk).Close())
-	flipBit(t, disk, ".sst", 0.25)
-	d = reopenDatabase(t, nil, disk)
+	d = reopenDatabase(t, nil, damage(disk))
 	_, err := d.ListAll(Span{})
 	require.ErrorContains(t, err, "checksum mismatch")
 	alarmed, err := d.ListAlarmed(alarm.Failed, Span{})

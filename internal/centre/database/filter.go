@@ -12,6 +12,7 @@ import (
 
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
 	"github.com/pelham-grid/gonogo/internal/domain/protocol"
+	"github.com/pelham-grid/gonogo/internal/storage/kv"
 )
 
 // stateIndexVersion must rise when formatState changes for any stored summary. The index by state is then filled again.
@@ -72,12 +73,12 @@ func makeStatePrefix(summary *Summary) string {
 }
 
 // resetStateIndex empties the index by state, and has IndexMigratedSummaries fill it.
-func (d *Database) resetStateIndex() error {
+func (d *disk) resetStateIndex() error {
 	next := d.header
 	next.stateIndexVersion, next.unindexedBefore = stateIndexVersion, highestID
 	return d.writeBatchWithHeader(&next, func(batch *pebble.Batch) error {
 		for _, prefix := range [][]byte{{statePrefix}, {pendingPrefix}} {
-			_ = batch.DeleteRange(prefix, findUpperBound(prefix), nil)
+			_ = batch.DeleteRange(prefix, kv.FindUpperBound(prefix), nil)
 		}
 		return nil
 	})
@@ -122,7 +123,7 @@ func (c *filterCursor) seekKey(prefix, bound []byte, isDescending bool) []byte {
 	if c.iterator.Error() != nil {
 		return nil
 	}
-	c.iterator.SetBounds(prefix, findUpperBound(prefix))
+	c.iterator.SetBounds(prefix, kv.FindUpperBound(prefix))
 	if isDescending && c.iterator.SeekLT(bound) || !isDescending && c.iterator.SeekGE(bound) {
 		return c.iterator.Key()
 	}
@@ -157,7 +158,7 @@ func (c *filterCursor) loadDay(day int64) (isFound bool) {
 			return true
 		}
 		prefix := slices.Clone(key[:len(key)-len(decision.ID{})])
-		if bound = findUpperBound(prefix); c.filter.mayMatch(strings.TrimSuffix(string(prefix[len(dayPrefix):]), stateTerminator)) {
+		if bound = kv.FindUpperBound(prefix); c.filter.mayMatch(strings.TrimSuffix(string(prefix[len(dayPrefix):]), stateTerminator)) {
 			c.prefixes = append(c.prefixes, prefix)
 		}
 	}

@@ -42,11 +42,11 @@ func addRandomStates(t *testing.T, d *Database, random *rand.Rand) (ids []decisi
 func removeStateIndex(t *testing.T, d *Database, limit decision.ID) {
 	summaries, err := d.ListAll(Span{From: limit, IsDescending: true})
 	require.NoError(t, err)
-	next := d.header
+	next := d.disk.header
 	if next.unindexedBefore = limit; limit.IsZero() {
 		next.stateIndexVersion = 0
 	}
-	require.NoError(t, d.writeBatchWithHeader(&next, func(batch *pebble.Batch) error {
+	require.NoError(t, d.disk.writeBatchWithHeader(&next, func(batch *pebble.Batch) error {
 		for _, summary := range summaries {
 			_ = batch.Delete(makeKey([]byte(makeStatePrefix(summary)), summary.ID), nil)
 		}

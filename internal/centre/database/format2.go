@@ -11,6 +11,7 @@ import (
 
 	"github.com/pelham-grid/gonogo/internal/domain/alarm"
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
+	"github.com/pelham-grid/gonogo/internal/storage/kv"
 )
 
 // summariesPerIndexWrite take a few tens of milliseconds, for which other writes wait.
@@ -18,7 +19,7 @@ const summariesPerIndexWrite = 4096
 
 // migrateFormat2 starts the retention period of each stored day. Format 2 has no uptime, so each later day with
 // history counts as one day of it, except for two, which may be partial.
-func (d *Database) migrateFormat2() error {
+func (d *disk) migrateFormat2() error {
 	summaryDays, summaryErr := d.listStoredDays(
 		func(day int64) []byte { return makeSummaryKey(findFirstID(day * dayMilliseconds)) },
 		func(key []byte) int64 { return getDay(parseID(key).CreatedAt()) })
@@ -40,10 +41,10 @@ func (d *Database) migrateFormat2() error {
 }
 
 // listStoredDays seeks once for each day that has keys.
-func (d *Database) listStoredDays(makeFirstKey func(day int64) []byte, parseDay func(key []byte) int64) (days []int64, err error) {
+func (d *disk) listStoredDays(makeFirstKey func(day int64) []byte, parseDay func(key []byte) int64) (days []int64, err error) {
 	err = d.useIterator(func(iterator *pebble.Iterator) error {
 		prefix := makeFirstKey(0)[:1]
-		iterator.SetBounds(prefix, findUpperBound(prefix))
+		iterator.SetBounds(prefix, kv.FindUpperBound(prefix))
 		for isValid := iterator.First(); isValid; isValid = iterator.SeekGE(makeFirstKey(days[len(days)-1] + 1)) {
 			days = append(days, parseDay(iterator.Key()))
 		}
@@ -54,17 +55,17 @@ func (d *Database) listStoredDays(makeFirstKey func(day int64) []byte, parseDay 
 
 // refillErasedHistory has every station send all its decisions again, if format 2 has deleted some that are not expired.
 func (d *Database) refillErasedHistory(now time.Time) error {
-	if err := d.lockWrites(); err != nil {
+	if err := d.disk.lockWrites(); err != nil {
 		return err
 	}
-	defer d.unlockWrites()
-	next, stations := d.header, maps.Clone(d.stations)
+	defer d.disk.unlockWrites()
+	next, stations := d.disk.header, maps.Clone(d.cache.stations)
 	if next.format2PrunedBefore.IsZero() || d.IsExpired(now, next.format2PrunedBefore) {
 		return nil
 	}
-	d.options.Logger.Warn("an earlier version has deleted decisions that are within retention_days; stations send them again", "deleted_before", next.format2PrunedBefore)
+	d.disk.options.Logger.Warn("an earlier version has deleted decisions that are within retention_days; stations send them again", "deleted_before", next.format2PrunedBefore)
 	next.format2PrunedBefore = time.Time{}
-	err := d.writeBatchWithHeader(&next, func(batch *pebble.Batch) error {
+	err := d.disk.writeBatchWithHeader(&next, func(batch *pebble.Batch) error {
 		for id, station := range stations {
 			reset := Station{LastContact: station.LastContact, Health: station.Health}
 			stations[id] = reset
@@ -73,9 +74,9 @@ func (d *Database) refillErasedHistory(now time.Time) error {
 		return nil
 	})
 	if err == nil {
-		d.mutex.Lock()
-		defer d.mutex.Unlock()
-		d.stations = stations
+		d.cache.mutex.Lock()
+		defer d.cache.mutex.Unlock()
+		d.cache.stations = stations
 	}
 	return err
 }
@@ -83,11 +84,11 @@ func (d *Database) refillErasedHistory(now time.Time) error {
 // IndexMigratedSummaries adds the next summaries of an earlier format to the alarm history and the indexes by tag and by state,
 // newest first. The start does that only for the recent ones. It also raises the alarms that an earlier version left out.
 func (d *Database) IndexMigratedSummaries(now time.Time) (isComplete bool, err error) {
-	if err := d.lockWrites(); err != nil {
+	if err := d.disk.lockWrites(); err != nil {
 		return false, err
 	}
-	defer d.unlockWrites()
-	next := d.header
+	defer d.disk.unlockWrites()
+	next := d.disk.header
 	if next.unindexedBefore.IsZero() {
 		return true, nil
 	}
@@ -98,7 +99,7 @@ func (d *Database) IndexMigratedSummaries(now time.Time) (isComplete bool, err e
 	}
 	span.AdvanceCyclically(summaries)
 	next.unindexedBefore = span.From
-	err = d.writeBatchWithHeader(&next, func(batch *pebble.Batch) error {
+	err = d.disk.writeBatchWithHeader(&next, func(batch *pebble.Batch) error {
 		for _, summary := range summaries {
 			if err := d.addMigratedTagKeys(batch, summary); err != nil {
 				return err
@@ -120,7 +121,7 @@ func (d *Database) IndexMigratedSummaries(now time.Time) (isComplete bool, err e
 	if err != nil {
 		return false, err
 	}
-	return false, errors.Join(d.countAlarms(), d.loadTimers())
+	return false, errors.Join(d.cache.countAlarms(&d.disk), d.loadTimers())
 }
 
 // rederiveAlarms applies the current rules to a summary of an earlier format.

@@ -88,7 +88,7 @@ func TestMigrationRaisesTheAlarmsThatFormat2LeftOut(t *testing.T) {
 	// Format 2 stored this report of a member that was entered as failed, and raised no alarm.
 	summary := resolved.getSummary()
 	summary.Switched |= 0b100
-	require.NoError(t, d.writeBatch(func(batch *pebble.Batch) error {
+	require.NoError(t, d.disk.writeBatch(func(batch *pebble.Batch) error {
 		return batch.Set(makeSummaryKey(summary.ID), encodeValue(summary), nil)
 	}))
 	completeMigration(t, d)

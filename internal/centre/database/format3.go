@@ -16,7 +16,7 @@ import (
 var highestID = decision.ID(bytes.Repeat([]byte{0xff}, len(decision.ID{})))
 
 // migrateFormat3 makes backfillTagIndex and IndexMigratedSummaries run again.
-func (d *Database) migrateFormat3() error {
+func (d *disk) migrateFormat3() error {
 	next := d.header
 	next.version, next.format2Before, next.unindexedBefore = formatVersion, next.unindexedBefore, highestID
 	return d.writeBatchWithHeader(&next, func(batch *pebble.Batch) error { return batch.Delete([]byte{tagIndexKey}, nil) })
@@ -37,7 +37,7 @@ func (d *Database) linkUpgradedRetry(summary *Summary) error {
 	if previous != nil && previous.Spec != nil {
 		spec.UpgradeLineage(spec.Lineage.PublishedID, previous.Spec)
 	}
-	return d.tolerateDamage(err)
+	return d.disk.tolerateDamage(err)
 }
 
 func (d *Database) addMigratedTagKeys(batch *pebble.Batch, summary *Summary) error {

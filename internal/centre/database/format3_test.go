@@ -66,14 +66,14 @@ func TestFormat3KeepsEveryAttemptAndCancellation(t *testing.T) {
 		completeMigration(t, d)
 		d = reopenDatabase(t, d, fs)
 	}
-	require.Equal(t, []any{formatVersion, alarm.Counts{}}, []any{d.header.version, d.GetAlarmCounts()}, "version and open alarms")
+	require.Equal(t, []any{formatVersion, alarm.Counts{}}, []any{d.disk.header.version, d.GetAlarmCounts()}, "version and open alarms")
 	require.NoError(t, d.Close())
 }
 
 func TestSummariesThatTheStartLeavesOutAreIndexedLater(t *testing.T) {
 	for _, path := range []string{"testdata/format1.txt", "testdata/format2.txt", "testdata/format3.txt"} {
 		d, _ := openDump(t, path, 0)
-		require.NoError(t, d.current.Load().db.DeleteRange([]byte{tagPrefix}, []byte{tagPrefix + 1}, nil))
+		require.NoError(t, deletePrefix(d, tagPrefix))
 		completeMigration(t, d)
 		summaries, err := d.ListAll(Span{})
 		require.NoError(t, err)

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
+	"github.com/pelham-grid/gonogo/internal/storage/kv"
 )
 
 // HistoryEntry is the alarm of Summary with the given Number or, if Summary is nil, StationAlarm.
@@ -24,17 +25,14 @@ type HistorySpan struct {
 
 // ScanHistory visits the alarms in span, newest first. If visit declines one, it returns the cursor that continues with that one.
 func (d *Database) ScanHistory(span HistorySpan, visit func(HistoryEntry) bool) (cursor []byte, err error) {
-	lower, upper := makeHistoryPrefix(span.Since, 0), findUpperBound([]byte{historyPrefix})
+	lower, upper := makeHistoryPrefix(span.Since, 0), kv.FindUpperBound([]byte{historyPrefix})
 	if !span.Until.IsZero() {
 		upper = makeHistoryPrefix(span.Until, 0)
 	}
 	if len(span.Cursor) > 0 && bytes.Compare(span.Cursor, upper) < 0 {
 		upper = span.Cursor
 	}
-	if bytes.Compare(lower, upper) >= 0 {
-		return nil, nil
-	}
-	err = d.scanRange(lower, upper, true, func(key, value []byte) (err error) {
+	err = d.disk.scanRange(lower, upper, true, func(key, value []byte) (err error) {
 		entry := HistoryEntry{Number: parseHistoryNumber(key)}
 		if entry.Number == 0 {
 			err = decodeValue(key, value, &entry.StationAlarm)
@@ -47,14 +45,14 @@ func (d *Database) ScanHistory(span HistorySpan, visit func(HistoryEntry) bool) 
 			return err
 		}
 		cursor = append(bytes.Clone(key), 0)
-		return errStop
+		return kv.ErrStop
 	})
 	return cursor, err
 }
 
 // ListAlarmedSince returns up to limit IDs at or above from, in order, of the decisions that have had an alarm since raisedAt.
 func (d *Database) ListAlarmedSince(raisedAt time.Time, from decision.ID, limit int) (ids []decision.ID, err error) {
-	err = d.scanRange(makeHistoryPrefix(raisedAt, 0), findUpperBound([]byte{historyPrefix}), false, func(key, _ []byte) error {
+	err = d.disk.scanRange(makeHistoryPrefix(raisedAt, 0), kv.FindUpperBound([]byte{historyPrefix}), false, func(key, _ []byte) error {
 		if parseHistoryNumber(key) != 0 && decision.CompareIDs(parseID(key), from) >= 0 {
 			ids = append(ids, parseID(key))
 		}

@@ -15,7 +15,7 @@ func TestHistorySkipsAnAlarmThatARebuiltSummaryLacks(t *testing.T) {
 	addEntry(t, d, 1, &feed.Entry{
 		ID: spec.ID, Spec: spec, Own: decision.MemberState{Status: decision.StatusGo}, GroupState: feed.GroupState{Confirmation: decision.ConfirmationUnconfirmed},
 	})
-	require.NoError(t, d.writeBatch(func(batch *pebble.Batch) error {
+	require.NoError(t, d.disk.writeBatch(func(batch *pebble.Batch) error {
 		return batch.Set(makeKey(makeHistoryPrefix(benchmarkStart, 5), spec.ID), nil, nil)
 	}))
 	var numbers []int

@@ -93,12 +93,6 @@ func parseMemberKey(key []byte) (day, millisecond int64) {
 	return int64(binary.BigEndian.Uint32(key[1:])), int64(binary.BigEndian.Uint32(key[9:]))
 }
 
-// findUpperBound returns the lowest key above all that start with prefix, whose last byte is below 0xff.
-func findUpperBound(prefix []byte) []byte {
-	last := len(prefix) - 1
-	return append(prefix[:last:last], prefix[last]+1)
-}
-
 // findFirstID returns the lowest ID created in the given Unix millisecond.
 func findFirstID(millisecond int64) decision.ID {
 	return decision.GetLowestID(time.UnixMilli(millisecond))

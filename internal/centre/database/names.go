@@ -25,27 +25,23 @@ func makeNameKey(station fleet.StationID, since time.Time) []byte {
 	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint32([]byte{namePrefix}, uint32(station)), uint64(since.UnixMilli()))
 }
 
-func (d *Database) loadNames() error {
-	names := nameTable{}
-	defer d.names.Store(&names)
-	return d.scanPrefix([]byte{namePrefix}, func(key, value []byte) error {
-		station := parseStationKey(key)
-		names[station] = append(names[station], pastName{time.UnixMilli(int64(binary.BigEndian.Uint64(key[5:]))), string(value)})
-		return nil
-	})
+func (t nameTable) addRow(key, name []byte) error {
+	station := parseStationKey(key)
+	t[station] = append(t[station], pastName{time.UnixMilli(int64(binary.BigEndian.Uint64(key[5:]))), string(name)})
+	return nil
 }
 
 // SaveNames records the names that are new in stations. Names are never deleted.
 func (d *Database) SaveNames(now time.Time, stations *fleet.Fleet) error {
-	if err := d.lockWrites(); err != nil {
+	if err := d.disk.lockWrites(); err != nil {
 		return err
 	}
-	defer d.unlockWrites()
-	stored := *d.names.Load()
+	defer d.disk.unlockWrites()
+	stored := *d.cache.names.Load()
 	names, reported, revision := maps.Clone(stored), d.ListStations(), stations.GetRevision()
 	evidence := renameEvidence{reported: reported, file: stations, revision: revision, revisionWithOldNames: names.computeRevision(stations)}
 	updated := map[fleet.StationID]Station{}
-	err := d.writeBatch(func(batch *pebble.Batch) error {
+	err := d.disk.writeBatch(func(batch *pebble.Batch) error {
 		for _, station := range stations.Stations() {
 			// The first name also covers the history from before the centre knew the station.
 			past, since := names[station.ID], time.UnixMilli(0)
@@ -79,11 +75,11 @@ func (d *Database) SaveNames(now time.Time, stations *fleet.Fleet) error {
 	if err != nil {
 		return err
 	}
-	d.names.Store(&names)
+	d.cache.names.Store(&names)
 	d.namedRevision = revision
-	d.mutex.Lock()
-	defer d.mutex.Unlock()
-	maps.Copy(d.stations, updated)
+	d.cache.mutex.Lock()
+	defer d.cache.mutex.Unlock()
+	maps.Copy(d.cache.stations, updated)
 	return nil
 }
 
@@ -104,16 +100,16 @@ func (t nameTable) computeRevision(stations *fleet.Fleet) fleet.Revision {
 
 // GetStationNames returns the names at the creation of a decision. An unknown station has the empty name.
 func (d *Database) GetStationNames(id decision.ID) func(fleet.StationID) string {
-	names, createdAt := *d.names.Load(), id.CreatedAt()
+	names, createdAt := *d.cache.names.Load(), id.CreatedAt()
 	return func(station fleet.StationID) string { return findNameAt(names[station], createdAt) }
 }
 
 // HasNames reports whether SaveNames has ever been called. The simulator does not call it.
-func (d *Database) HasNames() bool { return len(*d.names.Load()) > 0 }
+func (d *Database) HasNames() bool { return len(*d.cache.names.Load()) > 0 }
 
 // FindStationIDs returns every station that has or had name.
 func (d *Database) FindStationIDs(name string) (stations []fleet.StationID) {
-	for station, past := range *d.names.Load() {
+	for station, past := range *d.cache.names.Load() {
 		if slices.ContainsFunc(past, func(p pastName) bool { return p.name == name }) {
 			stations = append(stations, station)
 		}

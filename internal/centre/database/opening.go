@@ -31,7 +31,7 @@ func (t *Transaction) UpdateOpening(key string, change func(stored *Opening) *Op
 	stored, isChanged := t.openings[key]
 	if !isChanged {
 		stored = new(Opening)
-		if isFound, err := t.database.readValue(makeOpeningKey(key), stored); err != nil {
+		if isFound, err := t.database.disk.readValue(makeOpeningKey(key), stored); err != nil {
 			return err
 		} else if !isFound {
 			stored = nil
@@ -51,7 +51,7 @@ func (t *Transaction) saveOpenings(batch *pebble.Batch) (operations []operation)
 			_ = batch.Delete(makeOpeningKey(key), nil)
 		} else {
 			value = encodeValue(opening)
-			t.database.markDay(batch, opening.UsedAt)
+			t.database.disk.markDay(batch, opening.UsedAt)
 			_ = batch.Set(makeOpeningKey(key), value, nil)
 		}
 		operations = append(operations, operation{key: string(makeOpeningKey(key)), value: string(value)})

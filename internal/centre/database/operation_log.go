@@ -49,13 +49,13 @@ func (l *operationLog) close() {
 	}
 }
 
-func (d *Database) getOperationLogPath() string {
+func (d *disk) getOperationLogPath() string {
 	return d.options.FS.PathJoin(d.options.Directory, operationLogName)
 }
 
 // logOperations follows the writeBatch that held them, and fills in their sequence.
-func (d *Database) logOperations(operations []operation) error {
-	return d.useDisk(func(current *instance) (err error) {
+func (d *disk) logOperations(operations []operation) error {
+	return d.useInstance(func(current *instance) (err error) {
 		log, size := current.operations, int64(0)
 		for index := 0; index < len(operations) && err == nil; index++ {
 			operations[index].sequence = d.header.sequence
@@ -68,22 +68,22 @@ func (d *Database) logOperations(operations []operation) error {
 	})
 }
 
-// resetOperationLog moves all writes into tables, where damage is never silent, and starts an empty log.
-func (d *Database) resetOperationLog(current *instance) error {
+// resetOperationLog moves all writes into tables, and starts an empty log.
+func (d *disk) resetOperationLog(current *instance) error {
 	if err := current.db.Flush(); err != nil {
 		return err
 	}
-	file, err := current.fence.Create(d.getOperationLogPath(), vfs.WriteCategoryUnspecified)
+	file, err := current.db.GetFS().Create(d.getOperationLogPath(), vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err
 	}
 	current.operations.close()
 	current.operations = &operationLog{file, record.NewWriter(file)}
-	return durable.SyncDirectory(current.fence.OpenDir, d.options.Directory)
+	return durable.SyncDirectory(current.db.GetFS().OpenDir, d.options.Directory)
 }
 
 // readLostOperations returns the logged operations that pebble lacks. Damage ends the log, as an interrupted write does.
-func (d *Database) readLostOperations() (lost []operation, err error) {
+func (d *disk) readLostOperations() (lost []operation, err error) {
 	file, err := d.options.FS.Open(d.getOperationLogPath())
 	if errors.Is(err, os.ErrNotExist) {
 		return nil, nil
@@ -112,14 +112,14 @@ func (d *Database) readLostOperations() (lost []operation, err error) {
 
 // restoreOperations writes the lost operations again. Each batch keeps its sequence, so a crash repeats only the rest.
 func (d *Database) restoreOperations() error {
-	lost, err := d.readLostOperations()
+	lost, err := d.disk.readLostOperations()
 	if len(lost) > 0 {
-		d.options.Logger.Error("the log of the centre's database is damaged; restoring operators' writes, and stations send the rest again", "operation_count", len(lost))
+		d.disk.options.Logger.Error("the log of the centre's database is damaged; restoring operators' writes, and stations send the rest again", "operation_count", len(lost))
 	}
 	for len(lost) > 0 && err == nil {
-		next, sequence := d.header, lost[0].sequence
+		next, sequence := d.disk.header, lost[0].sequence
 		next.sequence = sequence - 1
-		err = d.writeBatchWithHeader(&next, func(batch *pebble.Batch) (err error) {
+		err = d.disk.writeBatchWithHeader(&next, func(batch *pebble.Batch) (err error) {
 			for ; len(lost) > 0 && lost[0].sequence == sequence && err == nil; lost = lost[1:] {
 				err = d.restoreOperation(batch, &lost[0])
 			}
@@ -138,7 +138,7 @@ func (d *Database) restoreOperation(batch *pebble.Batch, lost *operation) error 
 	if key[0] == openingPrefix {
 		var opening Opening
 		err := decodeValue(key, value, &opening)
-		d.markDay(batch, opening.UsedAt)
+		d.disk.markDay(batch, opening.UsedAt)
 		return err
 	}
 	summary, err := decodeSummary(key, value)

@@ -37,31 +37,22 @@ func (t *Transaction) MarkOverdue(id decision.ID, limit time.Time) {
 	}
 }
 
-// setTimer requires d.mutex.
-func (d *Database) setTimer(summary *Summary) {
-	if start := summary.GetTimerStart(); start.IsZero() {
-		delete(d.timerStarts, summary.ID)
-	} else {
-		d.timerStarts[summary.ID] = start
-	}
-}
-
 func (d *Database) loadTimers() error {
 	summaries, err := d.listIndexed([]byte{timerPrefix}, Span{})
-	d.mutex.Lock()
-	defer d.mutex.Unlock()
-	d.timerStarts = map[decision.ID]time.Time{}
+	d.cache.mutex.Lock()
+	defer d.cache.mutex.Unlock()
+	d.cache.timerStarts = map[decision.ID]time.Time{}
 	for _, summary := range summaries {
-		d.setTimer(summary)
+		d.cache.setTimer(summary)
 	}
 	return err
 }
 
 // ListTimersBefore returns the decisions whose Summary.GetTimerStart is set and before limit, newest first.
 func (d *Database) ListTimersBefore(limit time.Time) (ids []decision.ID) {
-	d.mutex.Lock()
-	defer d.mutex.Unlock()
-	for id, start := range d.timerStarts {
+	d.cache.mutex.Lock()
+	defer d.cache.mutex.Unlock()
+	for id, start := range d.cache.timerStarts {
 		if start.Before(limit) {
 			ids = append(ids, id)
 		}

@@ -1,17 +1,12 @@
 package database
 
 import (
-	"cmp"
-	"errors"
-
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/pelham-grid/gonogo/internal/domain/alarm"
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
+	"github.com/pelham-grid/gonogo/internal/storage/kv"
 )
-
-// errStop ends a scan without an error.
-var errStop = errors.New("the scan has stopped")
 
 // Span is where a listing starts: at From, or below it if IsDescending. A zero From or Limit sets no bound.
 type Span struct {
@@ -37,46 +32,7 @@ func (s *Span) getBounds(prefix []byte) (lower, upper []byte) {
 	if s.IsDescending && !s.From.IsZero() {
 		return prefix, makeKey(prefix, s.From)
 	}
-	return makeKey(prefix, s.From), findUpperBound(prefix)
-}
-
-// scanRange visits the keys from lower to below upper. It ends at visit's first error.
-func (d *Database) scanRange(lower, upper []byte, isDescending bool, visit func(key, value []byte) error) error {
-	return d.useIterator(func(iterator *pebble.Iterator) error {
-		iterator.SetBounds(lower, upper)
-		return visitKeys(iterator, isDescending, visit)
-	})
-}
-
-func (d *Database) useIterator(use func(*pebble.Iterator) error) error {
-	return d.useDisk(func(current *instance) error {
-		iterator, err := current.db.NewIter(nil)
-		if err != nil {
-			return err
-		}
-		return cmp.Or(use(iterator), iterator.Close())
-	})
-}
-
-func visitKeys(iterator *pebble.Iterator, isDescending bool, visit func(key, value []byte) error) (err error) {
-	seekFirst, seekNext := iterator.First, iterator.Next
-	if isDescending {
-		seekFirst, seekNext = iterator.Last, iterator.Prev
-	}
-	for isValid := seekFirst(); isValid && err == nil; isValid = seekNext() {
-		var value []byte
-		if value, err = iterator.ValueAndErr(); err == nil {
-			err = visit(iterator.Key(), value)
-		}
-	}
-	if errors.Is(err, errStop) {
-		return nil
-	}
-	return cmp.Or(err, iterator.Error())
-}
-
-func (d *Database) scanPrefix(prefix []byte, visit func(key, value []byte) error) error {
-	return d.scanRange(prefix, findUpperBound(prefix), false, visit)
+	return makeKey(prefix, s.From), kv.FindUpperBound(prefix)
 }
 
 func parseID(key []byte) decision.ID { return decision.ID(key[len(key)-len(decision.ID{}):]) }
@@ -84,7 +40,7 @@ func parseID(key []byte) decision.ID { return decision.ID(key[len(key)-len(decis
 // FindSummary returns nil if the centre has heard nothing of the decision.
 func (d *Database) FindSummary(id decision.ID) (*Summary, error) {
 	summary := &Summary{ID: id}
-	if isFound, err := d.readValue(makeSummaryKey(id), summary); !isFound || err != nil {
+	if isFound, err := d.disk.readValue(makeSummaryKey(id), summary); !isFound || err != nil {
 		return nil, err
 	}
 	return summary, d.linkUpgradedRetry(summary)
@@ -93,13 +49,13 @@ func (d *Database) FindSummary(id decision.ID) (*Summary, error) {
 // listByPrefix returns the summaries that load gives for the keys of prefix and an ID in span.
 func (d *Database) listByPrefix(prefix []byte, span Span, load func(key, value []byte) (*Summary, error)) (summaries []*Summary, err error) {
 	lower, upper := span.getBounds(prefix)
-	err = d.scanRange(lower, upper, span.IsDescending, func(key, value []byte) error {
+	err = d.disk.scanRange(lower, upper, span.IsDescending, func(key, value []byte) error {
 		summary, err := load(key, value)
 		if summary != nil && err == nil {
 			summaries = append(summaries, summary)
 		}
 		if err == nil && len(summaries) == span.Limit {
-			return errStop
+			return kv.ErrStop
 		}
 		return err
 	})
@@ -116,7 +72,7 @@ func (d *Database) listIndexed(prefix []byte, span Span) ([]*Summary, error) {
 	return d.listByPrefix(prefix, span, func(key, _ []byte) (*Summary, error) {
 		summary, err := d.FindSummary(parseID(key))
 		if pebble.IsCorruptionError(err) {
-			d.isIncomplete.CompareAndSwap(false, prefix[0] == timerPrefix || prefix[0] == alarmPrefix)
+			d.disk.isIncomplete.CompareAndSwap(false, prefix[0] == timerPrefix || prefix[0] == alarmPrefix)
 			return &Summary{ID: parseID(key)}, nil
 		}
 		return summary, err

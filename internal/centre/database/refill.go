@@ -29,25 +29,11 @@ func makeRefillKey(station fleet.StationID) []byte {
 	return binary.BigEndian.AppendUint32([]byte{refillPrefix}, uint32(station))
 }
 
-func (d *Database) loadRefills() error {
-	refills := map[fleet.StationID]time.Time{}
-	err := d.scanPrefix([]byte{refillPrefix}, func(key, value []byte) error {
-		var stored refill
-		err := decodeValue(key, value, &stored)
-		refills[parseStationKey(key)] = stored.until
-		return err
-	})
-	d.mutex.Lock()
-	defer d.mutex.Unlock()
-	d.refills = refills
-	return err
-}
-
 // ListRefills returns the stations that have yet to send their decisions from before some time again, with that time.
 func (d *Database) ListRefills() map[fleet.StationID]time.Time {
-	d.mutex.Lock()
-	defer d.mutex.Unlock()
-	return maps.Clone(d.refills)
+	d.cache.mutex.Lock()
+	defer d.cache.mutex.Unlock()
+	return maps.Clone(d.cache.refills)
 }
 
 // IsNew reports whether the database held nothing when it was opened.
@@ -55,7 +41,7 @@ func (d *Database) IsNew() bool { return d.isNew.Load() }
 
 // IsUnverifiedCopy reports whether the files are a copy, and no station has yet shown whether they were moved or restored from a backup.
 func (t *Transaction) IsUnverifiedCopy() bool {
-	return t.header.fingerprint != t.database.directory.Fingerprint
+	return t.header.fingerprint != t.database.disk.fingerprint
 }
 
 // StartRefill follows evidence that the database lacks earlier reports. Any station's may be among them, so it applies to each
@@ -63,8 +49,8 @@ func (t *Transaction) IsUnverifiedCopy() bool {
 // except in a copy, whose refills may predate the backup.
 func (t *Transaction) StartRefill(source fleet.StationID) {
 	if (t.getRefill(source).IsZero() || t.IsUnverifiedCopy()) && t.GetStation(source).CaughtUpAt.IsZero() {
-		t.header.fingerprint = t.database.directory.Fingerprint
-		for id := range *t.database.names.Load() {
+		t.header.fingerprint = t.database.disk.fingerprint
+		for id := range *t.database.cache.names.Load() {
 			if t.GetStation(id).CaughtUpAt.IsZero() {
 				t.refills[id] = t.now
 			}
@@ -77,8 +63,8 @@ func (t *Transaction) EndRefill(station fleet.StationID) {
 	if !t.getRefill(station).IsZero() {
 		t.refills[station] = time.Time{}
 	}
-	if time.Since(t.database.loadedAt) > copyVerificationTime {
-		t.header.fingerprint = t.database.directory.Fingerprint
+	if time.Since(t.database.disk.loadedAt) > copyVerificationTime {
+		t.header.fingerprint = t.database.disk.fingerprint
 	}
 }
 
@@ -86,13 +72,13 @@ func (t *Transaction) getRefill(station fleet.StationID) time.Time {
 	if until, isChanged := t.refills[station]; isChanged {
 		return until
 	}
-	return t.database.refills[station]
+	return t.database.cache.refills[station]
 }
 
 // predatesDatabase reports whether a decision is older than a new database, by more than any tolerated clock error.
 func (t *Transaction) predatesDatabase(id decision.ID) bool {
 	const clockMargin = 2 * time.Second
-	return t.database.IsNew() && t.now.Sub(id.CreatedAt()) > time.Since(t.database.loadedAt)+clockMargin
+	return t.database.IsNew() && t.now.Sub(id.CreatedAt()) > time.Since(t.database.disk.loadedAt)+clockMargin
 }
 
 func (t *Transaction) saveRefills(batch *pebble.Batch) {
@@ -105,11 +91,11 @@ func (t *Transaction) saveRefills(batch *pebble.Batch) {
 	}
 }
 
-// applyRefills requires Database.mutex.
+// applyRefills requires cache.mutex.
 func (t *Transaction) applyRefills() {
 	for station, until := range t.refills {
-		if t.database.refills[station] = until; until.IsZero() {
-			delete(t.database.refills, station)
+		if t.database.cache.refills[station] = until; until.IsZero() {
+			delete(t.database.cache.refills, station)
 		}
 	}
 }

@@ -83,7 +83,7 @@ func saveNameRows(batch *pebble.Batch, station fleet.StationID, stored, next []p
 func (t *Transaction) keepReportedNames(id fleet.StationID, station *Station) {
 	names := t.names
 	if names == nil {
-		names = *t.database.names.Load()
+		names = *t.database.cache.names.Load()
 	}
 	if next := applyReportedNames(names[id], station.revisionChanges, station.LastContact); !slices.EqualFunc(next, names[id], isSameName) {
 		t.names = maps.Clone(names)

@@ -30,16 +30,16 @@ func makeDayStateKey(day int64) []byte {
 }
 
 // getUptime returns for how long the database has been open, over all starts, on the monotonic clock. A crash can only lower it.
-func (d *Database) getUptime() time.Duration { return d.uptimeAtLoad + time.Since(d.loadedAt) }
+func (d *disk) getUptime() time.Duration { return d.uptimeAtLoad + time.Since(d.loadedAt) }
 
 // markDay restarts the retention period of the day of at.
-func (d *Database) markDay(batch *pebble.Batch, at time.Time) {
+func (d *disk) markDay(batch *pebble.Batch, at time.Time) {
 	_ = batch.Set(makeDayStateKey(getDay(at)), encodeValue(&dayState{d.getUptime()}), nil)
 }
 
 // IsExpired reports whether createdAt is older than the retention period by the clock.
 func (d *Database) IsExpired(now, createdAt time.Time) bool {
-	return d.options.Retention != 0 && createdAt.Before(now.Add(-d.options.Retention))
+	return d.disk.options.Retention != 0 && createdAt.Before(now.Add(-d.disk.options.Retention))
 }
 
 // DeleteExpired deletes the decisions, alarms and keys of each day that is older than the retention period both by now
@@ -63,34 +63,24 @@ func (d *Database) DeleteExpired(ctx context.Context, now time.Time) error {
 	// New writes never overlap the deleted ranges, so nothing else would free their space soon.
 	for day := range days {
 		for _, span := range listDayRanges(day) {
-			err = errors.Join(err, d.useDisk(func(current *instance) error { return current.compactRange(ctx, span) }))
+			err = errors.Join(err, d.disk.useInstance(func(current *instance) error { return current.db.Compact(ctx, span) }))
 		}
 	}
 	return err
 }
 
 func (d *Database) listExpiredDays(now time.Time) (map[int64]dayState, error) {
-	if err := d.lockWrites(); err != nil {
+	if err := d.disk.lockWrites(); err != nil {
 		return nil, err
 	}
-	defer d.unlockWrites()
+	defer d.disk.unlockWrites()
 	days := map[int64]dayState{}
-	return days, d.scanPrefix([]byte{dayStatePrefix}, func(key, value []byte) error {
-		var state dayState
-		day, err := int64(binary.BigEndian.Uint32(key[1:])), decodeValue(key, value, &state)
-		if d.IsExpired(now, getDayStart(day+1)) && d.getUptime()-state.addedAt > d.options.Retention {
+	return days, scanValues(&d.disk, dayStatePrefix, func(key []byte, state dayState) {
+		day := int64(binary.BigEndian.Uint32(key[1:]))
+		if d.IsExpired(now, getDayStart(day+1)) && d.disk.getUptime()-state.addedAt > d.disk.options.Retention {
 			days[day] = state
 		}
-		return err
 	})
-}
-
-// compactRange ends at a failure of the disk, which the compaction would otherwise outlast.
-func (i *instance) compactRange(ctx context.Context, span pebble.KeyRange) error {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	defer context.AfterFunc(i.failed, cancel)()
-	return i.db.Compact(ctx, span.Start, span.End, false)
 }
 
 // listDayRanges returns the summaries of a day, and its entries in the large indexes.
@@ -110,17 +100,17 @@ func makeIDRange(prefix []byte, day int64) pebble.KeyRange {
 
 // deleteDay leaves a day alone whose state is no longer expected.
 func (d *Database) deleteDay(day int64, expected dayState) error {
-	if err := d.lockWrites(); err != nil {
+	if err := d.disk.lockWrites(); err != nil {
 		return err
 	}
-	defer d.unlockWrites()
+	defer d.disk.unlockWrites()
 	var state dayState
-	if _, err := d.readValue(makeDayStateKey(day), &state); err != nil || state != expected {
+	if _, err := d.disk.readValue(makeDayStateKey(day), &state); err != nil || state != expected {
 		return err
 	}
-	next := d.header
+	next := d.disk.header
 	next.prunedBefore = selectLatestTime(next.prunedBefore, getDayStart(day+1))
-	err := d.writeBatchWithHeader(&next, func(batch *pebble.Batch) error {
+	err := d.disk.writeBatchWithHeader(&next, func(batch *pebble.Batch) error {
 		ranges := listDayRanges(day)
 		for _, prefix := range listIDIndexPrefixes() {
 			ranges = append(ranges, makeIDRange(prefix, day))
@@ -133,7 +123,7 @@ func (d *Database) deleteDay(day int64, expected dayState) error {
 	if err != nil {
 		return err
 	}
-	return errors.Join(d.countAlarms(), d.loadTimers())
+	return errors.Join(d.cache.countAlarms(&d.disk), d.loadTimers())
 }
 
 // openingsPerDeletion bounds the time for which retention delays other writes.
@@ -142,23 +132,20 @@ const openingsPerDeletion = 4096
 // deleteOpenings scans without the write lock, since that reads every key of the retention period.
 func (d *Database) deleteOpenings(days map[int64]dayState) error {
 	var keys []string
-	err := d.scanPrefix([]byte{openingPrefix}, func(key, value []byte) error {
-		var opening Opening
-		err := decodeValue(key, value, &opening)
+	err := scanValues(&d.disk, openingPrefix, func(key []byte, opening Opening) {
 		if _, isExpired := days[getDay(opening.UsedAt)]; isExpired {
 			keys = append(keys, string(key))
 		}
-		return err
 	})
 	for chunk := range slices.Chunk(keys, openingsPerDeletion) {
 		if err == nil {
-			err = d.deleteKeys(chunk)
+			err = d.disk.deleteKeys(chunk)
 		}
 	}
 	return err
 }
 
-func (d *Database) deleteKeys(keys []string) error {
+func (d *disk) deleteKeys(keys []string) error {
 	if err := d.lockWrites(); err != nil {
 		return err
 	}

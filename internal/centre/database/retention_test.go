@@ -16,8 +16,8 @@ const oneDay = 24 * time.Hour
 
 // deleteBefore deletes the days before that of limit, by a retention period of 1 ns.
 func deleteBefore(t *testing.T, d *Database, limit time.Time) {
-	d.options.Retention = time.Nanosecond
-	d.uptimeAtLoad += time.Second
+	d.disk.options.Retention = time.Nanosecond
+	d.disk.uptimeAtLoad += time.Second
 	require.NoError(t, d.DeleteExpired(t.Context(), limit.Add(2*time.Nanosecond)))
 }
 
@@ -43,7 +43,7 @@ func useKeys(d *Database, usedAt time.Time, keys ...string) error {
 }
 
 func hasKey(t *testing.T, d *Database, key string) bool {
-	isFound, err := d.readValue(makeOpeningKey(key), new(Opening))
+	isFound, err := d.disk.readValue(makeOpeningKey(key), new(Opening))
 	require.NoError(t, err)
 	return isFound
 }
@@ -64,7 +64,7 @@ func TestRetentionNeedsBothTheClockAndTheUptime(t *testing.T) {
 		newIncident(t, d, 0).reportRecord(0, setFailed)
 		require.NoError(t, useKeys(d, benchmarkStart, "old"))
 		for range 2 {
-			d.uptimeAtLoad += test.uptimePerStart
+			d.disk.uptimeAtLoad += test.uptimePerStart
 			require.NoError(t, useKeys(d, benchmarkStart.Add(test.clockAge), "new"))
 			d = reopenDatabase(t, d, fs)
 		}

@@ -9,6 +9,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/pelham-grid/gonogo/internal/domain/fleet"
+	"github.com/pelham-grid/gonogo/internal/storage/kv"
 )
 
 // Selection narrows a listing with the indexes by member and by state.
@@ -33,7 +34,7 @@ func (d *Database) ListSelected(selection Selection, span Span) (summaries []*Su
 	case selection.Filter == Filter{}:
 		return d.listAtIndexedTimes(selection.Member, nil, span)
 	}
-	err = d.useIterator(func(iterator *pebble.Iterator) error {
+	err = d.disk.useIterator(func(iterator *pebble.Iterator) error {
 		cursor, err := newFilterCursor(iterator, selection.Filter, selection.Now, span.IsDescending)
 		if err == nil {
 			summaries, err = d.listAtIndexedTimes(selection.Member, cursor, span)
@@ -81,24 +82,24 @@ func (d *Database) listAtIndexedTimes(member fleet.StationID, cursor *filterCurs
 func (d *Database) listMemberTimes(station fleet.StationID, start int64, isDescending bool, limit int) (times []int64, err error) {
 	for day, hasDay := start/dayMilliseconds, true; hasDay && len(times) == 0 && err == nil; {
 		first, last := int64(0), dayMilliseconds-1
-		otherLower, otherUpper := makeDayPrefix(day+1), findUpperBound([]byte{memberPrefix})
+		otherLower, otherUpper := makeDayPrefix(day+1), kv.FindUpperBound([]byte{memberPrefix})
 		if isDescending {
 			last, otherLower, otherUpper = min(last, start-day*dayMilliseconds), []byte{memberPrefix}, makeDayPrefix(day)
 		} else {
 			first = max(first, start-day*dayMilliseconds)
 		}
-		err = d.scanRange(makeMemberKey(day, station, first), makeMemberKey(day, station, last+1), isDescending, func(key, _ []byte) error {
+		err = d.disk.scanRange(makeMemberKey(day, station, first), makeMemberKey(day, station, last+1), isDescending, func(key, _ []byte) error {
 			_, millisecond := parseMemberKey(key)
 			if times = append(times, day*dayMilliseconds+millisecond); len(times) == limit {
-				return errStop
+				return kv.ErrStop
 			}
 			return nil
 		})
 		if hasDay = false; len(times) == 0 && err == nil {
-			err = d.scanRange(otherLower, otherUpper, isDescending, func(key, _ []byte) error {
+			err = d.disk.scanRange(otherLower, otherUpper, isDescending, func(key, _ []byte) error {
 				day, _ = parseMemberKey(key)
 				hasDay = true
-				return errStop
+				return kv.ErrStop
 			})
 		}
 	}
@@ -115,10 +116,10 @@ func (d *Database) listCreatedAt(times []int64, isDescending bool) ([][]*Summary
 	var workers errgroup.Group
 	for first := 0; first < len(times); first += lookupsPerWorker {
 		workers.Go(func() error {
-			return d.useIterator(func(iterator *pebble.Iterator) (err error) {
+			return d.disk.useIterator(func(iterator *pebble.Iterator) (err error) {
 				for index := first; index < min(first+lookupsPerWorker, len(times)) && err == nil; index++ {
-					iterator.SetBounds(makeSummaryKey(findFirstID(times[index])), makeSummaryKey(findFirstID(times[index]+1)))
-					err = visitKeys(iterator, isDescending, func(key, value []byte) error {
+					lower, upper := makeSummaryKey(findFirstID(times[index])), makeSummaryKey(findFirstID(times[index]+1))
+					err = kv.VisitRange(iterator, lower, upper, isDescending, func(key, value []byte) error {
 						summary, err := decodeSummary(key, value)
 						if err == nil {
 							found[index] = append(found[index], summary)

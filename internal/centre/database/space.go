@@ -9,7 +9,7 @@ const (
 
 // CheckSpace updates IsShortOfSpace. A full disk takes no alarms, so the history must stop growing before that.
 func (d *Database) CheckSpace() error {
-	usage, err := d.options.FS.GetDiskUsage(d.options.Directory)
+	usage, err := d.disk.options.FS.GetDiskUsage(d.disk.options.Directory)
 	if err != nil {
 		return err
 	}
@@ -17,9 +17,9 @@ func (d *Database) CheckSpace() error {
 	switch isShort := usage.AvailBytes < reserveBytes; {
 	case d.isShortOfSpace.Swap(isShort) == isShort:
 	case isShort:
-		d.options.Logger.Error("the disk is nearly full; stations send only alarms, and keep the rest", "free_bytes", usage.AvailBytes, "reserve_bytes", reserveBytes)
+		d.disk.options.Logger.Error("the disk is nearly full; stations send only alarms, and keep the rest", "free_bytes", usage.AvailBytes, "reserve_bytes", reserveBytes)
 	default:
-		d.options.Logger.Info("the disk has space again", "free_bytes", usage.AvailBytes)
+		d.disk.options.Logger.Info("the disk has space again", "free_bytes", usage.AvailBytes)
 	}
 	return nil
 }

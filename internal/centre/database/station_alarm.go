@@ -42,43 +42,29 @@ func (a *StationAlarm) codeFields(c *codec.Coder) {
 	c.Text(&a.Detail, maxDetailBytes)
 }
 
-func (d *Database) loadStationAlarms() error {
-	open := map[StationAlarmKey]StationAlarm{}
-	err := d.scanPrefix([]byte{stationAlarmPrefix}, func(key, value []byte) error {
-		var alarm StationAlarm
-		err := decodeValue(key, value, &alarm)
-		open[alarm.StationAlarmKey] = alarm
-		return err
-	})
-	d.mutex.Lock()
-	defer d.mutex.Unlock()
-	d.stationAlarms = open
-	return err
-}
-
 // GetStationAlarms returns the open ones. The caller must not modify the result.
 func (d *Database) GetStationAlarms() map[StationAlarmKey]StationAlarm {
-	d.mutex.Lock()
-	defer d.mutex.Unlock()
-	return d.stationAlarms
+	d.cache.mutex.Lock()
+	defer d.cache.mutex.Unlock()
+	return d.cache.stationAlarms
 }
 
 // SetStationAlarms takes the detail of every alarm whose cause holds. It raises the new ones, and ends all others.
 func (d *Database) SetStationAlarms(now time.Time, details map[StationAlarmKey]string) error {
-	if err := d.lockWrites(); err != nil {
+	if err := d.disk.lockWrites(); err != nil {
 		return err
 	}
-	defer d.unlockWrites()
+	defer d.disk.unlockWrites()
 	now = decision.TruncateTime(now)
-	open := maps.Clone(d.stationAlarms)
+	open := maps.Clone(d.cache.stationAlarms)
 	for key, detail := range details {
 		if _, isOpen := open[key]; !isOpen {
 			open[key] = StationAlarm{StationAlarmKey: key, RaisedAt: now, Detail: detail}
 		}
 	}
-	err := d.writeBatch(func(batch *pebble.Batch) error {
+	err := d.disk.writeBatch(func(batch *pebble.Batch) error {
 		for key, alarm := range open {
-			_, wasOpen := d.stationAlarms[key]
+			_, wasOpen := d.cache.stationAlarms[key]
 			switch _, isOpen := details[key]; {
 			case wasOpen == isOpen:
 				continue
@@ -89,15 +75,15 @@ func (d *Database) SetStationAlarms(now time.Time, details map[StationAlarmKey]s
 				delete(open, key)
 				_ = batch.Delete(key.appendTo([]byte{stationAlarmPrefix}), nil)
 			}
-			d.markDay(batch, alarm.RaisedAt)
+			d.disk.markDay(batch, alarm.RaisedAt)
 			_ = batch.Set(key.appendTo(makeHistoryPrefix(alarm.RaisedAt, 0)), encodeValue(&alarm), nil)
 		}
 		return nil
 	})
 	if err == nil {
-		d.mutex.Lock()
-		defer d.mutex.Unlock()
-		d.stationAlarms = open
+		d.cache.mutex.Lock()
+		defer d.cache.mutex.Unlock()
+		d.cache.stationAlarms = open
 	}
 	return err
 }

@@ -3,16 +3,12 @@ package database
 import (
 	"bytes"
 	"encoding/binary"
-	"errors"
 
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
+	"github.com/pelham-grid/gonogo/internal/storage/kv"
 )
-
-// maxBackfilledDecisions is about a day's, and takes a few seconds to read. Older summaries of an earlier format
-// enter the tag index at the start only if they have an open alarm, and otherwise with IndexMigratedSummaries.
-const maxBackfilledDecisions = 1 << 20
 
 func makeTagDayPrefix(day int64) []byte {
 	return binary.BigEndian.AppendUint32([]byte{tagPrefix}, uint32(day))
@@ -32,8 +28,8 @@ func addTagKeys(batch *pebble.Batch, spec *decision.Spec) {
 // ListTagged returns, oldest first, the attempts of the action whose ID is tag, or the centres' decisions whose own tag it is.
 // It seeks twice for each day of history.
 func (d *Database) ListTagged(tag decision.Tag) (summaries []*Summary, err error) {
-	err = d.useIterator(func(iterator *pebble.Iterator) error {
-		iterator.SetBounds([]byte{tagPrefix}, findUpperBound([]byte{tagPrefix}))
+	err = d.disk.useIterator(func(iterator *pebble.Iterator) error {
+		iterator.SetBounds([]byte{tagPrefix}, kv.FindUpperBound([]byte{tagPrefix}))
 		for isValid := iterator.First(); isValid; {
 			day := int64(binary.BigEndian.Uint32(iterator.Key()[1:]))
 			prefix := append(makeTagDayPrefix(day), tag[:]...)
@@ -56,26 +52,11 @@ func (d *Database) ListTagged(tag decision.Tag) (summaries []*Summary, err error
 
 // backfillTagIndex runs once after a migration, in one atomic write.
 func (d *Database) backfillTagIndex() error {
-	if isBuilt, err := d.readValue([]byte{tagIndexKey}, &header{}); isBuilt || err != nil {
+	if isBuilt, err := d.disk.readValue([]byte{tagIndexKey}, &header{}); isBuilt || err != nil {
 		return err
 	}
-	return d.writeBatch(func(batch *pebble.Batch) error {
-		addSummary := func(summary *Summary, err error) error {
-			if err != nil || summary == nil {
-				return err
-			}
-			return d.addMigratedTagKeys(batch, summary)
-		}
-		visitedCount := 0
-		visitSummary := func(key, value []byte) error {
-			if visitedCount++; visitedCount > maxBackfilledDecisions {
-				return errStop
-			}
-			return addSummary(decodeSummary(key, value))
-		}
-		return errors.Join(
-			d.scanPrefix([]byte{alarmPrefix}, func(key, _ []byte) error { return addSummary(d.FindSummary(parseID(key))) }),
-			d.scanRange([]byte{summaryPrefix}, findUpperBound([]byte{summaryPrefix}), true, visitSummary),
-			batch.Set([]byte{tagIndexKey}, encodeValue(&d.header), nil))
+	return d.disk.writeBatch(func(batch *pebble.Batch) error {
+		_ = batch.Set([]byte{tagIndexKey}, encodeValue(&d.disk.header), nil)
+		return d.visitRecentAndIndexed([]byte{alarmPrefix}, func(summary *Summary) error { return d.addMigratedTagKeys(batch, summary) })
 	})
 }

@@ -29,11 +29,15 @@ func TestListTaggedSpansDaysBackfillAndRetention(t *testing.T) {
 	}
 	require.Equal(t, []decision.ID{first.ID, retry.ID}, listIDs(), "attempts")
 	for _, prefix := range []byte{tagPrefix, tagIndexKey} {
-		require.NoError(t, d.current.Load().db.DeleteRange([]byte{prefix}, []byte{prefix + 1}, pebble.Sync))
+		require.NoError(t, deletePrefix(d, prefix))
 	}
 	require.Zero(t, len(listIDs()), "attempts without the index")
 	require.NoError(t, d.loadState(false))
 	require.Equal(t, []decision.ID{first.ID, retry.ID}, listIDs(), "attempts after the backfill")
 	deleteBefore(t, d, benchmarkStart.AddDate(0, 0, 2))
 	require.Equal(t, []decision.ID{retry.ID}, listIDs(), "attempts after retention")
+}
+
+func deletePrefix(d *Database, prefix byte) error {
+	return d.disk.writeBatch(func(batch *pebble.Batch) error { return batch.DeleteRange([]byte{prefix}, []byte{prefix + 1}, nil) })
 }

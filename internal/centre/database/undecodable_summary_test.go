@@ -14,8 +14,8 @@ import (
 func TestUndecodableSummaryFailsNoTransaction(t *testing.T) {
 	d := openInMemory(t)
 	damaged, other := newSpec(benchmarkStart, 1, 1, 2), newSpec(benchmarkStart, 2, 1, 2)
-	require.NoError(t, d.useDisk(func(current *instance) error {
-		return current.db.Set(makeSummaryKey(damaged.ID), []byte{0xff}, pebble.Sync)
+	require.NoError(t, d.disk.writeBatch(func(batch *pebble.Batch) error {
+		return batch.Set(makeSummaryKey(damaged.ID), []byte{0xff}, nil)
 	}))
 	_, err := d.FindSummary(damaged.ID)
 	require.ErrorContains(t, err, "corrupt")

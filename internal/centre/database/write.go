@@ -49,22 +49,22 @@ type Transaction struct {
 
 // Update runs change, saves its result with one sync, or two if it holds an operation, and returns the summaries that differ from before.
 func (d *Database) Update(now time.Time, change func(*Transaction)) ([]Change, error) {
-	if err := d.lockWrites(); err != nil {
+	if err := d.disk.lockWrites(); err != nil {
 		return nil, err
 	}
-	defer d.unlockWrites()
+	defer d.disk.unlockWrites()
 	t := &Transaction{
-		database: d, now: decision.TruncateTime(now), header: d.header,
+		database: d, now: decision.TruncateTime(now), header: d.disk.header,
 		indexes: map[decision.ID]int{}, stations: map[fleet.StationID]Station{}, refills: map[fleet.StationID]time.Time{},
 		openings: map[string]*Opening{},
 	}
 	if change(t); t.err != nil {
 		return nil, t.err
 	}
-	alarmCounts := d.alarmCounts
+	alarmCounts := d.cache.alarmCounts
 	changes := slices.DeleteFunc(t.changes, Change.isEmpty)
 	var operations []operation
-	err := d.writeBatchWithHeader(&t.header, func(batch *pebble.Batch) error {
+	err := d.disk.writeBatchWithHeader(&t.header, func(batch *pebble.Batch) error {
 		operations = t.saveOpenings(batch)
 		for _, c := range changes {
 			c.After.ChangedAt = t.now
@@ -79,27 +79,27 @@ func (d *Database) Update(now time.Time, change func(*Transaction)) ([]Change, e
 		for id, station := range t.stations {
 			_ = batch.Set(makeStationKey(id), encodeValue(&station), nil)
 			if t.names != nil {
-				saveNameRows(batch, id, (*d.names.Load())[id], t.names[id])
+				saveNameRows(batch, id, (*d.cache.names.Load())[id], t.names[id])
 			}
 		}
 		return nil
 	})
 	if err == nil && len(operations) > 0 {
-		err = d.logOperations(operations)
+		err = d.disk.logOperations(operations)
 	}
 	if err != nil {
 		return nil, err
 	}
 	if t.names != nil {
-		d.names.Store(new(t.names))
+		d.cache.names.Store(new(t.names))
 	}
-	d.mutex.Lock()
-	defer d.mutex.Unlock()
-	d.alarmCounts = alarmCounts
-	maps.Copy(d.stations, t.stations)
+	d.cache.mutex.Lock()
+	defer d.cache.mutex.Unlock()
+	d.cache.alarmCounts = alarmCounts
+	maps.Copy(d.cache.stations, t.stations)
 	t.applyRefills()
 	for _, c := range changes {
-		d.setTimer(c.After)
+		d.cache.setTimer(c.After)
 	}
 	return changes, nil
 }
@@ -116,10 +116,10 @@ func (d *Database) updateIndexes(batch *pebble.Batch, c Change, alarmCounts *ala
 		addTagKeys(batch, c.After.Spec)
 	}
 	if len(c.Before.Stations) == 0 {
-		d.markDay(batch, id.CreatedAt())
+		d.disk.markDay(batch, id.CreatedAt())
 	}
 	for _, occurrence := range c.After.Alarms[min(len(c.Before.Alarms), len(c.After.Alarms)):] {
-		d.markDay(batch, occurrence.RaisedAt)
+		d.disk.markDay(batch, occurrence.RaisedAt)
 	}
 	before, after := append(listIndexPrefixes(c.Before), c.stalePrefixes...), listIndexPrefixes(c.After)
 	for _, prefix := range slices.Concat(before, after) {
@@ -152,12 +152,12 @@ func (t *Transaction) loadSummary(id decision.ID) *Summary {
 // absent: otherwise no report that shares a transaction with that ID could ever be stored.
 func (d *Database) startChange(id decision.ID) (Change, error) {
 	change := Change{Before: &Summary{ID: id}}
-	_, err := d.readValue(makeSummaryKey(id), change.Before)
+	_, err := d.disk.readValue(makeSummaryKey(id), change.Before)
 	if err != nil {
 		change.Before = &Summary{ID: id}
 	}
 	if pebble.IsCorruptionError(err) || errors.Is(err, errUndecodable) {
-		change.stalePrefixes, err = d.listStaleIndexPrefixes(id), nil
+		change.stalePrefixes, err = d.disk.listStaleIndexPrefixes(id), nil
 	}
 	after := *change.Before
 	after.Stations, after.States, after.Alarms = slices.Clone(after.Stations), slices.Clone(after.States), slices.Clone(after.Alarms)
@@ -168,7 +168,7 @@ func (d *Database) startChange(id decision.ID) (Change, error) {
 // AddEntry merges what station reported. It ignores the replay of a decision that retention has deleted.
 func (t *Transaction) AddEntry(station fleet.StationID, entry *feed.Entry) {
 	d, summary, createdAt := t.database, t.loadSummary(entry.ID), entry.ID.CreatedAt()
-	isPruned := createdAt.Before(selectLatestTime(d.header.prunedBefore, d.header.format2PrunedBefore)) && d.IsExpired(t.now, createdAt)
+	isPruned := createdAt.Before(selectLatestTime(d.disk.header.prunedBefore, d.disk.header.format2PrunedBefore)) && d.IsExpired(t.now, createdAt)
 	if !entry.IsReplay || !isPruned || len(summary.Stations) > 0 {
 		if summary.Spec == nil && entry.Spec != nil && station == entry.ID.Initiator() && isTimeout(entry.Own.Reason) && !entry.IsReplay {
 			summary.firstTimeouts.connected = t.findConnectedMembers(entry.Spec)
@@ -197,7 +197,7 @@ func (t *Transaction) GetStation(id fleet.StationID) Station {
 	if station, isChanged := t.stations[id]; isChanged {
 		return station
 	}
-	return t.database.stations[id]
+	return t.database.cache.stations[id]
 }
 
 // SetStation replaces a station's state.

@@ -2,7 +2,6 @@ package store
 
 import (
 	"errors"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -88,21 +87,28 @@ func (u *upgrader) findRecord(id decision.ID) (*decision.Record, *earlierFields,
 	return &record, earlier, err
 }
 
-// saveState adds the state of the action of record to batch, if it has one.
-func (u *upgrader) saveState(batch *pebble.Batch, record *decision.Record, archivedAt time.Duration) error {
-	id := record.Spec.GetActionID()
-	state, hasState := u.states[id]
-	if !hasState {
-		return nil
+// upgradeArchived returns the record of value. If an upgrade changes it, the new version and the state of its action enter batch together.
+func (u *upgrader) upgradeArchived(batch *pebble.Batch, value *archiveValue) (decision.Record, error) {
+	record, earlier, err := value.decodeAnyFormat()
+	if err != nil || earlier == nil {
+		return record, err
 	}
-	return u.archive.addSideValue(batch, newActionValue(action.NewSavedAction(id, state)), archivedAt)
+	if isChanged, err := u.upgradeRecord(&record, earlier); !isChanged {
+		return record, err
+	}
+	upgraded, id := entry{encoded: appendRecord(nil, &record), namesVersion: value.namesVersion}, record.Spec.GetActionID()
+	_ = batch.Set(makeRecordKey(value.id), encodeArchiveValue(&upgraded, value.archivedAt), nil)
+	if state, hasState := u.states[id]; hasState {
+		err = u.archive.addSideValue(batch, newActionValue(action.NewSavedAction(id, state)), value.archivedAt)
+	}
+	return record, err
 }
 
 // upgradeWorkingSet converts the records that the log holds in an earlier format. The next write saves the result.
 func (s *Store) upgradeWorkingSet() error {
 	var upgraded change
 	var states map[decision.ActionID]action.State
-	if err := s.runWithRepair(s.archive, func(a *archive) error {
+	if err := s.runWithRepair(s.archive.Get(), func(a *archive) error {
 		upgrader := s.newUpgrader(a)
 		upgraded, states = change{}, upgrader.states
 		for _, stored := range s.working.selectEntries(func(e *entry) bool { return e.isEarlierFormat }) {

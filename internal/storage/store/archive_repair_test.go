@@ -13,6 +13,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
+	"github.com/pelham-grid/gonogo/internal/storage/kv"
+	"github.com/pelham-grid/gonogo/internal/storage/kv/kvtest"
 )
 
 const (
@@ -127,7 +129,7 @@ func TestRepairKeepsDamagedFileAndWritesSmallTables(t *testing.T) {
 	store, _ := openManualStore(t, options)
 	require.True(t, len(listRecords(t, store, Span{}, -1)) > len(records)-50, "nearly all records are readable")
 	require.NoError(t, store.Close())
-	kept, err := readFile(disk, options.getPath("DAMAGED-"+disk.PathBase(path)))
+	kept, err := kv.ReadFile(disk, options.getPath("DAMAGED-"+disk.PathBase(path)))
 	require.NoError(t, err)
 	require.True(t, slices.Equal(kept, damaged), "the damaged file is kept")
 	_, sizeBytes := findLargestTable(t, options)
@@ -140,7 +142,7 @@ func TestDamageThatCannotBeRepairedLeavesTheArchiveWritable(t *testing.T) {
 	path, _ := findLargestTable(t, options)
 	modifyFile(t, disk, path, func(content []byte) []byte { content[100] ^= 4; return content })
 	options.FS = injectFault(disk, func(operation errorfs.Op) error {
-		if strings.Contains(operation.Path, repairName) {
+		if strings.Contains(operation.Path, kv.RepairSuffix) {
 			return syscall.ENOSPC
 		}
 		return nil
@@ -150,4 +152,18 @@ func TestDamageThatCannotBeRepairedLeavesTheArchiveWritable(t *testing.T) {
 	require.NoError(t, store.GetFailure())
 	writeRecords(t, store, makeRecord(300, true))
 	require.NoError(t, store.maintainArchive(1))
+}
+
+func TestUnreadableSectorCostsOnlyItsBlocks(t *testing.T) {
+	t.Parallel()
+	disk, records := archiveKeyedRecords(t, 3000)
+	options := makeOptions(disk)
+	path, sizeBytes := findLargestTable(t, options)
+	options.FS = kvtest.FailSector(disk, path, int64(sizeBytes/2))
+	store, _ := openManualStore(t, options)
+	defer store.Close()
+	lostCount := len(records) - len(listRecords(t, store, Span{}, -1))
+	// A page of the kernel holds parts of up to four compressed blocks.
+	require.True(t, lostCount > 0 && lostCount <= 4*maxBlockRecords, "%d records are lost", lostCount)
+	require.ErrorIs(t, store.CheckSpan(Span{}), ErrRecordsLost, "CheckSpan")
 }

@@ -1,9 +1,9 @@
 package store
 
 import (
-	"encoding/json"
 	"slices"
 	"sort"
+	"sync/atomic"
 	"time"
 )
 
@@ -26,41 +26,45 @@ type clockSample struct {
 	UnixTime int64 `json:"time"`
 }
 
-// loadClockSamples takes a missing or damaged file for an empty one, since it holds no decision.
-func (s *Store) loadClockSamples() {
+// clockHistory has one writer, and any number of readers.
+type clockHistory struct {
+	files *sideFiles
+	// samples is oldest first.
+	samples   atomic.Pointer[[]clockSample]
+	isUnsaved bool
+}
+
+// load takes a missing or damaged file for an empty one, since it holds no decision.
+func (h *clockHistory) load(uptime time.Duration) {
 	var samples []clockSample
-	if content, err := readFile(s.options.FS, s.options.getPath(clockSamplesName)); err != nil || json.Unmarshal(content, &samples) != nil {
+	if h.files.readJSON(clockSamplesName, &samples) != nil {
 		samples = nil
 	}
 	// A restart takes the uptime back to the last checkpoint.
 	for index := range samples {
-		samples[index].Uptime = min(samples[index].Uptime, int64(s.uptimeAtOpen/time.Second))
+		samples[index].Uptime = min(samples[index].Uptime, int64(uptime/time.Second))
 	}
-	s.clockSamples.Store(&samples)
+	h.samples.Store(&samples)
 }
 
-// sampleClock adds a sample if the wall clock is clockSampleInterval away from the last one, in either direction.
-func (s *Store) sampleClock() {
-	samples, now := *s.clockSamples.Load(), s.options.Now()
+// addSample adds one if the wall clock is clockSampleInterval away from the last one, in either direction.
+func (h *clockHistory) addSample(now time.Time, uptime time.Duration) {
+	samples := *h.samples.Load()
 	if len(samples) == 0 || now.Sub(time.Unix(samples[len(samples)-1].UnixTime, 0)).Abs() >= clockSampleInterval {
-		samples = slices.Concat(samples[max(0, len(samples)+1-maxClockSamples):], []clockSample{{int64(s.getUptime() / time.Second), now.Unix()}})
-		s.clockSamples.Store(&samples)
-		s.hasUnsavedClockSample = true
+		samples = slices.Concat(samples[max(0, len(samples)+1-maxClockSamples):], []clockSample{{int64(uptime / time.Second), now.Unix()}})
+		h.samples.Store(&samples)
+		h.isUnsaved = true
 	}
-	if s.hasUnsavedClockSample {
-		// replaceFile has one temporary file.
-		s.namesMutex.Lock()
-		defer s.namesMutex.Unlock()
-		content, err := json.Marshal(samples)
-		s.hasUnsavedClockSample = err != nil || replaceFile(s.options.FS, s.options.getPath(clockSamplesName), content) != nil
+	if h.isUnsaved {
+		h.isUnsaved = h.files.writeJSON(clockSamplesName, samples) != nil
 	}
 }
 
-// indexClockSamples returns a function that gives the latest sampled time up to an uptime, or zero.
-func (s *Store) indexClockSamples() func(uptime time.Duration) time.Time {
-	limit := s.options.Now().Add(maxClockSampleLead).Unix()
+// buildIndex returns a function that gives the latest sampled time up to an uptime, or zero.
+func (h *clockHistory) buildIndex(now time.Time) func(uptime time.Duration) time.Time {
+	limit := now.Add(maxClockSampleLead).Unix()
 	var peaks []clockSample
-	for _, sample := range *s.clockSamples.Load() {
+	for _, sample := range *h.samples.Load() {
 		if sample.UnixTime <= limit && (len(peaks) == 0 || sample.UnixTime > peaks[len(peaks)-1].UnixTime) {
 			peaks = append(peaks, sample)
 		}

@@ -26,13 +26,13 @@ func TestMaxWallTimeSurvivesAStepBackAndACrash(t *testing.T) {
 	for index, hourCount := range []time.Duration{0, 1, 2, 0, 8760, 5} {
 		now, store.uptimeAtOpen = start.Add(hourCount*time.Hour), store.uptimeAtOpen+time.Hour
 		require.NoError(t, store.maintainLog(true))
-		store.sampleClock()
+		store.clock.addSample(now, store.getUptime())
 		writeRecords(t, store, makeRecord(index, true))
 		require.NoError(t, errors.Join(store.maintainArchive(1), store.maintainLog(true)))
 	}
 	// The crash loses the uptime of this sample, which must still apply to the next record.
 	now, store.uptimeAtOpen = start.Add(6*time.Hour), store.uptimeAtOpen+time.Hour
-	store.sampleClock()
+	store.clock.addSample(now, store.getUptime())
 	disk = disk.CrashClone(vfs.CrashCloneCfg{})
 	require.NoError(t, store.Close())
 	store = open()

@@ -20,7 +20,7 @@ func TestArchiveCompactsWithoutATicker(t *testing.T) {
 		require.NoError(t, store.maintainArchive(1))
 	}
 	testutil.WaitUntil(t, "level 0 is compacted", func() bool {
-		metrics := store.archive.db.Metrics()
+		metrics := store.archive.Get().db.GetMetrics()
 		return metrics.Compact.Count > 1 && metrics.Levels[0].Sublevels < 4
 	})
 	var stacks bytes.Buffer

@@ -10,6 +10,7 @@ import (
 
 	"github.com/pelham-grid/gonogo/internal/base/testutil"
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
+	"github.com/pelham-grid/gonogo/internal/storage/kv"
 )
 
 func overwriteFile(source, target string) error {
@@ -58,12 +59,12 @@ func TestLostDirectoryStopsWritesAndReads(t *testing.T) {
 				writeRecords(t, store, makeRecord(1, true))
 				require.NoError(t, loseDirectory(options.Directory, backup))
 
-				require.ErrorIs(t, detectLoss(store), ErrDirectoryLost, detector)
-				require.ErrorIs(t, store.Write(&decision.Batch{}), ErrDirectoryLost, "a later Write")
-				require.ErrorIs(t, store.GetFailure(), ErrDirectoryLost, "GetFailure")
+				require.ErrorIs(t, detectLoss(store), kv.ErrDirectoryLost, detector)
+				require.ErrorIs(t, store.Write(&decision.Batch{}), kv.ErrDirectoryLost, "a later Write")
+				require.ErrorIs(t, store.GetFailure(), kv.ErrDirectoryLost, "GetFailure")
 				_, _, err = store.FindRecord(makeID(1))
-				require.ErrorIs(t, err, ErrDirectoryLost, "FindRecord")
-				require.ErrorIs(t, store.ScanRecords(decision.ID{}, func(decision.Record) bool { return false }), ErrDirectoryLost, "ScanRecords")
+				require.ErrorIs(t, err, kv.ErrDirectoryLost, "FindRecord")
+				require.ErrorIs(t, store.ScanRecords(decision.ID{}, func(decision.Record) bool { return false }), kv.ErrDirectoryLost, "ScanRecords")
 			})
 		}
 	}
@@ -75,7 +76,7 @@ func TestIdleStoreNoticesLostDirectoryAndResumesWhenItReturns(t *testing.T) {
 	store, _ := openStore(t, options)
 	require.NoError(t, store.Write(&decision.Batch{Records: records[:1], LostBefore: testEpoch}))
 	require.NoError(t, os.Rename(options.Directory, options.Directory+".moved"))
-	testutil.WaitUntil(t, "the loss is reported", func() bool { return errors.Is(store.GetFailure(), ErrDirectoryLost) })
+	testutil.WaitUntil(t, "the loss is reported", func() bool { return errors.Is(store.GetFailure(), kv.ErrDirectoryLost) })
 	require.NoError(t, os.Rename(options.Directory+".moved", options.Directory))
 	testutil.WaitUntil(t, "the failure clears", func() bool { return store.GetFailure() == nil })
 	writeRecords(t, store, records[1])
@@ -94,7 +95,7 @@ func TestArchiveNeverWritesIntoReplacementDirectory(t *testing.T) {
 	writeRecords(t, store, makeRecord(0, true))
 	archivePath := filepath.Join(options.Directory, archiveName)
 	require.NoError(t, errors.Join(os.Rename(options.Directory, options.Directory+".old"), os.MkdirAll(archivePath, 0o700)))
-	require.ErrorIs(t, store.maintainArchive(1), ErrDirectoryLost, "maintainArchive")
+	require.ErrorIs(t, store.maintainArchive(1), kv.ErrDirectoryLost, "maintainArchive")
 	files, err := os.ReadDir(archivePath)
 	require.NoError(t, err)
 	require.Zero(t, len(files), "file count in the replacement")

@@ -19,6 +19,7 @@ import (
 
 	"github.com/pelham-grid/gonogo/internal/base/testutil"
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
+	"github.com/pelham-grid/gonogo/internal/storage/kv"
 )
 
 // injectFault calls getError before every write and sync.
@@ -289,7 +290,7 @@ func TestArchiveDamageIsNeverServed(t *testing.T) {
 			var served []decision.Record
 			store, _, err := Open(makeOptions(damaged))
 			if err == nil {
-				err = store.ScanRecords(decision.ID{}, func(record decision.Record) bool { served = append(served, record); return true })
+				err = store.ScanSpan(Span{}, func(record decision.Record) bool { served = append(served, record); return true })
 				err = errors.Join(err, store.CheckSpan(Span{}))
 				for _, record := range records {
 					if _, found, findErr := store.FindRecord(record.Spec.ID); !found && findErr == nil {
@@ -305,7 +306,7 @@ func TestArchiveDamageIsNeverServed(t *testing.T) {
 				if err == nil {
 					errorCount++ // The damage was found, and cost no record.
 				}
-				_, statErr = damaged.Stat(testDirectory + "/" + damagedPrefix + name)
+				_, statErr = damaged.Stat(testDirectory + "/" + kv.DamagedPrefix + name)
 				require.NoError(t, statErr)
 			}
 			expected := records

@@ -1,17 +1,14 @@
 package store
 
 import (
-	"bytes"
-	"crypto/rand"
+	"encoding/json"
 	"errors"
-	"fmt"
-	"io"
 	"os"
+	"sync"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
-	"golang.org/x/sys/unix"
 
-	"github.com/pelham-grid/gonogo/internal/base/durable"
+	"github.com/pelham-grid/gonogo/internal/storage/kv"
 )
 
 // runSteps stops at the first error.
@@ -22,15 +19,6 @@ func runSteps(steps ...func() error) error {
 		}
 	}
 	return nil
-}
-
-func readFile(fs vfs.FS, path string) ([]byte, error) {
-	file, err := fs.Open(path)
-	if err != nil {
-		return nil, err
-	}
-	defer file.Close()
-	return io.ReadAll(file)
 }
 
 // readDurableContent returns what the disk holds. After a crash of the process or a failed sync, the
@@ -44,82 +32,47 @@ func readDurableContent(fs vfs.FS, path string) ([]byte, error) {
 		return nil, err
 	}
 	defer file.Close()
-	if err := errors.Join(file.Sync(), evictCachedPages(file)); err != nil {
+	if err := errors.Join(file.Sync(), kv.EvictCachedPages(file)); err != nil {
 		return nil, err
 	}
-	content, err := readFile(fs, path)
+	content, err := kv.ReadFile(fs, path)
 	// Read-ahead creates large page cache folios, which a write of one page would dirty as a whole.
-	return content, errors.Join(err, evictCachedPages(file))
+	return content, errors.Join(err, kv.EvictCachedPages(file))
 }
 
-func evictCachedPages(file vfs.File) error {
-	if file.Fd() == vfs.InvalidFd {
-		return nil // An in-memory file system has no page cache.
+// sideFiles reads and replaces the small files of a data directory.
+type sideFiles struct {
+	options *Options
+	guard   *kv.Guard
+	// mutex guards the temporary file.
+	mutex sync.Mutex
+}
+
+// readJSON leaves value alone if the file is absent.
+func (f *sideFiles) readJSON(name string, value any) error {
+	content, err := kv.ReadFile(f.options.FS, f.options.getPath(name))
+	if errors.Is(err, os.ErrNotExist) {
+		return nil
+	} else if err != nil {
+		return err
 	}
-	return os.NewSyscallError("fadvise", unix.Fadvise(int(file.Fd()), 0, 0, unix.FADV_DONTNEED))
+	return json.Unmarshal(content, value)
 }
 
-// writeNewFile creates path, in place of any file of that name, and syncs its content.
-func writeNewFile(fs vfs.FS, path string, content []byte) error {
-	file, err := fs.Create(path, vfs.WriteCategoryUnspecified)
+func (f *sideFiles) writeJSON(name string, value any) error {
+	content, err := json.Marshal(value)
 	if err != nil {
 		return err
 	}
-	// vfs.File.Write may modify its argument.
-	if _, err = file.Write(bytes.Clone(content)); err == nil {
-		err = file.Sync()
-	}
-	return errors.Join(err, file.Close())
+	return f.writeFile(name, content)
 }
 
-// replaceFile gives path its content atomically and durably, without a write to the old file. Calls
-// for one directory must not overlap, since they share one temporary file.
-func replaceFile(fs vfs.FS, path string, content []byte) error {
-	directory := fs.PathDir(path)
-	temporaryPath := fs.PathJoin(directory, temporaryName)
-	if err := writeNewFile(fs, temporaryPath, content); err != nil {
+// writeFile is atomic and durable, and stays out of a directory that has replaced the store's.
+func (f *sideFiles) writeFile(name string, content []byte) error {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	if err := f.guard.VerifyPaths(); err != nil {
 		return err
 	}
-	if err := fs.Rename(temporaryPath, path); err != nil {
-		return err
-	}
-	return durable.SyncDirectory(fs.OpenDir, directory)
-}
-
-// probeFreeSpace fails unless a file of sizeBytes can be written at path.
-func probeFreeSpace(fs vfs.FS, path string, sizeBytes int) error {
-	content := make([]byte, sizeBytes)
-	rand.Read(content) // A compressing file system would store zeros in no space.
-	return errors.Join(writeNewFile(fs, path, content), removeIfPresent(fs, path))
-}
-
-func removeIfPresent(fs vfs.FS, path string) error {
-	if err := fs.Remove(path); !errors.Is(err, os.ErrNotExist) {
-		return err
-	}
-	return nil
-}
-
-// createDirectory creates path and its missing parents, durably and for the owner only.
-func createDirectory(fs vfs.FS, path string) error {
-	if _, err := fs.Stat(path); !errors.Is(err, os.ErrNotExist) {
-		return err
-	}
-	parent := fs.PathDir(path)
-	if parent != path {
-		if err := createDirectory(fs, parent); err != nil {
-			return err
-		}
-	}
-	if err := fs.MkdirAll(path, 0o700); err != nil {
-		return err
-	}
-	return durable.SyncDirectory(fs.OpenDir, parent)
-}
-
-func markMissingAsCorrupt(err error) error {
-	if errors.Is(err, os.ErrNotExist) {
-		return fmt.Errorf("%w: %w", ErrCorrupt, err)
-	}
-	return err
+	return kv.ReplaceFile(f.options.FS, f.options.getPath(name), content)
 }

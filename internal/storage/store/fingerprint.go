@@ -5,11 +5,9 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
-	"io"
 	"syscall"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-	"golang.org/x/sys/unix"
+	"github.com/pelham-grid/gonogo/internal/storage/kv"
 )
 
 // fingerprint identifies the files themselves, as opposed to their content, so a copy has another.
@@ -31,9 +29,9 @@ const (
 
 func readFingerprint(options *Options, identityFileName string, segmentFileNames [2]string, use changeTimeUse) (fingerprint, error) {
 	digest := sha256.New()
-	err := describeFile(digest, options.FS, options.getPath(identityFileName), use)
+	err := kv.DescribeFile(digest, options.FS, options.getPath(identityFileName), bool(use))
 	for _, name := range segmentFileNames {
-		err = errors.Join(err, describeFile(digest, options.FS, options.getPath(logName, name), omitChangeTime))
+		err = errors.Join(err, kv.DescribeFile(digest, options.FS, options.getPath(logName, name), false))
 	}
 	return fingerprint(digest.Sum(nil)), err
 }
@@ -73,29 +71,4 @@ func joinFingerprints(withChangeTime, content fingerprint) fingerprint {
 func (f fingerprint) matchesSaved(saved fingerprint, isLogUntouched bool) bool {
 	return bytes.Equal(f[:fingerprintHalfBytes], saved[:fingerprintHalfBytes]) ||
 		isLogUntouched && bytes.Equal(f[fingerprintHalfBytes:], saved[fingerprintHalfBytes:])
-}
-
-func describeFile(out io.Writer, fs vfs.FS, path string, use changeTimeUse) error {
-	file, err := fs.Open(path)
-	if err != nil {
-		return err
-	}
-	defer file.Close()
-	if file.Fd() == vfs.InvalidFd {
-		return nil // An in-memory file system has no inodes.
-	}
-	var status unix.Stat_t
-	if err := unix.Fstat(int(file.Fd()), &status); err != nil {
-		return fmt.Errorf("stat %s: %w", path, err)
-	}
-	fmt.Fprintln(out, status.Ino)
-	if use == includeChangeTime {
-		fmt.Fprintln(out, status.Ctim.Nano())
-	}
-	// Old kernels and some file systems have no birth time.
-	var extended unix.Statx_t
-	if unix.Statx(int(file.Fd()), "", unix.AT_EMPTY_PATH, unix.STATX_BTIME, &extended) == nil && extended.Mask&unix.STATX_BTIME != 0 {
-		fmt.Fprintln(out, extended.Btime.Sec, extended.Btime.Nsec)
-	}
-	return nil
 }

@@ -15,6 +15,7 @@ import (
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
 	"github.com/pelham-grid/gonogo/internal/domain/fleet"
 	"github.com/pelham-grid/gonogo/internal/domain/protocol"
+	"github.com/pelham-grid/gonogo/internal/storage/kv"
 )
 
 const (
@@ -151,11 +152,11 @@ func writeRecords(t testing.TB, store *Store, records ...decision.Record) {
 // modifyFile replaces a file's content, and keeps its inode unless the content shrinks.
 func modifyFile(t testing.TB, fs vfs.FS, path string, modify func([]byte) []byte) {
 	t.Helper()
-	content, err := readFile(fs, path)
+	content, err := kv.ReadFile(fs, path)
 	require.NoError(t, err)
 	modified := modify(content)
 	if len(modified) < len(content) {
-		require.NoError(t, writeNewFile(fs, path, modified))
+		require.NoError(t, kv.WriteNewFile(fs, path, modified))
 		return
 	}
 	file, err := fs.OpenReadWrite(path, vfs.WriteCategoryUnspecified)

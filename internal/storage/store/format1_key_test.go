@@ -5,6 +5,7 @@ import (
 	"syscall"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
@@ -35,12 +36,14 @@ func TestArchiveThatAMigrationLeftWithoutTagsIsIndexed(t *testing.T) {
 	// This is the archive of the fixture, with a log that no longer holds its records.
 	store, _ := openManualStore(t, options)
 	require.NoError(t, errors.Join(store.maintainArchive(1), store.maintainLog(true)))
-	batch := store.archive.db.NewBatch()
 	record := makeFormat1Records()[20]
-	for _, tag := range ListIndexTags(&record) {
-		require.NoError(t, batch.Delete(makeTagKey(tag, record.Spec.ID), nil))
-	}
-	require.NoError(t, errors.Join(batch.Delete([]byte(indexCompleteKey), nil), store.archive.commitBatch(batch), store.Close()))
+	require.NoError(t, store.archive.Get().db.Write(func(batch *pebble.Batch) error {
+		for _, tag := range ListIndexTags(&record) {
+			require.NoError(t, batch.Delete(makeTagKey(tag, record.Spec.ID), nil))
+		}
+		return batch.Delete([]byte(indexCompleteKey), nil)
+	}))
+	require.NoError(t, store.Close())
 
 	full := options
 	full.FS = injectFault(options.FS, func(operation errorfs.Op) error {

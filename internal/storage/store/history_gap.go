@@ -1,9 +1,7 @@
 package store
 
 import (
-	"encoding/json"
-	"errors"
-	"os"
+	"sync/atomic"
 	"time"
 
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
@@ -19,37 +17,38 @@ type savedHistoryGap struct {
 	decision.HistoryGap
 }
 
-// readHistoryGap returns the zero value after an error.
-func (s *Store) readHistoryGap() (saved savedHistoryGap) {
-	content, err := readFile(s.options.FS, s.options.getPath(historyGapName))
-	if err == nil {
-		err = json.Unmarshal(content, &saved)
-	}
-	if err != nil && !errors.Is(err, os.ErrNotExist) {
-		s.options.Logger.Error("cannot read the state of the history check, which starts again", "path", s.options.getPath(historyGapName), "error", err)
+// historyGapFile is safe for concurrent use, except for save.
+type historyGapFile struct {
+	files   *sideFiles
+	unsaved atomic.Pointer[savedHistoryGap]
+}
+
+// read returns the zero value after an error.
+func (f *historyGapFile) read() (saved savedHistoryGap) {
+	if err := f.files.readJSON(historyGapName, &saved); err != nil {
+		f.files.options.Logger.Error("cannot read the state of the history check, which starts again", "path", f.files.options.getPath(historyGapName), "error", err)
 		return savedHistoryGap{}
 	}
 	return saved
 }
 
-func (s *Store) writeHistoryGap(gap *savedHistoryGap) error {
-	content, err := json.Marshal(gap)
-	if err != nil {
-		return err
-	}
-	return replaceFile(s.options.FS, s.options.getPath(historyGapName), content)
+// addLoss saves that decisions created since from may be missing.
+func (f *historyGapFile) addLoss(from time.Time) error {
+	gap := f.read().HistoryGap
+	gap.AddLoss(from)
+	return f.files.writeJSON(historyGapName, &savedHistoryGap{HistoryGap: gap})
 }
 
-// saveGapOfLostLog must precede createEmptyLog, which removes the evidence of the loss.
-func (s *Store) saveGapOfLostLog() error {
-	gap := s.readHistoryGap().HistoryGap
-	gap.AddLoss(s.findEarliestLoggedTime())
-	return s.writeHistoryGap(&savedHistoryGap{HistoryGap: gap})
+// save writes unsaved. After an error the next call tries again.
+func (f *historyGapFile) save() {
+	if gap := f.unsaved.Load(); gap != nil && f.files.writeJSON(historyGapName, gap) == nil {
+		f.unsaved.CompareAndSwap(gap, nil)
+	}
 }
 
 // recoverHistoryGap must follow detectDiskLoss.
 func (s *Store) recoverHistoryGap() {
-	saved, lostBefore := s.readHistoryGap(), s.working.lostBefore
+	saved, lostBefore := s.historyGap.read(), s.working.lostBefore
 	gap := saved.HistoryGap
 	if !saved.LostBefore.Equal(lostBefore) {
 		// A crash, a full disk or an earlier build has left the log with a loss that the file does not describe.
@@ -82,14 +81,4 @@ func (s *Store) findEarliestUncopiedTime() (earliest time.Time) {
 		return false
 	})
 	return earliest
-}
-
-// saveHistoryGap tries again at its next call after an error.
-func (s *Store) saveHistoryGap() {
-	// replaceFile has one temporary file.
-	s.namesMutex.Lock()
-	defer s.namesMutex.Unlock()
-	if gap := s.unsavedHistoryGap.Load(); gap != nil && s.guard.verifyPaths() == nil && s.writeHistoryGap(gap) == nil {
-		s.unsavedHistoryGap.CompareAndSwap(gap, nil)
-	}
 }

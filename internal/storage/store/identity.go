@@ -12,6 +12,7 @@ import (
 
 	"github.com/pelham-grid/gonogo/internal/base/durable"
 	"github.com/pelham-grid/gonogo/internal/domain/fleet"
+	"github.com/pelham-grid/gonogo/internal/storage/kv"
 )
 
 // Names inside a data directory.
@@ -23,9 +24,7 @@ const (
 	// migratedIdentityName becomes the identity file when a migration is complete.
 	migratedIdentityName = "IDENTITY.migrated"
 	namesName            = "NAMES"
-	// temporaryName is the new content of a file that is being replaced.
-	temporaryName = "TEMPORARY"
-	logName       = "log"
+	logName              = "log"
 	// draftLogName is the log directory until its files are complete.
 	draftLogName = "log.draft"
 	archiveName  = "archive"
@@ -48,7 +47,7 @@ func CheckDirectory(directory string, station fleet.StationID) error {
 }
 
 func readIdentity(fs vfs.FS, directory string, station fleet.StationID) (identity, error) {
-	content, err := readFile(fs, fs.PathJoin(directory, identityName))
+	content, err := kv.ReadFile(fs, fs.PathJoin(directory, identityName))
 	if err != nil {
 		return identity{}, err
 	}
@@ -90,7 +89,7 @@ func createEmptyLog(options *Options, salt uint32) error {
 	empty.isDiskLost = true
 	return runSteps(
 		func() error { return fs.RemoveAll(draftPath) },
-		func() error { return createDirectory(fs, draftPath) },
+		func() error { return kv.CreateDirectory(fs, draftPath) },
 		func() error { return initialiseLog(fs, draftPath, salt, 0, empty.appendCheckpoint(nil)) },
 		func() error { return fs.Rename(draftPath, options.getPath(logName)) },
 		func() error { return durable.SyncDirectory(fs.OpenDir, options.Directory) },
@@ -119,12 +118,18 @@ func initialiseDirectory(options *Options) (identity, error) {
 		func() error { return writeIdentity(options, draftIdentityName, created) },
 		func() error { return durable.SyncDirectory(fs.OpenDir, options.Directory) },
 		func() error { return errors.Join(fs.RemoveAll(logPath), fs.RemoveAll(archivePath)) },
-		func() error { return createDirectory(fs, archivePath) },
+		func() error { return kv.CreateDirectory(fs, archivePath) },
 		func() error { return createEmptyLog(options, created.LogSalt) },
-		func() error { return createArchive(fs, archivePath) },
+		func() error { return useClosedArchive(options, kv.ModeCreate, func(*archive) error { return nil }) },
 		func() error { return fs.Rename(draftPath, options.getPath(identityName)) },
 	); err != nil {
 		return identity{}, fmt.Errorf("initialise: %w", err)
 	}
 	return created, nil
+}
+
+// guardDirectory watches the files on which a start depends.
+func guardDirectory(options *Options, segmentFileNames [2]string) (kv.Guard, error) {
+	return kv.NewGuard(options.FS, options.getPath(identityName), options.getPath(archiveName),
+		options.getPath(logName, segmentFileNames[0]), options.getPath(logName, segmentFileNames[1]))
 }

@@ -1,7 +1,6 @@
 package store
 
 import (
-	"bytes"
 	"errors"
 	"slices"
 
@@ -71,39 +70,30 @@ func (s *Store) completeIndex(a *archive) error {
 // moves what records of earlier formats say of their actions into the current form. An interrupted call can be repeated.
 // Of two records with one idempotency key, the later one gets it.
 func (s *Store) rebuildIndex(a *archive) error {
-	writer := &batchWriter{a.db.NewBatch(), a}
-	var err error
-	for _, prefix := range []byte{idempotencyPrefix, tagPrefix} {
-		// The salvage of a damaged table reads no range deletions.
-		err = errors.Join(err, a.scanKeys([]byte{prefix}, func(key, _ []byte) error {
-			_ = writer.Delete(key, nil)
-			return writer.commitIfFull()
-		}))
-	}
-	upgrader, isEmpty := s.newUpgrader(a), true
-	err = errors.Join(err, a.scanValues(Span{}, func(value *archiveValue) (bool, error) {
-		isEmpty = false
-		record, earlier, err := value.decodeAnyFormat()
-		if err == nil && earlier != nil {
-			var isChanged bool
-			if isChanged, err = upgrader.upgradeRecord(&record, earlier); isChanged {
-				upgraded := entry{encoded: appendRecord(nil, &record), namesVersion: value.namesVersion}
-				_ = writer.Set(makeRecordKey(value.id), encodeArchiveValue(&upgraded, value.archivedAt), nil)
-				// The state must not reach the disk after the record that has lost its fields.
-				err = errors.Join(err, upgrader.saveState(writer.Batch, &record, value.archivedAt))
+	return a.db.WriteInParts(func(batch *pebble.Batch, savePart func() error) (err error) {
+		for _, prefix := range []byte{idempotencyPrefix, tagPrefix} {
+			// A repair reads no range deletions.
+			err = errors.Join(err, a.db.ScanPrefix([]byte{prefix}, func(key, _ []byte) error {
+				_ = batch.Delete(key, nil)
+				return savePart()
+			}))
+		}
+		upgrader, isEmpty := s.newUpgrader(a), true
+		err = errors.Join(err, a.scanValues(Span{}, func(value *archiveValue) error {
+			isEmpty = false
+			record, err := upgrader.upgradeArchived(batch, value)
+			if err != nil {
+				return err
 			}
+			indexEntry(batch, describeRecord(&record))
+			return savePart()
+		}))
+		// The first records of an empty archive bring the key.
+		if !isEmpty || !batch.Empty() {
+			_ = batch.Set([]byte(indexCompleteKey), []byte{1}, nil)
 		}
-		if err != nil {
-			return false, err
-		}
-		indexEntry(writer.Batch, describeRecord(&record))
-		return true, writer.commitIfFull()
-	}))
-	if isEmpty && writer.Empty() {
-		return errors.Join(err, writer.Close()) // The first records bring indexCompleteKey.
-	}
-	_ = writer.Set([]byte(indexCompleteKey), []byte{1}, nil)
-	return writer.commitUnlessFailed(err)
+		return err
+	})
 }
 
 func (a *archive) listTagged(tag decision.Tag) (ids []decision.ID, err error) {
@@ -114,7 +104,7 @@ func (a *archive) listTagged(tag decision.Tag) (ids []decision.ID, err error) {
 		return a.scanTagged(tag)
 	}
 	prefix := makeTagPrefix(tag)
-	err = a.scanKeys(prefix, func(key, _ []byte) error {
+	err = a.db.ScanPrefix(prefix, func(key, _ []byte) error {
 		id, err := decodeID(key[len(prefix):])
 		ids = append(ids, id)
 		return err
@@ -124,27 +114,12 @@ func (a *archive) listTagged(tag decision.Tag) (ids []decision.ID, err error) {
 
 // scanTagged reads every record, in place of an index that cannot be completed now.
 func (a *archive) scanTagged(tag decision.Tag) (ids []decision.ID, err error) {
-	err = a.scanValues(Span{}, func(value *archiveValue) (bool, error) {
+	err = a.scanValues(Span{}, func(value *archiveValue) error {
 		record, err := value.decodeRecord()
 		if err == nil && slices.Contains(ListIndexTags(&record), tag) {
 			ids = append(ids, value.id)
 		}
-		return true, err
+		return err
 	})
 	return ids, err
-}
-
-// scanKeys visits the keys with prefix, in order. Its arguments are valid during a visit.
-func (a *archive) scanKeys(prefix []byte, visit func(key, value []byte) error) error {
-	iterator, err := a.newIterator(&pebble.IterOptions{LowerBound: prefix, UpperBound: []byte{prefix[0] + 1}})
-	if err != nil {
-		return err
-	}
-	for iterator.First(); err == nil && iterator.Valid() && bytes.HasPrefix(iterator.Key(), prefix); iterator.Next() {
-		var value []byte
-		if value, err = iterator.ValueAndErr(); err == nil {
-			err = visit(iterator.Key(), value)
-		}
-	}
-	return errors.Join(err, iterator.Close())
 }

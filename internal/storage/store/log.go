@@ -8,6 +8,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/pelham-grid/gonogo/internal/base/durable"
+	"github.com/pelham-grid/gonogo/internal/storage/kv"
 )
 
 // segmentBytes is the initial size of a segment file, and the step in which a large checkpoint extends it.
@@ -70,7 +71,7 @@ func openSegments(fs vfs.FS, directory string, names [2]string, salt uint32) (*w
 // recreateSegments replaces both segments by empty files.
 func recreateSegments(fs vfs.FS, directory string) error {
 	for _, name := range segmentNames {
-		if err := writeNewFile(fs, fs.PathJoin(directory, name), nil); err != nil {
+		if err := kv.WriteNewFile(fs, fs.PathJoin(directory, name), nil); err != nil {
 			return err
 		}
 	}
@@ -196,7 +197,7 @@ func (l *writeAheadLog) verifyLastFrame() error {
 		l.isOverwritten = header != l.last
 	}
 	if l.isOverwritten {
-		return newDirectoryLostError(fmt.Errorf("%s no longer holds frame %d", active.path, l.last.sequence))
+		return kv.NewDirectoryLostError(fmt.Errorf("%s no longer holds frame %d", active.path, l.last.sequence))
 	}
 	return nil
 }

@@ -6,6 +6,8 @@ import (
 	"path/filepath"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/pelham-grid/gonogo/internal/storage/kv"
 )
 
 // segmentImage is the content of a segment at start.
@@ -21,7 +23,7 @@ func openLog(fs vfs.FS, directory string, salt uint32) (*writeAheadLog, [][]byte
 	for index, name := range segmentNames {
 		content, err := readDurableContent(fs, fs.PathJoin(directory, name))
 		if err != nil {
-			return nil, nil, markMissingAsCorrupt(err)
+			return nil, nil, kv.MarkMissingAsCorrupt(err)
 		}
 		images[index] = segmentImage{newSectorCodec(salt, index), content}
 	}

@@ -17,6 +17,7 @@ import (
 
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
 	"github.com/pelham-grid/gonogo/internal/domain/protocol"
+	"github.com/pelham-grid/gonogo/internal/storage/kv"
 )
 
 // logImage is the content of both segments.
@@ -26,7 +27,7 @@ func readLogImage(t *testing.T, fs vfs.FS) (image logImage) {
 	t.Helper()
 	for index, name := range segmentNames {
 		var err error
-		image[index], err = readFile(fs, path.Join(testDirectory, logName, name))
+		image[index], err = kv.ReadFile(fs, path.Join(testDirectory, logName, name))
 		require.NoError(t, err)
 	}
 	return image

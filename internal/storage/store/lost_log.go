@@ -1,13 +1,12 @@
 package store
 
 import (
-	"encoding/json"
 	"errors"
-	"os"
 	"slices"
 	"time"
 
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
+	"github.com/pelham-grid/gonogo/internal/storage/kv"
 )
 
 // lostLogsName is a JSON array of lostLog.
@@ -25,36 +24,41 @@ type lostLog struct {
 	Before time.Time `json:"before"`
 }
 
-// loadLostLogs takes an unreadable file for a loss of any earlier decision.
-func (s *Store) loadLostLogs() {
-	content, err := readFile(s.options.FS, s.options.getPath(lostLogsName))
-	if err == nil {
-		err = json.Unmarshal(content, &s.lostLogs)
+type lostLogs []lostLog
+
+// readLostLogs takes an unreadable file for a loss of any earlier decision.
+func readLostLogs(files *sideFiles) (lost lostLogs) {
+	if err := files.readJSON(lostLogsName, &lost); err != nil {
+		files.options.Logger.Error("cannot read the ranges of lost decisions", "path", files.options.getPath(lostLogsName), "error", err)
+		return lostLogs{{From: time.Unix(0, 0), Before: files.options.Now()}}
 	}
-	if err != nil && !errors.Is(err, os.ErrNotExist) {
-		s.options.Logger.Error("cannot read the ranges of lost decisions", "path", s.options.getPath(lostLogsName), "error", err)
-		s.lostLogs = []lostLog{{From: time.Unix(0, 0), Before: s.options.Now()}}
-	}
+	return lost
 }
 
-// saveLostLog must precede createEmptyLog, which removes the evidence of the loss.
-func (s *Store) saveLostLog() error {
-	lost := lostLog{From: s.findEarliestLoggedTime(), Before: s.options.Now().Add(maxCreationLead - decision.CatchUpWindow)}
+// addLoss saves that a log with decisions created since from is missing.
+func (l *lostLogs) addLoss(files *sideFiles, from time.Time) error {
+	lost := lostLog{From: from, Before: files.options.Now().Add(maxCreationLead - decision.CatchUpWindow)}
 	if !lost.From.Before(lost.Before) {
 		return nil
 	}
-	s.lostLogs = append(s.lostLogs, lost)
-	content, err := json.Marshal(s.lostLogs)
-	if err != nil {
-		return err
-	}
-	return replaceFile(s.options.FS, s.options.getPath(lostLogsName), content)
+	*l = append(*l, lost)
+	return files.writeJSON(lostLogsName, l)
 }
 
 // findEarliestLoggedTime returns a lower bound on the creation times in the missing log, which is the Unix epoch after an error.
-func (s *Store) findEarliestLoggedTime() time.Time {
-	info, statErr := s.options.FS.Stat(s.options.getPath(identityName))
-	oldest, newest, archiveErr := s.readArchivedTimeRange()
+// The archive must be closed.
+func findEarliestLoggedTime(options *Options) time.Time {
+	var oldest, newest time.Time
+	archiveErr := useClosedArchive(options, kv.ModeReadOnly, func(opened *archive) error {
+		readFirst := func(span Span, createdAt *time.Time) error {
+			return opened.scanValues(span, func(value *archiveValue) error {
+				*createdAt = value.id.CreatedAt()
+				return kv.ErrStop
+			})
+		}
+		return errors.Join(readFirst(Span{}, &oldest), readFirst(Span{Descending: true}, &newest))
+	})
+	info, statErr := options.FS.Stat(options.getPath(identityName))
 	if statErr != nil || archiveErr != nil {
 		return time.Unix(0, 0)
 	}
@@ -66,26 +70,10 @@ func (s *Store) findEarliestLoggedTime() time.Time {
 	return slices.MaxFunc([]time.Time{firstUse.Add(-maxCreationLead), newest.Add(-maxUnfinishedAge)}, time.Time.Compare)
 }
 
-// readArchivedTimeRange returns the creation times of the first and last archived records, or zero. The archive must be closed.
-func (s *Store) readArchivedTimeRange() (oldest, newest time.Time, err error) {
-	opened, err := openReadOnlyArchive(s.options.FS, s.options.getPath(archiveName), archiveHooks{logger: s.options.Logger, onFailure: func() {}})
-	if err != nil {
-		return oldest, newest, err
-	}
-	readFirst := func(span Span, createdAt *time.Time) error {
-		return opened.scanValues(span, func(value *archiveValue) (bool, error) {
-			*createdAt = value.id.CreatedAt()
-			return false, nil
-		})
-	}
-	err = errors.Join(readFirst(Span{}, &oldest), readFirst(Span{Descending: true}, &newest), opened.close())
-	return oldest, newest, err
-}
-
-// checkLostLogs returns errLogLost if span overlaps a lost log whose decisions retention, at prunedUntil, would have kept.
-func (s *Store) checkLostLogs(span Span, prunedUntil time.Time) error {
+// checkSpan returns errLogLost if span overlaps a lost log whose decisions retention, at prunedUntil, would have kept.
+func (l lostLogs) checkSpan(span Span, prunedUntil time.Time) error {
 	var spans []Span
-	for _, lost := range s.lostLogs {
+	for _, lost := range l {
 		if lost.Before.After(prunedUntil) {
 			spans = append(spans, Span{From: decision.GetLowestID(lost.From), Before: decision.GetLowestID(lost.Before)})
 		}

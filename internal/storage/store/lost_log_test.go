@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
+	"github.com/pelham-grid/gonogo/internal/storage/kv"
 )
 
 // loseLog stores a finished record for each of the offsets from now, archives all but the last, and deletes the log.
@@ -49,7 +50,7 @@ func TestLostLogMakesItsTimeRangeIncomplete(t *testing.T) {
 			} {
 				require.Equal(t, test.isExpected, errors.Is(store.CheckSpan(test.span), errLogLost), "errLogLost for "+name)
 			}
-			require.NoError(t, store.checkLostLogs(Span{}, options.Now()))
+			require.NoError(t, store.lostLogs.checkSpan(Span{}, options.Now()))
 			_, found, err := store.FindRecord(lostID)
 			require.Equal(t, []any{false, nil}, []any{found, err}, "found and error of FindRecord")
 			require.NoError(t, errors.Join(store.Write(&decision.Batch{LostBefore: options.Now()}), store.Close()))
@@ -70,7 +71,7 @@ func TestUnreadableLostLogsFileMakesHistoryIncomplete(t *testing.T) {
 	t.Parallel()
 	options, _ := loseLog(t, time.Hour, 0)
 	store, _ := openManualStore(t, options)
-	require.NoError(t, errors.Join(store.Close(), replaceFile(store.options.FS, store.options.getPath(lostLogsName), []byte("["))))
+	require.NoError(t, errors.Join(store.Close(), kv.ReplaceFile(store.options.FS, store.options.getPath(lostLogsName), []byte("["))))
 	store, _ = openManualStore(t, options)
 	require.True(t, errors.Is(store.CheckSpan(Span{}), errLogLost), "errLogLost")
 }

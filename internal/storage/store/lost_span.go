@@ -75,17 +75,12 @@ func addLostSpan(batch *pebble.Batch, from, before decision.ID) {
 func (a *archive) loadLostSpans() error {
 	var spans []Span
 	for _, prefix := range lostSpanPrefixes {
-		iterator, err := a.db.NewIter(&pebble.IterOptions{LowerBound: []byte{prefix}, UpperBound: []byte{prefix + 1}})
-		if err != nil {
-			return err
-		}
-		for iterator.First(); iterator.Valid(); iterator.Next() {
+		if err := a.db.ScanPrefix([]byte{prefix}, func(key, _ []byte) error {
 			var span Span
-			bounds := iterator.Key()[1:]
-			copy(span.Before[:], bounds[copy(span.From[:], bounds):])
+			copy(span.Before[:], key[1+copy(span.From[:], key[1:]):])
 			spans = append(spans, span)
-		}
-		if err := iterator.Close(); err != nil {
+			return nil
+		}); err != nil {
 			return err
 		}
 		a.lostSpans.Store(new(slices.Clone(spans)))
@@ -132,7 +127,7 @@ func (a *archive) checkSpan(span Span) error {
 // CheckSpan returns ErrRecordsLost or errLogLost if a scan of span may have lacked records. Call it after the scan.
 func (s *Store) CheckSpan(span Span) error {
 	return s.readArchive(func(a *archive) error {
-		return errors.Join(a.checkSpan(span), s.checkLostLogs(span, a.getPrunedUntil()))
+		return errors.Join(a.checkSpan(span), s.lostLogs.checkSpan(span, a.getPrunedUntil()))
 	})
 }
 

@@ -15,7 +15,7 @@ func TestLostSpanEndsOnceRetentionHasPassedIt(t *testing.T) {
 	defer store.Close()
 	writeRecords(t, store, makeRecords(0, 100, true)...)
 	require.NoError(t, store.maintainArchive(1))
-	store.archive.lostSpans.Store(&[]Span{{From: makeID(10), Before: makeID(20)}, {From: makeID(30), Before: makeID(50)}})
+	store.archive.Get().lostSpans.Store(&[]Span{{From: makeID(10), Before: makeID(20)}, {From: makeID(30), Before: makeID(50)}})
 	require.ErrorIs(t, store.CheckSpan(Span{Before: makeID(25)}), ErrRecordsLost, "CheckSpan before pruning")
 	store.uptimeAtOpen += testRetention + time.Hour
 	require.Equal(t, 40, pruneRecords(t, store), "pruned count")

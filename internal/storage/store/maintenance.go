@@ -12,6 +12,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/pelham-grid/gonogo/internal/base/clock"
+	"github.com/pelham-grid/gonogo/internal/storage/kv"
 )
 
 const (
@@ -24,7 +25,6 @@ const (
 	// probeBytes is the free space at which a failed archive is opened for writing again. With less, each
 	// attempt would fail in the next flush and interrupt the reads in progress.
 	probeBytes = 256 << 10
-	probeName  = "PROBE"
 )
 
 func (s *Store) requestMaintenance() {
@@ -50,12 +50,12 @@ func (s *Store) runMaintenance(ctx context.Context) {
 		}
 		isPruneDue := time.Since(prunedAt) >= pruneInterval
 		// The hourly checkpoint saves the uptime of an idle store.
-		if errors.Is(s.maintainLog(isPruneDue && s.isArchiveWritable()), ErrDirectoryLost) {
+		if errors.Is(s.maintainLog(isPruneDue && s.isArchiveWritable()), kv.ErrDirectoryLost) {
 			continue
 		}
 		s.SaveNames()
-		s.saveHistoryGap()
-		s.sampleClock()
+		s.historyGap.save()
+		s.clock.addSample(s.options.Now(), s.getUptime())
 
 		minRecords := archiveBatchRecords
 		if isPruneDue {
@@ -92,22 +92,25 @@ func (s *Store) maintainLog(isCheckpointDue bool) error {
 }
 
 // isArchiveWritable is for the maintenance goroutine.
-func (s *Store) isArchiveWritable() bool { return s.archive != nil && !s.archive.isReadOnly }
+func (s *Store) isArchiveWritable() bool {
+	current := s.archive.Get()
+	return current != nil && !current.db.IsReadOnly()
+}
 
 // maintainArchive makes the archive writable if needed, and moves the finished records to it if there
 // are at least minRecords.
 func (s *Store) maintainArchive(minRecords int) error {
 	var err error
 	if !s.isArchiveWritable() {
-		if err = probeFreeSpace(s.options.FS, s.options.getPath(archiveName, probeName), probeBytes); err == nil {
-			err = s.connectArchive(openWritableArchive)
+		if err = kv.ProbeFreeSpace(s.options.FS, s.options.getPath(archiveName), probeBytes); err == nil {
+			err = s.connectArchive(kv.ModeWrite)
 		}
 	}
 	if err == nil {
-		err = s.archive.fs.getFailure()
+		err = s.archive.Get().db.GetFailure()
 	}
 	if err == nil {
-		_ = s.repairArchive(s.archive) // It logs its failure, which need not stop the archiving.
+		_ = s.repairArchive(s.archive.Get()) // It logs its failure, which need not stop the archiving.
 		err = s.archiveFinished(minRecords)
 	}
 	if err != nil {
@@ -119,16 +122,16 @@ func (s *Store) maintainArchive(minRecords int) error {
 
 // makeArchiveReadOnly keeps the history readable while the archive cannot be written.
 func (s *Store) makeArchiveReadOnly() error {
-	if s.archive != nil {
-		if s.archive.isReadOnly && s.archive.fs.getFailure() == nil {
+	if current := s.archive.Get(); current != nil {
+		if current.db.IsReadOnly() && current.db.GetFailure() == nil {
 			return nil
 		}
 		// The failed database must not delete tables that its replacement uses.
-		s.archive.fs.recordFailure(errArchiveUnavailable)
+		current.db.RecordFailure(kv.ErrNotOpen)
 	}
-	err := s.connectArchive(openReadOnlyArchive)
+	err := s.connectArchive(kv.ModeReadOnly)
 	if err != nil {
-		_ = s.replaceArchive(nil) // It returns the failure that is being handled.
+		_ = s.archive.Replace(nil) // It returns the failure that is being handled.
 	}
 	return err
 }
@@ -158,7 +161,7 @@ func (s *Store) archiveFinished(minRecords int) error {
 	if len(finished)+len(sideValues) == 0 {
 		return nil
 	}
-	if err := s.runWithRepair(s.archive, func(a *archive) error {
+	if err := s.runWithRepair(s.archive.Get(), func(a *archive) error {
 		earlier, err := a.listEarlierStates(finished)
 		if err != nil {
 			return err
@@ -181,11 +184,9 @@ func (s *Store) archiveFinished(minRecords int) error {
 	return nil
 }
 
-// connectArchive replaces the archive in use by the one that open returns.
-func (s *Store) connectArchive(open archiveOpener) error {
-	opened, err := open(s.options.FS, s.options.getPath(archiveName), archiveHooks{
-		logger: s.options.Logger, guard: s.guard, onFailure: s.requestMaintenance,
-	})
+// connectArchive replaces the archive in use by a newly opened one.
+func (s *Store) connectArchive(mode kv.Mode) error {
+	opened, err := openArchive(&s.options, mode, s.guard, s.requestMaintenance)
 	if err != nil {
 		return err
 	}
@@ -193,16 +194,16 @@ func (s *Store) connectArchive(open archiveOpener) error {
 	if err = s.runWithRepair(opened, s.verifyArchive); pebble.IsCorruptionError(err) {
 		err = nil
 	}
-	if err == nil && !opened.isReadOnly {
+	if err == nil && mode != kv.ModeReadOnly {
 		err = s.runWithRepair(opened, s.completeIndex)
 		if opened.isIndexed = err == nil; pebble.IsCorruptionError(err) {
 			err = nil
 		}
 	}
 	if err != nil {
-		return errors.Join(err, opened.close())
+		return errors.Join(err, opened.Close())
 	}
-	_ = s.replaceArchive(opened) // The previous one is read-only, or its failure is known.
+	_ = s.archive.Replace(opened) // The previous one is read-only, or its failure is known.
 	return nil
 }
 
@@ -214,17 +215,4 @@ func (s *Store) verifyArchive(opened *archive) error {
 		return fmt.Errorf("%w: the archive ends at log frame %d, and had reached frame %d", ErrCorrupt, sequence, expected)
 	}
 	return cmp.Or(err, spansErr)
-}
-
-// replaceArchive closes the previous archive once its reads have ended. New reads do not wait for that.
-func (s *Store) replaceArchive(next *archive) error {
-	s.mutex.Lock()
-	previous := s.archive
-	s.archive = next
-	s.mutex.Unlock()
-	if previous == nil {
-		return nil
-	}
-	previous.readers.Wait()
-	return previous.close()
 }

@@ -1,12 +1,10 @@
 package store
 
 import (
-	"errors"
 	"fmt"
 
-	"github.com/cockroachdb/pebble/v2"
-
 	"github.com/pelham-grid/gonogo/internal/base/durable"
+	"github.com/pelham-grid/gonogo/internal/storage/kv"
 )
 
 // migrateFormat1 converts the log, and returns the new identity. The archive needs no conversion,
@@ -46,7 +44,7 @@ func recoverFormat1State(options *Options, salt uint32) (*workingSet, error) {
 	for index, name := range format1SegmentNames {
 		var err error
 		if contents[index], err = readDurableContent(options.FS, options.getPath(logName, name)); err != nil {
-			return nil, markMissingAsCorrupt(err)
+			return nil, kv.MarkMissingAsCorrupt(err)
 		}
 	}
 	log, err := recoverFormat1Log(contents, salt)
@@ -62,15 +60,11 @@ func recoverFormat1State(options *Options, salt uint32) (*workingSet, error) {
 		return nil, err
 	}
 	// The new log's sequence numbers are higher, and would hide an archive that is ahead of the old log.
-	opened, err := openReadOnlyArchive(options.FS, options.getPath(archiveName), archiveHooks{logger: options.Logger})
-	if err != nil {
-		return nil, err
-	}
-	archivedSequence, err := opened.getSequence()
-	if pebble.IsCorruptionError(err) {
-		archivedSequence, err = working.archivedSequence, nil
-	}
-	if err = errors.Join(err, opened.close()); err != nil {
+	var archivedSequence uint64
+	if err := useClosedArchive(options, kv.ModeReadOnly, func(opened *archive) (err error) {
+		archivedSequence, err = opened.getSequenceOr(working.archivedSequence)
+		return err
+	}); err != nil {
 		return nil, err
 	}
 	if log.isTailDamaged {
@@ -106,7 +100,7 @@ func (s *Store) migrateInPlace() error {
 		func() error { return fs.Rename(options.getPath(migratedIdentityName), options.getPath(identityName)) },
 		syncDirectory,
 		func() (err error) {
-			s.guard, err = newDirectoryGuard(options, segmentNames)
+			s.guard, err = guardDirectory(options, segmentNames)
 			return err
 		},
 	); err != nil {

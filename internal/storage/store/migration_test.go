@@ -20,6 +20,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
+	"github.com/pelham-grid/gonogo/internal/storage/kv"
 )
 
 // extractFixture copies a zip file of testdata into the data directory.
@@ -30,10 +31,10 @@ func extractFixture(t *testing.T, options *Options, name string) {
 	defer fixture.Close()
 	require.NoError(t, fs.WalkDir(fixture, ".", func(path string, info fs.DirEntry, err error) error {
 		if err != nil || info.IsDir() {
-			return errors.Join(err, createDirectory(options.FS, options.getPath(path)))
+			return errors.Join(err, kv.CreateDirectory(options.FS, options.getPath(path)))
 		}
 		content, err := fs.ReadFile(fixture, path)
-		return errors.Join(err, replaceFile(options.FS, options.getPath(path), content))
+		return errors.Join(err, kv.ReplaceFile(options.FS, options.getPath(path), content))
 	}))
 }
 

@@ -14,6 +14,7 @@ import (
 	"github.com/pelham-grid/gonogo/internal/base/codec"
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
 	"github.com/pelham-grid/gonogo/internal/domain/fleet"
+	"github.com/pelham-grid/gonogo/internal/storage/kv"
 )
 
 // namesVersion counts the fleet changes that renamed a station. Each record holds the version at its
@@ -90,7 +91,7 @@ func (t *nameTable) encodeTable() []byte {
 
 func readNameTable(options *Options) (*nameTable, error) {
 	table := &nameTable{}
-	content, err := readFile(options.FS, options.getPath(namesName))
+	content, err := kv.ReadFile(options.FS, options.getPath(namesName))
 	if errors.Is(err, os.ErrNotExist) {
 		return table, nil
 	} else if err != nil {
@@ -128,10 +129,7 @@ func (s *Store) SaveNames() {
 	if table == s.savedNames {
 		return
 	}
-	err := s.guard.verifyPaths()
-	if err == nil {
-		err = replaceFile(s.options.FS, s.options.getPath(namesName), table.encodeTable())
-	}
+	err := s.files.writeFile(namesName, table.encodeTable())
 	if err == nil {
 		s.savedNames = table
 	} else {

@@ -7,11 +7,10 @@ import (
 	"time"
 
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
+	"github.com/pelham-grid/gonogo/internal/storage/kv"
 )
 
 var _ decision.Archive = (*Store)(nil)
-
-var errArchiveUnavailable = errors.New("the archive is not open")
 
 // Span selects records by ID, and thereby by creation time.
 type Span struct {
@@ -38,24 +37,20 @@ func (s Span) compareOrder(a, b decision.ID) int {
 // before it leaves that set.
 func (s *Store) readArchive(read func(*archive) error) error {
 	s.mutex.Lock()
-	current, err := s.archive, s.getDirectoryLoss()
-	if err == nil && current == nil {
-		err = errors.Join(errArchiveUnavailable, s.archiveErr)
-	}
-	if err == nil {
-		current.readers.Add(1)
-		defer current.readers.Done()
-	}
+	err, archiveErr := s.getDirectoryLoss(), s.archiveErr
 	s.mutex.Unlock()
-	if err != nil {
-		return err
+	if err == nil {
+		err = s.archive.Use(func(current *archive) error { return s.runWithRepair(current, read) })
 	}
-	return s.runWithRepair(current, read)
+	if errors.Is(err, kv.ErrNotOpen) {
+		return errors.Join(err, archiveErr)
+	}
+	return err
 }
 
 // getDirectoryLoss returns the one failure under which confirmed writes are no longer saved. It requires mutex.
 func (s *Store) getDirectoryLoss() error {
-	if errors.Is(s.logErr, ErrDirectoryLost) {
+	if errors.Is(s.logErr, kv.ErrDirectoryLost) {
 		return s.logErr
 	}
 	return nil
@@ -133,7 +128,7 @@ func (s *Store) ListTagged(tag decision.Tag) ([]decision.ID, error) {
 
 // ScanRecords visits records with IDs at or above from, in order, until visit returns false.
 func (s *Store) ScanRecords(from decision.ID, visit func(decision.Record) bool) error {
-	findMaxWallTime := s.indexClockSamples()
+	findMaxWallTime := s.clock.buildIndex(s.options.Now())
 	return s.scanVersions(Span{From: from}, func(record decision.Record, archivedAt time.Duration) bool {
 		record.MaxWallTime = findMaxWallTime(archivedAt)
 		return visit(record)
@@ -160,10 +155,10 @@ func (s *Store) scanVersions(span Span, visit func(record decision.Record, archi
 	isActive := true
 	visitRecent := func() { isActive, recent = visit(recent[0], s.getUptime()), recent[1:] }
 	err = s.readArchive(func(a *archive) error {
-		return a.scanValues(span, func(value *archiveValue) (bool, error) {
+		return a.scanValues(span, func(value *archiveValue) error {
 			archived, err := value.decodeRecord()
 			if err != nil {
-				return false, err
+				return err
 			}
 			for isActive && len(recent) > 0 && span.compareOrder(recent[0].Spec.ID, archived.Spec.ID) < 0 {
 				visitRecent()
@@ -176,8 +171,10 @@ func (s *Store) scanVersions(span Span, visit func(record decision.Record, archi
 			}
 			// A newer version in recent is visited in its turn.
 			isSuperseded := len(recent) > 0 && recent[0].Spec.ID == archived.Spec.ID
-			isActive = isActive && (isSuperseded || visit(archived, value.archivedAt))
-			return isActive, nil
+			if isActive = isActive && (isSuperseded || visit(archived, value.archivedAt)); !isActive {
+				return kv.ErrStop
+			}
+			return nil
 		})
 	})
 	for err == nil && isActive && len(recent) > 0 {

@@ -9,10 +9,11 @@ import (
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
 	"github.com/pelham-grid/gonogo/internal/domain/fleet"
 	"github.com/pelham-grid/gonogo/internal/domain/protocol"
+	"github.com/pelham-grid/gonogo/internal/storage/kv"
 )
 
 const (
-	maxRecordBytes = 32 << 10
+	maxRecordBytes = kv.MaxSalvagedValueBytes
 	// predictedGoSteps and priorBoundSteps are the resolutions that decision.Spec states.
 	predictedGoSteps = 10_000
 	priorBoundSteps  = 1_000_000

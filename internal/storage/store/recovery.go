@@ -8,10 +8,9 @@ import (
 	"slices"
 	"syscall"
 
-	"github.com/cockroachdb/pebble/v2"
-
 	"github.com/pelham-grid/gonogo/internal/base/durable"
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
+	"github.com/pelham-grid/gonogo/internal/storage/kv"
 )
 
 func (s *Store) recoverState() (decision.Recovered, error) {
@@ -24,20 +23,20 @@ func (s *Store) recoverState() (decision.Recovered, error) {
 	if err != nil {
 		return decision.Recovered{}, err
 	}
-	s.loadClockSamples()
+	s.clock.load(s.uptimeAtOpen)
 	s.recoverHistoryGap()
 	working := s.working
 	unfinished, err := working.decodeEntries(func(e *entry) bool { return !e.isFinished })
 	return decision.Recovered{
 		Unfinished: unfinished, DiskLost: working.isDiskLost, LostBefore: working.lostBefore, DiskOrigin: working.diskOrigin,
-		WasDrained: working.wasDrained, CrashFreeSince: working.crashFreeSince, PrunedUntil: s.archive.getPrunedUntil(),
+		WasDrained: working.wasDrained, CrashFreeSince: working.crashFreeSince, PrunedUntil: s.archive.Get().getPrunedUntil(),
 	}, err
 }
 
 // claimDirectory locks the directory and returns its identity, whose format is at least 2 unless the file system is read-only.
 func (s *Store) claimDirectory() (identity, error) {
 	fs, directory := s.options.FS, s.options.Directory
-	if err := createDirectory(fs, directory); err != nil {
+	if err := kv.CreateDirectory(fs, directory); err != nil {
 		return identity{}, err
 	}
 	lock, err := fs.Lock(s.options.getPath(lockName))
@@ -73,16 +72,22 @@ func (s *Store) recoverReadOnlyFormat1(stored identity) (err error) {
 	if s.log, err = openSegments(s.options.FS, s.options.getPath(logName), format1SegmentNames, stored.LogSalt); err != nil {
 		return err
 	}
-	s.guard, err = newDirectoryGuard(&s.options, format1SegmentNames)
+	s.guard, err = guardDirectory(&s.options, format1SegmentNames)
 	return err
 }
 
 func (s *Store) recoverLog(stored identity) (err error) {
-	s.loadLostLogs()
+	s.lostLogs = readLostLogs(s.files)
 	logPath := s.options.getPath(logName)
 	if _, err := s.options.FS.Stat(logPath); errors.Is(err, os.ErrNotExist) {
 		s.options.Logger.Error("the log is missing; recent decisions and open alarms come from the other members", "path", logPath)
-		if err := runSteps(s.saveLostLog, s.saveGapOfLostLog, func() error { return createEmptyLog(&s.options, stored.LogSalt) }); err != nil {
+		// The empty log comes last, since it removes the evidence of the loss.
+		from := findEarliestLoggedTime(&s.options)
+		if err := runSteps(
+			func() error { return s.lostLogs.addLoss(s.files, from) },
+			func() error { return s.historyGap.addLoss(from) },
+			func() error { return createEmptyLog(&s.options, stored.LogSalt) },
+		); err != nil {
 			return err
 		}
 	}
@@ -97,16 +102,16 @@ func (s *Store) recoverLog(stored identity) (err error) {
 	}
 	s.working.sequence, s.uptimeAtOpen = s.log.last.sequence, s.working.uptime
 	for _, name := range format1SegmentNames {
-		if err := removeIfPresent(s.options.FS, s.options.getPath(logName, name)); err != nil {
+		if err := kv.RemoveIfPresent(s.options.FS, s.options.getPath(logName, name)); err != nil {
 			return err
 		}
 	}
-	s.guard, err = newDirectoryGuard(&s.options, segmentNames)
+	s.guard, err = guardDirectory(&s.options, segmentNames)
 	return err
 }
 
 func (s *Store) recoverArchive() error {
-	err := s.connectArchive(openWritableArchive)
+	err := s.connectArchive(kv.ModeWrite)
 	if err == nil || errors.Is(err, ErrCorrupt) {
 		return err
 	}
@@ -128,7 +133,7 @@ func (s *Store) recoverMarker() error {
 	isLossSaved := s.working.isDiskLost
 	err := s.detectDiskLoss()
 	if err == nil && (isLossSaved || !s.working.isDiskLost) {
-		_ = s.replaceMarker() // The first write repeats it.
+		_ = s.marker.replace(s.log) // The first write repeats it.
 	}
 	return err
 }
@@ -137,10 +142,7 @@ func (s *Store) recoverMarker() error {
 func (s *Store) detectDiskLoss() error {
 	current, currentErr := readFingerprint(&s.options, identityName, segmentNames, includeChangeTime)
 	migrated, migratedErr := readFingerprint(&s.options, identityName, segmentNames, omitChangeTime)
-	archivedSequence, archiveErr := s.archive.getSequence()
-	if pebble.IsCorruptionError(archiveErr) {
-		archivedSequence, archiveErr = s.working.archivedSequence, nil
-	}
+	archivedSequence, archiveErr := s.archive.Get().getSequenceOr(s.working.archivedSequence)
 	unmodified, isLogUntouched, unmodifiedErr := readContentFingerprint(&s.options)
 	if err := errors.Join(unmodifiedErr, currentErr, migratedErr, archiveErr); err != nil {
 		return err
@@ -151,7 +153,7 @@ func (s *Store) detectDiskLoss() error {
 		logDamagedTail(s.options.Logger, s.working.sequence)
 	}
 	current = joinFingerprints(current, unmodified)
-	marker := s.readMarker()
+	marker := s.marker.readEvidence(s.log)
 	isCopy := !current.matchesSaved(s.working.fingerprint, isLogUntouched || marker == markerShowsCurrentLog) && !slices.Contains([]fingerprint{migrated, interrupted}, s.working.fingerprint)
 	// A copy may leave the identity file alone, since that never changes.
 	isCopy = isCopy || marker == markerShowsRestore || !isLogUntouched && marker != markerShowsCurrentLog

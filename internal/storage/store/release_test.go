@@ -15,6 +15,7 @@ import (
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
 	"github.com/pelham-grid/gonogo/internal/domain/fleet"
 	"github.com/pelham-grid/gonogo/internal/station/action"
+	"github.com/pelham-grid/gonogo/internal/storage/kv"
 )
 
 // The releaseN.zip fixtures are directories that the released builds wrote as station 1. See testdata/write_release_fixture.sh.
@@ -44,7 +45,7 @@ func loadActionState(t *testing.T, store *Store, id decision.ActionID) action.St
 
 func requireExportedHistory(t *testing.T, store *Store) {
 	t.Helper()
-	export, err := readFile(store.options.FS, store.options.getPath("EXPORT"))
+	export, err := kv.ReadFile(store.options.FS, store.options.getPath("EXPORT"))
 	require.NoError(t, err)
 	records, decoder := listRecords(t, store, Span{}, -1), json.NewDecoder(bytes.NewReader(export))
 	for _, record := range records {
@@ -64,7 +65,7 @@ func requireExportedHistory(t *testing.T, store *Store) {
 // requireActionEffects checks the decisions of one stage of a fixture. hasIndex is false on a disk that cannot be migrated.
 func requireActionEffects(t *testing.T, store *Store, format int, stage string, hasIndex bool) {
 	t.Helper()
-	manifest, err := readFile(store.options.FS, store.options.getPath("DECISIONS"))
+	manifest, err := kv.ReadFile(store.options.FS, store.options.getPath("DECISIONS"))
 	require.NoError(t, err)
 	getID := func(name string) decision.ID {
 		_, rest, _ := strings.Cut(string(manifest), stage+"/"+name+" ")

@@ -49,8 +49,8 @@ func TestReadsDuringARepairSeeEveryRecord(t *testing.T) {
 	}
 	var err error
 	for index := 0; index < 30 && err == nil; index++ {
-		store.archive.isDamaged.Store(true)
-		err = store.repairArchive(store.archive)
+		store.archive.Get().db.MarkDamaged()
+		err = store.repairArchive(store.archive.Get())
 	}
 	isDone.Store(true)
 	readers.Wait()
@@ -61,7 +61,7 @@ func TestErrorNamesEveryLostSpan(t *testing.T) {
 	t.Parallel()
 	store, _ := openManualStore(t, makeOptions(vfs.NewMem()))
 	defer store.Close()
-	store.archive.lostSpans.Store(&[]Span{{From: makeID(0), Before: makeID(10)}, {From: makeID(20), Before: makeID(30)}, {From: makeID(0), Before: makeID(10)}})
+	store.archive.Get().lostSpans.Store(&[]Span{{From: makeID(0), Before: makeID(10)}, {From: makeID(20), Before: makeID(30)}, {From: makeID(0), Before: makeID(10)}})
 	err := store.CheckSpan(Span{})
 	require.ErrorIs(t, err, ErrRecordsLost, "checkSpan")
 	require.Equal(t, 2, strings.Count(fmt.Sprint(err), " to "), "ranges in the error")

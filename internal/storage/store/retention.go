@@ -2,10 +2,12 @@ package store
 
 import (
 	"context"
-	"errors"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2"
+
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
+	"github.com/pelham-grid/gonogo/internal/storage/kv"
 )
 
 // pruneBatchRecords bounds the memory of one deletion, and the time for which it delays archiving.
@@ -24,7 +26,7 @@ func (s *Store) pruneExpired(ctx context.Context) (count int, err error) {
 	if retention == 0 || archivedBefore <= 0 || before.IsZero() {
 		return 0, nil
 	}
-	if count, err = s.archive.deleteRecords(ctx, Span{Before: before}, archivedBefore); err == nil && count < pruneBatchRecords {
+	if count, err = s.archive.Get().deleteRecords(ctx, Span{Before: before}, archivedBefore); err == nil && count < pruneBatchRecords {
 		err = s.pruneSideValues(ctx, before, archivedBefore)
 	}
 	return count, err
@@ -33,39 +35,43 @@ func (s *Store) pruneExpired(ctx context.Context) (count int, err error) {
 // deleteRecords deletes up to pruneBatchRecords records in span that were archived before the uptime
 // archivedBefore, and their index entries.
 func (a *archive) deleteRecords(ctx context.Context, span Span, archivedBefore time.Duration) (int, error) {
-	batch := a.db.NewBatch()
-	var deletedKeys [][]byte
-	err := a.scanValues(span, func(value *archiveValue) (bool, error) {
-		if value.archivedAt >= archivedBefore {
-			return true, ctx.Err()
-		}
-		record, err := value.decodeRecord()
-		if err == nil && record.IdempotencyKey != "" {
-			// A later decision may have taken the key over.
-			var owner decision.ID
-			if owner, _, err = a.findIdempotencyKey(record.IdempotencyKey); owner == value.id {
-				_ = batch.Delete(makeIdempotencyKey(record.IdempotencyKey), nil)
+	var deleted []decision.ID
+	err := a.db.Write(func(batch *pebble.Batch) error {
+		err := a.scanValues(span, func(value *archiveValue) error {
+			if len(deleted) == pruneBatchRecords {
+				return kv.ErrStop
+			} else if value.archivedAt >= archivedBefore {
+				return ctx.Err()
 			}
+			deleted = append(deleted, value.id)
+			return a.deleteRecord(batch, value)
+		})
+		if pruned, readErr := a.getValue([]byte(prunedKey)); readErr == nil && len(deleted) > 0 {
+			_ = batch.Set([]byte(prunedKey), []byte(max(string(pruned), string(deleted[len(deleted)-1][:]))), nil)
 		}
-		for _, tag := range ListIndexTags(&record) {
-			_ = batch.Delete(makeTagKey(tag, value.id), nil)
-		}
-		key := makeRecordKey(value.id)
-		_ = batch.Delete(key, nil)
-		deletedKeys = append(deletedKeys, key)
-		return len(deletedKeys) < pruneBatchRecords, err
+		return err
 	})
-	if err != nil || len(deletedKeys) == 0 {
-		return 0, errors.Join(err, batch.Close())
-	}
-	if pruned, err := a.getValue([]byte(prunedKey)); err == nil {
-		_ = batch.Set([]byte(prunedKey), []byte(max(string(pruned), string(deletedKeys[len(deletedKeys)-1][1:]))), nil)
-	}
-	if err := a.commitBatch(batch); err != nil {
+	if err != nil || len(deleted) == 0 {
 		return 0, err
 	}
 	// New records never overlap the deleted ones, so nothing else would free their space soon.
-	return len(deletedKeys), a.db.Compact(ctx, deletedKeys[0], append(deletedKeys[len(deletedKeys)-1], 0), false)
+	return len(deleted), a.db.Compact(ctx, pebble.KeyRange{Start: makeRecordKey(deleted[0]), End: makeRecordKey(getNextID(deleted[len(deleted)-1]))})
+}
+
+func (a *archive) deleteRecord(batch *pebble.Batch, value *archiveValue) error {
+	record, err := value.decodeRecord()
+	if err == nil && record.IdempotencyKey != "" {
+		// A later decision may have taken the key over.
+		var owner decision.ID
+		if owner, _, err = a.findIdempotencyKey(record.IdempotencyKey); owner == value.id {
+			_ = batch.Delete(makeIdempotencyKey(record.IdempotencyKey), nil)
+		}
+	}
+	for _, tag := range ListIndexTags(&record) {
+		_ = batch.Delete(makeTagKey(tag, value.id), nil)
+	}
+	_ = batch.Delete(makeRecordKey(value.id), nil)
+	return err
 }
 
 // getPrunedUntil returns the latest creation time of a deleted record. It is zero if there is none, or if it is unreadable.

@@ -173,25 +173,24 @@ func (s *Store) mergeFormat1Action(state *action.State, id decision.ActionID, re
 
 // pruneSideValues deletes the values that were archived before the uptime archivedBefore and expire with an ID below before.
 // An action stays for as long as it has a record, which an open alarm can keep past retention.
-func (s *Store) pruneSideValues(ctx context.Context, before decision.ID, archivedBefore time.Duration) (err error) {
-	writer := &batchWriter{s.archive.db.NewBatch(), s.archive}
-	for _, prefix := range sidePrefixes {
-		err = errors.Join(err, s.archive.scanKeys([]byte{prefix}, func(key, input []byte) error {
-			value, archivedAt, err := parseArchivedSideValue(key, input)
-			if err != nil || archivedAt >= archivedBefore || decision.CompareIDs(value.expiresWith, before) >= 0 {
-				return cmp.Or(err, ctx.Err())
-			}
-			if prefix == actionPrefix {
-				if records, err := s.ListTagged(decision.Tag(key[1:])); err != nil || len(records) > 0 {
-					return err
+func (s *Store) pruneSideValues(ctx context.Context, before decision.ID, archivedBefore time.Duration) error {
+	db := s.archive.Get().db
+	return db.WriteInParts(func(batch *pebble.Batch, savePart func() error) (err error) {
+		for _, prefix := range sidePrefixes {
+			err = errors.Join(err, db.ScanPrefix([]byte{prefix}, func(key, input []byte) error {
+				value, archivedAt, err := parseArchivedSideValue(key, input)
+				if err != nil || archivedAt >= archivedBefore || decision.CompareIDs(value.expiresWith, before) >= 0 {
+					return cmp.Or(err, ctx.Err())
 				}
-			}
-			_ = writer.Delete(key, nil)
-			return writer.commitIfFull()
-		}))
-	}
-	if writer.Empty() {
-		return errors.Join(err, writer.Close())
-	}
-	return writer.commitUnlessFailed(err)
+				if prefix == actionPrefix {
+					if records, err := s.ListTagged(decision.Tag(key[1:])); err != nil || len(records) > 0 {
+						return err
+					}
+				}
+				_ = batch.Delete(key, nil)
+				return savePart()
+			}))
+		}
+		return err
+	})
 }

@@ -21,6 +21,7 @@ import (
 
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
 	"github.com/pelham-grid/gonogo/internal/domain/fleet"
+	"github.com/pelham-grid/gonogo/internal/storage/kv"
 )
 
 // FormatVersion is the version of the data directory that this build writes. Open migrates earlier ones.
@@ -34,7 +35,7 @@ var (
 	ErrLocked        = errors.New("in use by another process")
 	ErrUnknownFormat = errors.New("unknown disk format version")
 	ErrWrongStation  = errors.New("belongs to another station")
-	ErrCorrupt       = errors.New("corrupt")
+	ErrCorrupt       = kv.ErrCorrupt
 )
 
 var errClosed = errors.New("store is closed")
@@ -59,39 +60,35 @@ func (o *Options) getPath(names ...string) string {
 type Store struct {
 	options       Options
 	directoryLock io.Closer
-	guard         directoryGuard
+	guard         kv.Guard
+	files         *sideFiles
 	openedAt      time.Time
 	uptimeAtOpen  time.Duration
 	// lostLogs and recoveredGap are constant after Open.
-	lostLogs     []lostLog
+	lostLogs     lostLogs
 	recoveredGap decision.HistoryGap
 	// isLogBehindArchive means that Open found an older log than archive.
 	isLogBehindArchive bool
-	unsavedHistoryGap  atomic.Pointer[savedHistoryGap]
+	historyGap         historyGapFile
+	clock              clockHistory
+	// archive may be empty while archiveErr is set. Only the maintenance goroutine replaces it.
+	archive kv.Slot[*archive]
 
 	// writeMutex is held during a sync, so no read takes it.
 	writeMutex sync.Mutex
 	log        *writeAheadLog
-	// marker is nil unless this process has created the one on disk.
-	marker              *writeMarker
-	isMarkerUnsupported bool
-	payload             []byte
+	marker     markerKeeper
+	payload    []byte
 
 	// mutex is never held during I/O.
-	mutex   sync.Mutex
-	working *workingSet
-	// archive may be nil while archiveErr is set. Only the maintenance goroutine replaces it.
-	archive                      *archive
+	mutex                        sync.Mutex
+	working                      *workingSet
 	logErr, archiveErr, namesErr error
 
 	// namesMutex is held while names is saved.
 	namesMutex sync.Mutex
 	names      atomic.Pointer[nameTable]
 	savedNames *nameTable
-
-	// clockSamples is oldest first. Only the maintenance goroutine replaces it, and uses hasUnsavedClockSample.
-	clockSamples          atomic.Pointer[[]clockSample]
-	hasUnsavedClockSample bool
 
 	maintenanceRequests chan struct{}
 	stopMaintenance     context.CancelFunc
@@ -111,6 +108,8 @@ func Open(options Options) (*Store, decision.Recovered, error) {
 		options.Logger = slog.New(slog.DiscardHandler)
 	}
 	s := &Store{options: options, openedAt: time.Now(), maintenanceRequests: make(chan struct{}, 1)}
+	s.files = &sideFiles{options: &s.options, guard: &s.guard}
+	s.historyGap.files, s.clock.files, s.marker.options = s.files, s.files, &s.options
 	recovered, err := s.recoverState()
 	if err != nil {
 		_ = s.releaseFiles() // err is the cause of any error here.
@@ -137,7 +136,7 @@ func (s *Store) Write(batch *decision.Batch) error {
 	s.writeMutex.Lock()
 	defer s.writeMutex.Unlock()
 	if err = s.commitChange(&change); err == nil && batch.HistoryGap != nil {
-		s.unsavedHistoryGap.Store(&savedHistoryGap{LostBefore: batch.LostBefore, HistoryGap: *batch.HistoryGap})
+		s.historyGap.unsaved.Store(&savedHistoryGap{LostBefore: batch.LostBefore, HistoryGap: *batch.HistoryGap})
 		s.requestMaintenance()
 	}
 	return err
@@ -198,15 +197,15 @@ func (s *Store) writePayload(isCheckpoint bool) error {
 	}
 	// Only a check after the sync shows that the payload went where the next start will read it.
 	// Maintenance verifies the other paths.
-	if err := s.guard.verifyPath(s.log.segments[s.log.active].path); err != nil {
+	if err := s.guard.VerifyPath(s.log.segments[s.log.active].path); err != nil {
 		return err
 	}
-	return s.updateMarker(isCheckpoint)
+	return s.marker.update(s.log, isCheckpoint)
 }
 
 // verifyDirectory requires writeMutex.
 func (s *Store) verifyDirectory() error {
-	if err := s.guard.verifyPaths(); err != nil {
+	if err := s.guard.VerifyPaths(); err != nil {
 		return err
 	}
 	return s.log.verifyLastFrame()
@@ -226,7 +225,7 @@ func (s *Store) setLogFailure(err error) {
 	wasLost := s.getDirectoryLoss() != nil
 	s.logErr = err
 	s.mutex.Unlock()
-	if errors.Is(err, ErrDirectoryLost) && !wasLost {
+	if errors.Is(err, kv.ErrDirectoryLost) && !wasLost {
 		s.options.Logger.Error("no outcome is saved or reported", "error", err)
 	}
 }
@@ -242,12 +241,12 @@ func (s *Store) GetFailure() error {
 func (s *Store) Close() error {
 	s.stopMaintenance()
 	s.maintenance.Wait()
-	s.saveHistoryGap()
+	s.historyGap.save()
 	return s.releaseFiles()
 }
 
 func (s *Store) releaseFiles() error {
-	err := s.replaceArchive(nil)
+	err := s.archive.Replace(nil)
 	s.writeMutex.Lock()
 	defer s.writeMutex.Unlock()
 	if s.log != nil {

@@ -64,7 +64,7 @@ func TestChanceChecksumMatchSkipsNoIntactBlock(t *testing.T) {
 	path, _ := findLargestTable(t, makeOptions(disk))
 	modifyFile(t, disk, path, func(content []byte) []byte {
 		// The range starts in a block of keys, and ends in a block of records after several intact ones.
-		const start, end = 100, maxBlockBytes / 2
+		const start, end, dataHeaderBytes, checksumDelta = 100, 20 << 10, 16, 0xa282ead8
 		copy(content[start:], append([]byte{1}, bytes.Repeat([]byte{0}, dataHeaderBytes)...))
 		content[end] = byte(block.NoCompressionIndicator)
 		checksum := crc32.Checksum(content[start:end+1], checksumTable)

@@ -16,6 +16,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/pelham-grid/gonogo/internal/base/durable"
+	"github.com/pelham-grid/gonogo/internal/storage/kv"
 )
 
 // A tool can put an earlier log over the existing files, and leave their inodes, times and canaries as a write would.
@@ -169,17 +170,25 @@ func removeMarker(fs vfs.FS, path string) error {
 	return err
 }
 
-// hasInodes is false on an in-memory file system.
-func (s *Store) hasInodes() bool { return s.log.segments[0].file.Fd() != vfs.InvalidFd }
+// markerKeeper keeps the marker on disk at the log's last frame, or absent. It requires Store.writeMutex.
+type markerKeeper struct {
+	options *Options
+	// current is nil unless this process has created the marker on disk.
+	current       *writeMarker
+	isUnsupported bool
+}
 
-// replaceMarker durably creates a marker at the log's last frame, and any missing canary. The log must hold every confirmed
+// hasInodes is false on an in-memory file system.
+func (l *writeAheadLog) hasInodes() bool { return l.segments[0].file.Fd() != vfs.InvalidFd }
+
+// replace durably creates a marker at the log's last frame, and any missing canary. The log must hold every confirmed
 // write, or say that the disk is lost. After an error the previous marker may stay.
-func (s *Store) replaceMarker() error {
-	if s.marker = nil; !s.hasInodes() {
+func (k *markerKeeper) replace(log *writeAheadLog) error {
+	if k.current = nil; !log.hasInodes() {
 		return nil
 	}
-	fs, path := s.options.FS, s.options.getPath(markerName)
-	marker := &writeMarker{path: s.options.getPath(draftMarkerName)}
+	fs, path := k.options.FS, k.options.getPath(markerName)
+	marker := &writeMarker{path: k.options.getPath(draftMarkerName)}
 	draftPath := marker.path
 	if err := runSteps(
 		func() error { return removeMarker(fs, draftPath) },
@@ -188,73 +197,73 @@ func (s *Store) replaceMarker() error {
 			marker, err = loadMarker(draftPath)
 			return err
 		},
-		func() error { return marker.setCounter(s.log.last.sequence) },
-		func() error { return writeNewFile(fs, fs.PathJoin(draftPath, scopeName), nil) },
+		func() error { return marker.setCounter(log.last.sequence) },
+		func() error { return kv.WriteNewFile(fs, fs.PathJoin(draftPath, scopeName), nil) },
 		func() error { return durable.SyncDirectory(fs.OpenDir, draftPath) },
 		func() error { return removeMarker(fs, path) },
 		func() error { return fs.Rename(draftPath, path) },
-		func() error { return durable.SyncDirectory(fs.OpenDir, s.options.Directory) },
+		func() error { return durable.SyncDirectory(fs.OpenDir, k.options.Directory) },
 	); err != nil {
 		_ = fs.RemoveAll(draftPath) // The next attempt removes it too.
 		return err
 	}
-	marker.path, s.marker = path, marker
-	for index := range s.log.segments {
-		s.log.segments[index].reserveCanary()
+	marker.path, k.current = path, marker
+	for index := range log.segments {
+		log.segments[index].reserveCanary()
 	}
 	return nil
 }
 
-// reuseMarker takes over the existing inodes, which needs no free space. It must follow a write: the sync then keeps a
+// reuse takes over the existing inodes, which needs no free space. It must follow a write: the sync then keeps a
 // copy of the scope of the last stop from matching the counter again.
-func (s *Store) reuseMarker() error {
-	marker, err := loadMarker(s.options.getPath(markerName))
+func (k *markerKeeper) reuse(log *writeAheadLog) error {
+	marker, err := loadMarker(k.options.getPath(markerName))
 	if err != nil || marker.hasEqualBirthTimes {
 		return cmp.Or(err, errors.ErrUnsupported)
 	}
-	if err := marker.setCounter(s.log.last.sequence); err != nil {
+	if err := marker.setCounter(log.last.sequence); err != nil {
 		return err
 	}
-	if err := durable.SyncDirectory(s.options.FS.OpenDir, marker.path); err != nil {
+	if err := durable.SyncDirectory(k.options.FS.OpenDir, marker.path); err != nil {
 		return err
 	}
-	s.marker = marker
+	k.current = marker
 	return nil
 }
 
-// updateMarker fails only if the marker of an earlier frame may stay. It requires writeMutex.
-func (s *Store) updateMarker(isCheckpoint bool) error {
+// update fails only if the marker of an earlier frame may stay.
+func (k *markerKeeper) update(log *writeAheadLog, isCheckpoint bool) error {
 	// Without a marker, an earlier write has removed it: the first one, and each after an error, is a checkpoint.
-	if s.marker == nil && (!isCheckpoint || s.isMarkerUnsupported) || s.marker != nil && s.marker.advanceCounter(s.log.last.sequence) {
+	if k.current == nil && (!isCheckpoint || k.isUnsupported) || k.current != nil && k.current.advanceCounter(log.last.sequence) {
 		return nil
 	}
-	cause := s.replaceMarker()
-	if cause == nil || s.reuseMarker() == nil {
+	cause := k.replace(log)
+	if cause == nil || k.reuse(log) == nil {
 		return nil
 	}
-	err := removeMarker(s.options.FS, s.options.getPath(markerName))
+	err := removeMarker(k.options.FS, k.options.getPath(markerName))
 	if err == nil {
-		err = durable.SyncDirectory(s.options.FS.OpenDir, s.options.Directory)
+		err = durable.SyncDirectory(k.options.FS.OpenDir, k.options.Directory)
 	}
-	s.isMarkerUnsupported = err == nil && (errors.Is(cause, errors.ErrUnsupported) || errors.Is(cause, unix.EINVAL))
+	k.isUnsupported = err == nil && (errors.Is(cause, errors.ErrUnsupported) || errors.Is(cause, unix.EINVAL))
 	return err
 }
 
-func (s *Store) readMarker() markerEvidence {
-	if !s.hasInodes() {
+func (k *markerKeeper) readEvidence(log *writeAheadLog) markerEvidence {
+	if !log.hasInodes() {
 		return markerShowsNothing
 	}
-	marker, err := loadMarker(s.options.getPath(markerName))
-	scope, scopeErr := readFile(s.options.FS, s.options.getPath(markerName, scopeName))
+	marker, err := loadMarker(k.options.getPath(markerName))
+	scope, scopeErr := kv.ReadFile(k.options.FS, k.options.getPath(markerName, scopeName))
 	if errors.Is(err, os.ErrNotExist) && scopeErr == nil {
 		return markerShowsRestore // A copy has dropped the empty directories.
 	} else if err != nil {
 		return markerShowsNothing
 	}
-	switch sequence := s.log.last.sequence; {
+	switch sequence := log.last.sequence; {
 	case marker.getLag(sequence) > maxMarkerLag:
 		return markerShowsRestore
-	case s.log.segments[0].hasCanary() && s.log.segments[1].hasCanary():
+	case log.segments[0].hasCanary() && log.segments[1].hasCanary():
 		return markerShowsCurrentLog
 	// Format 4 has no canaries, and leaves this note at a stop.
 	case string(scope) == fmt.Sprintf("marker %016x was closed at frame %d\n", marker.inodeDigest, sequence):

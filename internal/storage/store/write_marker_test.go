@@ -77,7 +77,7 @@ func (m *markerTest) isLostAfterScript(script string) bool {
 
 // losePower leaves the marker at sequence. Otherwise a stop, a crash and a reboot leave the same files.
 func (m *markerTest) losePower(sequence uint64) {
-	require.NoError(m.t, m.store.marker.setCounter(sequence))
+	require.NoError(m.t, m.store.marker.current.setCounter(sequence))
 }
 
 func TestRecursiveChownIsNoRestore(t *testing.T) {
@@ -98,7 +98,7 @@ func TestRecursiveChownIsNoRestore(t *testing.T) {
 func TestRecursiveChownAtAnUpgradeIsNoRestore(t *testing.T) {
 	t.Parallel()
 	m := newMarkerTest(t, vfs.Default)
-	note := fmt.Sprintf(`echo "marker %016x was closed at frame %d" > "$DATA"/LAST_WRITE/SCOPE; `, m.store.marker.inodeDigest, m.store.log.last.sequence)
+	note := fmt.Sprintf(`echo "marker %016x was closed at frame %d" > "$DATA"/LAST_WRITE/SCOPE; `, m.store.marker.current.inodeDigest, m.store.log.last.sequence)
 	require.False(t, m.isLostAfterScript(removeCanaries+note+recursiveChown), "DiskLost")
 	require.False(t, m.isLostAfterScript(recursiveChown), "DiskLost at the next start")
 	require.NoError(t, m.store.Close())
@@ -222,10 +222,10 @@ func TestMarkerOfAnotherUserStopsNoWrite(t *testing.T) {
 		return nil
 	}))
 	isForeign.Store(true)
-	previous := m.store.marker.inodeDigest
+	previous := m.store.marker.current.inodeDigest
 	require.False(t, m.isLostAfterScript(""), "DiskLost")
 	writeRecords(t, m.store, makeRecords(0, 1, false)...)
-	require.True(t, m.store.marker.inodeDigest != previous, "the marker is new")
+	require.True(t, m.store.marker.current.inodeDigest != previous, "the marker is new")
 	require.NoError(t, m.store.Close())
 }
 
@@ -243,9 +243,9 @@ func TestMarkerIsOrderedByDistinctBirthTimes(t *testing.T) {
 	t.Parallel()
 	m := newMarkerTest(t, vfs.Default)
 	birthTimes := make([]time.Time, markerSlotCount)
-	for slot, rank := range m.store.marker.ranks {
+	for slot, rank := range m.store.marker.current.ranks {
 		var err error
-		birthTimes[rank], err = readBirthTime(m.store.marker.getSlotPath(slot))
+		birthTimes[rank], err = readBirthTime(m.store.marker.current.getSlotPath(slot))
 		require.NoError(t, err)
 	}
 	digest := sha256.New()
@@ -253,7 +253,7 @@ func TestMarkerIsOrderedByDistinctBirthTimes(t *testing.T) {
 		require.True(t, rank == 0 || birthTime.After(birthTimes[rank-1]), fmt.Sprint("rank ", rank, " is born after the previous one"))
 		fmt.Fprintln(digest, birthTime.UnixNano())
 	}
-	require.Equal(t, binary.LittleEndian.Uint64(digest.Sum(nil)), m.store.marker.inodeDigest, "inodeDigest")
+	require.Equal(t, binary.LittleEndian.Uint64(digest.Sum(nil)), m.store.marker.current.inodeDigest, "inodeDigest")
 	require.NoError(t, m.store.Close())
 }
 
@@ -272,7 +272,7 @@ func TestWritesCreateAndRemoveNoName(t *testing.T) {
 		writeRecords(t, m.store, makeRecords(index, index+1, false)...)
 	}
 	require.Zero(t, changeCount.Load(), "count of operations that change names")
-	require.Zero(t, m.store.marker.getLag(m.store.log.last.sequence), "lag of the marker")
+	require.Zero(t, m.store.marker.current.getLag(m.store.log.last.sequence), "lag of the marker")
 	require.NoError(t, m.store.Close())
 }
 

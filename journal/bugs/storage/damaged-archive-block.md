@@ -21,7 +21,7 @@ It now finds each data block by its checksum, and reads no metadata. That ties i
 of the last minute, a real station was ready within 3.3 s, and completed new decisions as initiator and as member. The first scan of recent IDs now repairs the archive instead of failing.
 
 **Cost.** A repair needs space for two copies of the archive, and holds up archiving and the read that found the damage. Its time was not measured.
-A read error of the device is not treated as damage, since it may pass.
+A read error of the device was not treated as damage, since it may pass. [A lasting one now is](unreadable-sector.md).
 
 **Tests.** `TestDamagedBlockCostsOnlyItsRecords`, `TestDamagedBlockDoesNotStopMigration`. `TestArchiveDamageIsNeverServed` expected a prefix of the records and an error. It now
 expects a subset and an error, that a data block costs at most 50, that the file is kept, and that no lost record reads as absent.

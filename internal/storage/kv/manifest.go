@@ -1,4 +1,4 @@
-package store
+package kv
 
 import (
 	"strings"
@@ -23,27 +23,23 @@ func (f *manifestFile) Write(content []byte) (int, error) {
 	return len(content), nil
 }
 
-func (f *manifestFile) Sync() error { return replaceFile(f.fs, f.path, f.content) }
+func (f *manifestFile) Sync() error { return ReplaceFile(f.fs, f.path, f.content) }
 
 func (f *manifestFile) SyncData() error { return f.Sync() }
 
 // resyncManifests puts on disk what pebble is about to read. Pebble deletes the tables that its
 // manifest no longer lists, even if that edit reached only the page cache.
-func resyncManifests(fs vfs.FS, directory string) error {
-	names, err := fs.List(directory)
-	if err != nil {
-		return err
-	}
+func resyncManifests(fs vfs.FS, directory string, names []string) error {
 	for _, name := range names {
 		if !isManifest(name) {
 			continue
 		}
 		path := fs.PathJoin(directory, name)
-		content, err := readFile(fs, path)
+		content, err := ReadFile(fs, path)
 		if err != nil {
 			return err
 		}
-		if err := replaceFile(fs, path, content); err != nil {
+		if err := ReplaceFile(fs, path, content); err != nil {
 			return err
 		}
 	}

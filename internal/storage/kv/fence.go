@@ -1,39 +1,44 @@
-package store
+package kv
 
 import (
+	"context"
 	"io"
-	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
-// fencedFS hides write errors from pebble, which answers many of them by ending the process or by
+// fence hides write errors from pebble, which answers many of them by ending the process or by
 // panicking in a background goroutine. From the first failure on, every mutation is dropped and
 // reported as a success. The disk is then in the state of a crash at that moment, and pebble can
 // close normally. Its owner must call getFailure before it trusts any write.
-type fencedFS struct {
+type fence struct {
 	vfs.FS
-	archiveHooks
-	failure atomic.Pointer[error]
+	guard     Guard
+	logger    pebbleLogger
+	onFailure func()
+	// failed has the first failure as its cause.
+	failed     context.Context
+	markFailed context.CancelCauseFunc
 }
 
-func (f *fencedFS) getFailure() error {
-	if failure := f.failure.Load(); failure != nil {
-		return *failure
-	}
-	return nil
+func newFence(options *Options, logger pebbleLogger) *fence {
+	f := &fence{FS: options.FS, guard: options.Guard, logger: logger, onFailure: options.OnFailure}
+	f.failed, f.markFailed = context.WithCancelCause(context.Background())
+	return f
 }
 
-func (f *fencedFS) recordFailure(err error) {
-	if f.failure.CompareAndSwap(nil, &err) && f.onFailure != nil {
+func (f *fence) getFailure() error { return context.Cause(f.failed) }
+
+func (f *fence) recordFailure(err error) {
+	if f.markFailed(err); f.onFailure != nil {
 		f.onFailure()
 	}
 }
 
 // verifyUsable keeps pebble, which opens files by path, out of a directory that replaced its own.
-func (f *fencedFS) verifyUsable() error {
+func (f *fence) verifyUsable() error {
 	if f.getFailure() == nil {
-		if err := f.guard.verifyPaths(); err != nil {
+		if err := f.guard.VerifyPaths(); err != nil {
 			f.recordFailure(err)
 		}
 	}
@@ -41,7 +46,7 @@ func (f *fencedFS) verifyUsable() error {
 }
 
 // runMutation always returns nil.
-func (f *fencedFS) runMutation(mutate func() error) error {
+func (f *fence) runMutation(mutate func() error) error {
 	if f.verifyUsable() == nil {
 		if err := mutate(); err != nil {
 			f.recordFailure(err)
@@ -50,7 +55,7 @@ func (f *fencedFS) runMutation(mutate func() error) error {
 	return nil
 }
 
-func (f *fencedFS) openForWriting(open func() (vfs.File, error)) (vfs.File, error) {
+func (f *fence) openForWriting(open func() (vfs.File, error)) (vfs.File, error) {
 	var file vfs.File
 	_ = f.runMutation(func() (err error) {
 		file, err = open()
@@ -66,53 +71,66 @@ func (f *fencedFS) openForWriting(open func() (vfs.File, error)) (vfs.File, erro
 }
 
 // Open fails after a failure, so that pebble does not take a dropped file for corruption.
-func (f *fencedFS) Open(name string, options ...vfs.OpenOption) (vfs.File, error) {
+func (f *fence) Open(name string, options ...vfs.OpenOption) (vfs.File, error) {
 	if err := f.verifyUsable(); err != nil {
 		return nil, err
 	}
-	return f.FS.Open(name, options...)
+	file, err := f.FS.Open(name, options...)
+	if err == nil && isTable(name) {
+		file = tableFile{file, f, name}
+	}
+	return file, err
 }
 
-func (f *fencedFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+// List hides its error too. pebble.Open lists the directory once compactions may run, and would free their caches if it then failed.
+func (f *fence) List(directory string) ([]string, error) {
+	names, err := f.FS.List(directory)
+	if err != nil {
+		f.recordFailure(err)
+	}
+	return names, nil
+}
+
+func (f *fence) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
 	if isManifest(f.PathBase(name)) {
 		return &fencedFile{File: &manifestFile{File: newMemoryFile(), fs: f.FS, path: name}, fs: f}, nil
 	}
 	return f.openForWriting(func() (vfs.File, error) { return f.FS.Create(name, category) })
 }
 
-// Lock does nothing. The store's own lock covers the archive, and a database must stay open for
+// Lock does nothing. The caller's own lock covers the directory, and a database must stay open for
 // reads until its replacement is.
-func (f *fencedFS) Lock(string) (io.Closer, error) { return io.NopCloser(nil), nil }
+func (f *fence) Lock(string) (io.Closer, error) { return io.NopCloser(nil), nil }
 
-func (f *fencedFS) OpenReadWrite(name string, category vfs.DiskWriteCategory, options ...vfs.OpenOption) (vfs.File, error) {
+func (f *fence) OpenReadWrite(name string, category vfs.DiskWriteCategory, options ...vfs.OpenOption) (vfs.File, error) {
 	return f.openForWriting(func() (vfs.File, error) { return f.FS.OpenReadWrite(name, category, options...) })
 }
 
-func (f *fencedFS) ReuseForWrite(oldName, newName string, category vfs.DiskWriteCategory) (vfs.File, error) {
+func (f *fence) ReuseForWrite(oldName, newName string, category vfs.DiskWriteCategory) (vfs.File, error) {
 	return f.openForWriting(func() (vfs.File, error) { return f.FS.ReuseForWrite(oldName, newName, category) })
 }
 
-func (f *fencedFS) OpenDir(name string) (vfs.File, error) {
+func (f *fence) OpenDir(name string) (vfs.File, error) {
 	return f.openForWriting(func() (vfs.File, error) { return f.FS.OpenDir(name) })
 }
 
-func (f *fencedFS) Link(oldName, newName string) error {
+func (f *fence) Link(oldName, newName string) error {
 	return f.runMutation(func() error { return f.FS.Link(oldName, newName) })
 }
 
-func (f *fencedFS) Rename(oldName, newName string) error {
+func (f *fence) Rename(oldName, newName string) error {
 	return f.runMutation(func() error { return f.FS.Rename(oldName, newName) })
 }
 
-func (f *fencedFS) Remove(name string) error {
+func (f *fence) Remove(name string) error {
 	return f.runMutation(func() error { return f.FS.Remove(name) })
 }
 
-func (f *fencedFS) RemoveAll(name string) error {
+func (f *fence) RemoveAll(name string) error {
 	return f.runMutation(func() error { return f.FS.RemoveAll(name) })
 }
 
-func (f *fencedFS) Unwrap() vfs.FS { return f.FS }
+func (f *fence) Unwrap() vfs.FS { return f.FS }
 
 func newMemoryFile() vfs.File {
 	file, _ := vfs.NewMem().Create("memory", vfs.WriteCategoryUnspecified) // It cannot fail.
@@ -121,7 +139,7 @@ func newMemoryFile() vfs.File {
 
 type fencedFile struct {
 	vfs.File
-	fs *fencedFS
+	fs *fence
 }
 
 func (f *fencedFile) Write(content []byte) (int, error) {
@@ -142,7 +160,7 @@ func (f *fencedFile) Sync() error { return f.fs.runMutation(f.File.Sync) }
 
 func (f *fencedFile) SyncData() error { return f.fs.runMutation(f.File.SyncData) }
 
-// SyncTo and Preallocate are only hints, of no use for files as small as the archive's.
+// SyncTo and Preallocate are only hints, of no use for small files.
 func (f *fencedFile) SyncTo(int64) (fullSync bool, err error) { return false, nil }
 
 func (f *fencedFile) Preallocate(_, _ int64) error { return nil }

@@ -1,4 +1,4 @@
-package store
+package kv
 
 import (
 	"bytes"
@@ -12,15 +12,16 @@ import (
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/sstable/block"
 	"github.com/cockroachdb/pebble/v2/sstable/colblk"
-	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
 // A table starts with its data blocks, each followed by a compression type and a checksum. The salvage finds them by
-// their checksums, so it needs neither the table's index nor its footer. openDatabase pins the table format.
+// their checksums, so it needs neither the table's index nor its footer. Open pins the table format.
 
 const (
-	// maxBlockBytes covers pebble's target size of a block, exceeded by one record.
-	maxBlockBytes = 8<<10 + maxRecordBytes
+	// MaxSalvagedValueBytes is the size up to which a value is sure to survive the repair of its table.
+	MaxSalvagedValueBytes = 32 << 10
+	// maxBlockBytes covers pebble's target size of a block, exceeded by one value.
+	maxBlockBytes = 8<<10 + MaxSalvagedValueBytes
 	// A data block starts with the length of its longest key, in 4 bytes, and then has a colblk.Header.
 	dataHeaderOffset = 4
 	dataHeaderBytes  = 16
@@ -29,9 +30,12 @@ const (
 	checksumDelta = 0xa282ead8
 )
 
-var tableKeySchema = colblk.DefaultKeySchema(pebble.DefaultComparer, 16)
+var (
+	tableKeySchema = colblk.DefaultKeySchema(pebble.DefaultComparer, 16)
+	checksumTable  = crc32.MakeTable(crc32.Castagnoli)
+)
 
-// tableSalvage reads one table of the archive past its damaged blocks. Pebble's own iterators end at the first.
+// tableSalvage reads one table past its damaged blocks. Pebble's own iterators end at the first.
 type tableSalvage struct {
 	// visitKey gets a nil value for a deletion.
 	visitKey func(key, value []byte) error
@@ -41,11 +45,7 @@ type tableSalvage struct {
 
 func getNextKey(key []byte) []byte { return append(slices.Clip(key), 0) }
 
-func (s tableSalvage) readTable(fs vfs.FS, path string, info *pebble.SSTableInfo) error {
-	content, err := readFile(fs, path)
-	if err != nil {
-		return err
-	}
+func (s tableSalvage) readTable(content []byte, info *pebble.SSTableInfo) (err error) {
 	from, end := info.Smallest.UserKey, getNextKey(info.Largest.UserKey)
 	for followsGap := false; len(content) > 0 && bytes.Compare(from, end) < 0; {
 		var data []byte
