@@ -25,6 +25,7 @@ type ActionTemplate struct {
 	Action      string   `json:"action" minLength:"1"`
 	Members     []string `json:"members,omitempty" maxItems:"64" doc:"The whole group. Absent if the action may run with any."`
 	Description string   `json:"description,omitempty" doc:"What this station does."`
+	InPosition  bool     `json:"in_position,omitempty" doc:"No device that the action sets was last read in another position. A SCADA command is a repeat while every member says so. Report a change before the result of its decision."`
 	LastFailure *Failure `json:"last_failure,omitempty"`
 }
 
@@ -59,7 +60,7 @@ type CatalogueEntry struct {
 type Catalogue struct {
 	Actions    []CatalogueEntry `json:"actions"`
 	Truncated  bool             `json:"truncated,omitempty" doc:"More actions match than limit."`
-	Incomplete string           `json:"incomplete,omitempty" doc:"Set while the catalogue is full and lacks stations. An action may then have further groups, so take none from this list without checking it."`
+	Incomplete string           `json:"incomplete,omitempty" doc:"Set while the catalogue lacks stations, because it is full or the centre has lost its disk. An action may then have further groups, so take none from this list without checking it."`
 }
 
 // CatalogueRequest selects actions. Zero fields match everything. Letter case and spacing do not matter.

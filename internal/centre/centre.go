@@ -5,6 +5,7 @@ package centre
 import (
 	"context"
 	"log/slog"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -18,6 +19,7 @@ import (
 	"github.com/pelham-grid/gonogo/internal/domain/fleet"
 	"github.com/pelham-grid/gonogo/internal/overlay/rpc"
 	"github.com/pelham-grid/gonogo/internal/station/engine"
+	"github.com/pelham-grid/gonogo/internal/station/feed"
 )
 
 const (
@@ -100,6 +102,7 @@ func New(config Config) *Centre {
 	if err := c.db.ScanActions(c.catalogue.RestoreActions); err != nil {
 		config.Logger.Error("cannot read the stored actions; the catalogue lacks those of silent stations", "error", err)
 	}
+	c.catalogue.SetRefills(c.GetFleet(), c.db.ListRefills())
 	return c
 }
 
@@ -136,6 +139,10 @@ func (c *Centre) Run(ctx context.Context) {
 			continue
 		}
 		c.reportCount.Add(uint64(len(reports)))
+		// Such a report may have shown that the database is a replacement.
+		if slices.ContainsFunc(acknowledgements, func(sent *feed.Acknowledgement) bool { return sent.MustResume }) && !c.catalogue.IsAwaitingGroup() {
+			c.catalogue.SetRefills(c.GetFleet(), c.db.ListRefills())
+		}
 		for index, report := range reports {
 			acknowledgements[index].NeedsEquipment = c.catalogue.ApplyUpdate(report.From, report.Equipment)
 		}

@@ -106,6 +106,35 @@ func TestTextWithTwoGroupsStaysAmbiguousAfterARestartWhileOneIsSilent(t *testing
 	})
 }
 
+func TestNewDiskFillsInNoGroupWhileAnotherCanBeSilent(t *testing.T) {
+	runVirtualFleet(t, 5, func(f *virtualFleet) {
+		groups, node := [][]string{{"s1", "s2"}, {"s3", "s4"}}, f.nodes[len(f.nodes)-1]
+		for index, station := range f.stations[:4] {
+			station.reportEquipment(client.EquipmentReport{Actions: []client.ActionTemplate{
+				{Action: "close tie", Members: groups[index/2]}, {Action: fmt.Sprint("close tie ", index/2), Members: groups[index/2]},
+			}})
+		}
+		findGroup := func(text string) string {
+			return fmt.Sprint(catalogue.FindGroup(text, node.centre.GetCatalogue().ListActions(f.fleet, client.CatalogueRequest{Action: text, Limit: 10})))
+		}
+		f.runFor(20 * time.Second)
+		f.stations[2].cutLink(2 * time.Minute)
+		f.stations[3].cutLink(2 * time.Minute)
+		f.stations[4].cutLink(time.Hour)
+		node.replaceDisk()
+		f.startCentre(node)
+		require.NoError(t, node.centre.SaveNames())
+		for range 1000 {
+			f.runFor(100 * time.Millisecond)
+			require.NotContains(t, findGroup("close tie"), "<nil>")
+		}
+		require.Contains(t, findGroup("close tie"), "lacks the actions of s3, s4, s5")
+		f.runFor(2 * time.Minute)
+		require.Contains(t, findGroup("close tie"), "several groups")
+		require.Equal(t, "[s1 s2] <nil>", findGroup("close tie 0"))
+	})
+}
+
 func TestOnlyChangesOfEquipmentAreSentAndOnlyAFaultAddsAReport(t *testing.T) {
 	runVirtualFleet(t, 2, func(f *virtualFleet) {
 		station, node, report := f.stations[0], f.nodes[2], newEquipmentReport(30)

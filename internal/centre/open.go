@@ -93,6 +93,12 @@ func (c *Centre) Plan(ctx context.Context, request decision.Request) (decision.P
 // Open asks a member to open the decision. That member's controller votes like the others.
 // It returns when ctx ends, even if the disk is stalled.
 func (c *Centre) Open(ctx context.Context, request decision.Request) (decision.View, bool, error) {
+	return c.OpenIfUnchanged(ctx, request, nil)
+}
+
+// OpenIfUnchanged is Open at the member of basis, unless that is nil. If its state of the action has changed, the error is a
+// conflict with the field feed.ActionVersionField.
+func (c *Centre) OpenIfUnchanged(ctx context.Context, request decision.Request, basis *MemberActionState) (decision.View, bool, error) {
 	operator, err := c.describeOperator(request.OpenedBy)
 	if err != nil {
 		return decision.View{}, false, err
@@ -101,7 +107,7 @@ func (c *Centre) Open(ctx context.Context, request decision.Request) (decision.V
 		request.IdempotencyKey, request.KeyUse = rand.Text(), decision.KeyUseFirst
 	}
 	request.OpenedBy, request.KeyScope = "", decision.KeyScopeCentres
-	o := &opening{Centre: c, stations: c.GetFleet(), operator: operator, request: request}
+	o := &opening{Centre: c, stations: c.GetFleet(), operator: operator, request: request, basis: basis}
 	if err := runUntilCancelled(ctx, func() error { return o.run(ctx) }); err != nil {
 		return decision.View{}, false, err
 	}
@@ -114,6 +120,7 @@ type opening struct {
 	stations *fleet.Fleet
 	operator string
 	request  decision.Request
+	basis    *MemberActionState
 	call     feed.Call
 	// previous is the spec of request.RetryOf, or nil if that is zero or unknown.
 	previous *decision.Spec
@@ -213,6 +220,9 @@ func (o *opening) sendOpenCall(ctx context.Context) (*feed.Reply, error) {
 	initiator, err := pings.waitForInitiator()
 	if err != nil {
 		return nil, err
+	}
+	if o.basis != nil {
+		initiator, o.call.ActionVersion = o.stations.FindByID(o.basis.Member), o.basis.Version
 	}
 	switch reply, err := o.callStations(ctx, writeTimeout, o.call, initiator.ID); {
 	case errors.Is(err, errNoAnswer) || err == nil && reply.Entry == nil:

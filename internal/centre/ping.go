@@ -40,12 +40,11 @@ func (c *Centre) startPingRound(ctx context.Context, stations *fleet.Fleet, call
 	if call.Request.IdempotencyKey != "" && call.Request.KeyUse != decision.KeyUseFirst {
 		ping.KeyTags = listKeyTags(&call.Request)
 	}
-	round := &pingRound{stations: stations, startedAt: time.Now(), members: c.rankInitiators(call), answers: map[fleet.StationID]*feed.Reply{}}
-	parameters := rpc.Call{Peers: round.members, Timeout: pingTimeout}
+	priority := rpc.PriorityNormal
 	if call.Operation.IsWrite() {
-		parameters.Priority = rpc.PriorityUrgent
+		priority = rpc.PriorityUrgent
 	}
-	round.replies = c.startCall(ctx, ping, parameters)
+	round := c.sendPing(ctx, stations, c.rankInitiators(call), ping, priority)
 	if ping.KeyTags != nil {
 		// The preferred member may have been down when the key opened its decision. If only the other half holds that,
 		// their votes end the new decision as a duplicate.
@@ -55,6 +54,37 @@ func (c *Centre) startPingRound(ctx context.Context, stations *fleet.Fleet, call
 		})
 	}
 	return round
+}
+
+func (c *Centre) sendPing(ctx context.Context, stations *fleet.Fleet, members []fleet.StationID, ping feed.Call, priority rpc.Priority) *pingRound {
+	return &pingRound{
+		stations: stations, startedAt: time.Now(), members: members, answers: map[fleet.StationID]*feed.Reply{},
+		replies: c.startCall(ctx, ping, rpc.Call{Peers: members, Timeout: pingTimeout, Priority: priority}),
+	}
+}
+
+// MemberActionState is one member's answer to FetchActionStates.
+type MemberActionState struct {
+	Member fleet.StationID
+	*feed.ActionState
+}
+
+// FetchActionStates returns, in the order of members, the states of the action with the normalized text. It waits for silent
+// members only until the first one has answered and some member is out of position.
+func (c *Centre) FetchActionStates(ctx context.Context, members []fleet.StationID, text string) (states []MemberActionState) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	round := c.sendPing(ctx, c.GetFleet(), members, feed.Call{Operation: feed.OperationPing, Action: text}, rpc.PriorityUrgent)
+	isOutOfPosition := func(member fleet.StationID) bool {
+		return round.hasAnswered(member) && round.answers[member].ActionState != nil && !round.answers[member].ActionState.IsInPosition
+	}
+	round.collectAnswers(pingTimeout, func() bool { return round.hasAnswered(members[0]) && slices.ContainsFunc(members, isOutOfPosition) })
+	for _, member := range members {
+		if answer := round.answers[member]; answer != nil && answer.ActionState != nil {
+			states = append(states, MemberActionState{member, answer.ActionState})
+		}
+	}
+	return states
 }
 
 // rankInitiators orders the members by ID, so that simultaneous repeats at two centres meet at one member.

@@ -7,6 +7,7 @@ import (
 	"net"
 	"net/netip"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -19,10 +20,14 @@ import (
 
 	"github.com/pelham-grid/gonogo/client"
 	"github.com/pelham-grid/gonogo/internal/base/clock"
+	"github.com/pelham-grid/gonogo/internal/centre"
+	"github.com/pelham-grid/gonogo/internal/centre/catalogue"
 	"github.com/pelham-grid/gonogo/internal/centre/scada"
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
+	"github.com/pelham-grid/gonogo/internal/domain/fleet"
 	"github.com/pelham-grid/gonogo/internal/domain/protocol"
 	"github.com/pelham-grid/gonogo/internal/overlay/rpc"
+	"github.com/pelham-grid/gonogo/internal/station/feed"
 )
 
 const (
@@ -79,13 +84,32 @@ type scadaFleet struct{ *virtualFleet }
 func runScadaFleet(t *testing.T, test func(f scadaFleet)) {
 	require.NoError(t, scadaConfig.Validate())
 	runVirtualFleet(t, 3, func(f *virtualFleet) {
-		members := []string{"s1", "s2", "s3"}
 		for _, station := range f.stations {
-			station.reportEquipment(client.EquipmentReport{Actions: []client.ActionTemplate{{Action: "close tie", Members: members}, {Action: "open tie", Members: members}}})
+			station.operateEquipment = func(now clock.Now, action string) {
+				if station.result == decision.ResultSwitched && strings.HasSuffix(action, "tie") {
+					station.engine.SetEquipment(now, station.describeBreaker(action))
+				}
+			}
+			station.scheduleInput(0, func(now clock.Now) { station.engine.SetEquipment(now, station.describeBreaker("")) })
 		}
 		f.runFor(3 * time.Second)
 		test(scadaFleet{f})
 	})
+}
+
+// describeBreaker returns the equipment of a station whose breaker is in the position of lastAction.
+func (n *virtualNode) describeBreaker(lastAction string) []feed.Item {
+	var report client.EquipmentReport
+	for _, action := range []string{"close tie", "open tie"} {
+		report.Actions = append(report.Actions, client.ActionTemplate{Action: action, Members: []string{"s1", "s2", "s3"}, InPosition: action == lastAction})
+	}
+	items, err := catalogue.ConvertReport(n.fleet.fleet, report)
+	require.NoError(n.fleet.t, err)
+	return items
+}
+
+func (n *virtualNode) tripBreaker() {
+	n.scheduleInput(0, func(now clock.Now) { n.engine.SetEquipment(now, n.describeBreaker("open tie")) })
 }
 
 // startServer stands for a new process, since a server has no state on disk.
@@ -256,13 +280,65 @@ func TestRepeatedCommandSwitchesOnce(t *testing.T) {
 					repeater.requireResponses(refused, refused)
 				}
 				f.runFor(time.Minute)
+				for _, repeater := range []*master{first, second} {
+					repeater.sendRequests(newSelectAndExecute(asdu.DoubleOn)...)
+					repeater.requireResponses(refused, refused)
+				}
 				f.requireExecutionCount(1)
+				f.stations[2].tripBreaker()
 				first.sendRequests(newSelectAndExecute(asdu.DoubleOn)...)
 				first.requireResponses(confirmed, confirmed, terminated)
 				f.requireExecutionCount(2)
 			})
 		})
 	}
+}
+
+// The first centre gets no report, and the first command arrives just before a full hour.
+func TestCentreWithoutReportsSwitchesNoRepeat(t *testing.T) {
+	for _, delay := range []time.Duration{600 * time.Millisecond, 10 * time.Second, 5 * time.Minute, 2*time.Hour + time.Minute} {
+		t.Run(delay.String(), func(t *testing.T) {
+			t.Parallel()
+			runScadaFleet(t, func(f scadaFleet) {
+				f.runFor(time.Until(time.Now().Truncate(time.Hour).Add(time.Hour - 10*time.Second)))
+				first, second := f.connectMaster(f.startServer(1)), f.connectMaster(f.startServer(0))
+				f.runFor(time.Until(time.Now().Round(time.Hour).Add(-300 * time.Millisecond)))
+				f.dropReports()
+				first.sendRequests(newSelectAndExecute(asdu.DoubleOn)...)
+				f.runFor(delay)
+				second.sendRequests(newSelectAndExecute(asdu.DoubleOn)...)
+				f.requireExecutionCount(1)
+				first.requireResponses(confirmed, confirmed, terminated)
+				if delay < time.Second {
+					second.requireResponses(confirmed, confirmed, terminated)
+				} else {
+					second.requireResponses(refused, refused)
+				}
+				for index, state := range []asdu.DoubleState{asdu.DoubleOff, asdu.DoubleOn} {
+					second.sendRequests(newSelectAndExecute(state)...)
+					second.requireResponses(confirmed, confirmed, terminated)
+					require.Len(t, f.executed, 2+index)
+				}
+			})
+		})
+	}
+}
+
+// A centre pauses between its question and its opening call, while other decisions of the action run.
+func TestMemberOpensNothingOnAStateThatHasChanged(t *testing.T) {
+	runScadaFleet(t, func(f scadaFleet) {
+		var states []centre.MemberActionState
+		f.runCall(func(ctx context.Context) {
+			states = f.centres[0].FetchActionStates(ctx, []fleet.StationID{1, 2, 3}, "close tie")
+		})
+		request := decision.Request{Members: []string{"s1", "s2", "s3"}, Action: "close tie"}
+		f.openDecision(f.centres[1], request)
+		f.requireExecutionCount(1)
+		var err error
+		f.runCall(func(ctx context.Context) { _, _, err = f.centres[0].OpenIfUnchanged(ctx, request, &states[0]) })
+		f.requireCode(err, decision.CodeConflict)
+		f.requireExecutionCount(1)
+	})
 }
 
 func TestTerminationIsNegativeUnlessEveryMemberHasSwitched(t *testing.T) {
@@ -330,6 +406,7 @@ func TestLaterNoGoDoesNotHideTheDecisionThatHeldTheInterlocks(t *testing.T) {
 				}
 				if result == decision.ResultSwitched {
 					f.runFor(time.Minute)
+					f.stations[0].tripBreaker()
 					m.sendRequests(newSelectAndExecute(asdu.DoubleOn)...)
 					m.requireResponses(confirmed, confirmed, notSwitched)
 					m.requireLastValue(closeState, scada.StateNoGo)
@@ -346,6 +423,7 @@ func TestConcurrentActionOfTheGroupDoesNotMakeARepeatANewOrder(t *testing.T) {
 		f.runFor(200 * time.Millisecond)
 		f.openDecision(f.centres[0], decision.Request{Members: []string{"s1", "s2", "s3"}, Action: "close tie 3", Deadline: 5 * time.Second, Rounds: 20})
 		m.requireResponses(confirmed, confirmed, terminated)
+		f.stations[0].tripBreaker()
 		f.runFor(20 * time.Second)
 		m.sendRequests(newCommand(asdu.DoubleOn, true))
 		m.requireResponses(refused)

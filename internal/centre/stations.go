@@ -30,7 +30,10 @@ const (
 // GetCatalogue returns what the controllers have reported of their equipment.
 func (c *Centre) GetCatalogue() *catalogue.Catalogue { return &c.catalogue }
 
-func (c *Centre) saveActions(context.Context) error { return c.catalogue.SaveActions(c.db.SaveActions) }
+func (c *Centre) saveActions(context.Context) error {
+	c.catalogue.SetRefills(c.GetFleet(), c.db.ListRefills())
+	return c.catalogue.SaveActions(c.db.SaveActions)
+}
 
 // HasController reports whether a current report of station shows a controller.
 func (c *Centre) HasController(station fleet.StationID) bool {

@@ -44,6 +44,8 @@ type virtualNode struct {
 	extraSyncTime time.Duration
 	// result is what the controller reports after each execute.
 	result decision.Result
+	// operateEquipment, unless nil, precedes that report.
+	operateEquipment func(now clock.Now, action string)
 	// vote is the answer of the controller to each proposal.
 	vote         protocol.Vote
 	pendingCalls []func(clock.Now)
@@ -165,7 +167,7 @@ func (n *virtualNode) writeBatch(batch *decision.Batch) {
 }
 
 func (n *virtualNode) handleEvent(event *decision.Event) {
-	id := event.View.Spec.ID
+	id, action := event.View.Spec.ID, event.View.Spec.Action
 	if event.Type == decision.EventProposed {
 		n.startCall(func(now clock.Now) error {
 			return n.engine.CastVote(now, id, decision.Ballot{Vote: n.vote, MaxSkew: decision.MaxSkewLimit})
@@ -174,7 +176,9 @@ func (n *virtualNode) handleEvent(event *decision.Event) {
 	if event.Type == decision.EventExecute {
 		n.fleet.executed[id], n.executedIDs = execution{event.View.Spec, time.Now()}, append(n.executedIDs, id)
 		n.startCall(func(now clock.Now) error {
-			n.engine.ConfirmExecute(now, id)
+			if n.engine.ConfirmExecute(now, id); n.operateEquipment != nil {
+				n.operateEquipment(now, action)
+			}
 			return n.engine.ReportResult(now, id, n.result)
 		})
 	}

@@ -264,11 +264,25 @@ func (s *operationSchedule) mayStartSoon(stationTime time.Time, address string) 
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	for _, planned := range s.operations {
-		if planned.earliestStart.Sub(stationTime) < windowClearance && stationTime.Sub(planned.latestStart) < windowClearance && planned.loads[address].busyTime > 0 {
+		if planned.mayStartSoon(stationTime, address) {
 			return true
 		}
 	}
 	return false
+}
+
+func (p *plannedOperation) mayStartSoon(stationTime time.Time, address string) bool {
+	return p.earliestStart.Sub(stationTime) < windowClearance && stationTime.Sub(p.latestStart) < windowClearance && p.loads[address].busyTime > 0
+}
+
+// hasRoomForTimeout reports whether each of those operations keeps commandBudget if a request holds address for timeout from its start.
+func (s *operationSchedule) hasRoomForTimeout(stationTime time.Time, address string, timeout time.Duration) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	operations := s.listOperations(stationTime, stationTime)
+	return !slices.ContainsFunc(operations, func(planned plannedOperation) bool {
+		return planned.mayStartSoon(stationTime, address) && findLongestDelay(operations, planned.decisionID, address)+timeout > commandBudget
+	})
 }
 
 // hasCommitNear reports whether a decision on address reaches its commit_at within leadTime after stationTime.

@@ -1,6 +1,7 @@
 package control
 
 import (
+	"cmp"
 	"context"
 	"maps"
 	"reflect"
@@ -19,6 +20,8 @@ const (
 	pollInterval = 10 * time.Second
 	// faultyPollInterval replaces it for a device that cannot be read, since each request to one may hold a gateway's bus.
 	faultyPollInterval = 30 * time.Second
+	// maxPollDeferral is how long a poll yields to every vote and window. Decisions can follow each other without a gap.
+	maxPollDeferral = 10 * time.Second
 	// pollAttempts keeps one lost request from raising an alarm.
 	pollAttempts = 2
 	// catalogueInterval is how soon the station learns of a change.
@@ -51,12 +54,24 @@ func (d *deviceStates) updateState(name string, pollDelay time.Duration, edit fu
 	}
 }
 
-func (d *deviceStates) getState(name string) (state client.DeviceState, isPollDue bool) {
+func (d *deviceStates) getState(name string) (state client.DeviceState, pollAt time.Time) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	state = d.states[name]
 	state.Name = name
-	return state, !time.Now().Before(d.pollTimes[name])
+	return state, d.pollTimes[name]
+}
+
+// isInPosition reports whether no device that action sets was last read in another position.
+func (d *deviceStates) isInPosition(action config.Action) bool {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	for name, target := range action.Set {
+		if position := d.states[name].Position; position != "" && position != target {
+			return false
+		}
+	}
+	return true
 }
 
 // readState is equipment.Driver.ReadState, and records a success for the catalogue.
@@ -90,17 +105,39 @@ func hasSamePoint(a, b string) bool {
 }
 
 // pollDevices reads each of the named devices whose last reading is old, until ctx ends.
-func (c *controller) pollDevices(ctx context.Context, priority equipment.Priority, names []string) {
-	for {
+func (c *controller) pollDevices(ctx context.Context, names []string) {
+	for startedAt := time.Now(); ; {
 		for _, name := range names {
-			if state, isDue := c.switchgear.states.getState(name); isDue {
-				c.pollDevice(ctx, priority, state)
+			state, pollAt := c.switchgear.states.getState(name)
+			if time.Now().Before(pollAt) {
+				continue
 			}
+			// A deferred poll is left to the next round, so that it holds up no overdue one. A device that is known to be dead is never overdue.
+			isOverdue := state.Fault == "" && time.Since(cmp.Or(pollAt, startedAt)) >= maxPollDeferral
+			pollCtx, cancel := context.WithCancel(ctx)
+			c.pollDevice(pollCtx, equipment.Priority{ShouldDefer: func(address string, timeout time.Duration) bool {
+				if c.shouldDeferPoll(address, timeout, isOverdue) {
+					cancel()
+				}
+				return pollCtx.Err() != nil
+			}}, state)
+			cancel()
 		}
 		if sleep(ctx, superviseInterval) != nil {
 			return
 		}
 	}
+}
+
+// shouldDeferPoll protects votes, last checks and windows from a dead device, whose request holds a gateway's bus for timeout.
+// An overdue poll yields only to the windows that have no room for that.
+func (c *controller) shouldDeferPoll(address string, timeout time.Duration, isOverdue bool) bool {
+	now := c.estimateStationTime()
+	if isOverdue {
+		return c.needsFirstReview.Load() || !c.schedule.hasRoomForTimeout(now, address, timeout)
+	}
+	return c.needsFirstReview.Load() || c.unansweredCount.Load() > 0 || c.shutdownHoldCount.Load() > 0 ||
+		c.schedule.mayStartSoon(now, address) || c.schedule.hasCommitNear(now, address, maxCheckAge+superviseInterval)
 }
 
 func (c *controller) pollDevice(ctx context.Context, priority equipment.Priority, last client.DeviceState) {
@@ -170,7 +207,7 @@ func (c *controller) buildEquipmentReport() (report client.EquipmentReport) {
 		if text == "" || len(text) > maxReportedNameBytes || len(action.Members.Names) > maxReportedMembers || len(report.Actions) == maxReportedActions {
 			continue
 		}
-		template := client.ActionTemplate{Action: text, Members: action.Members.Names, Description: describeAction(action)}
+		template := client.ActionTemplate{Action: text, Members: action.Members.Names, Description: describeAction(action), InPosition: c.switchgear.states.isInPosition(action)}
 		if failure, hasFailed := failures[text]; hasFailed {
 			template.LastFailure = &failure
 		}
@@ -179,27 +216,32 @@ func (c *controller) buildEquipmentReport() (report client.EquipmentReport) {
 	return report
 }
 
-// publishCatalogue sends the station each change of the equipment, until ctx ends. Nothing else depends on it.
+// publishCatalogue sends the station each change of the equipment, until ctx ends.
 func (c *controller) publishCatalogue(ctx context.Context) {
-	var sent client.EquipmentReport
-	var sentAt time.Time
 	for isFailing := false; sleep(ctx, catalogueInterval) == nil; {
-		report, disconnectedAt := c.buildEquipmentReport(), c.disconnectedAt.Load()
-		// A station that has restarted has lost the report.
-		if reflect.DeepEqual(report, sent) && time.Since(sentAt) < catalogueRepeatInterval && (disconnectedAt == nil || disconnectedAt.Before(sentAt)) {
-			continue
-		}
-		startedAt := time.Now()
-		callCtx, cancel := context.WithTimeout(ctx, superviseTimeout)
-		err := c.station.ReportEquipment(callCtx, report)
-		cancel()
+		err := c.sendReport(ctx)
 		if err != nil && !isFailing && ctx.Err() == nil {
 			c.logger.Warn("cannot report the equipment to the station", "error", err)
 		}
-		// A refusal would only be repeated.
-		if code := client.GetErrorCode(err); err == nil || code == client.CodeInvalid || code == client.CodeNotFound {
-			sent, sentAt = report, startedAt
-		}
 		isFailing = err != nil
 	}
+}
+
+// sendReport returns nil once the station has the present state of the equipment.
+func (c *controller) sendReport(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, superviseTimeout)
+	defer cancel()
+	c.reportMutex.Lock()
+	defer c.reportMutex.Unlock()
+	report, disconnectedAt, startedAt := c.buildEquipmentReport(), c.disconnectedAt.Load(), time.Now()
+	// A station that has restarted has lost the report.
+	if reflect.DeepEqual(report, c.sentReport) && time.Since(c.sentAt) < catalogueRepeatInterval && (disconnectedAt == nil || disconnectedAt.Before(c.sentAt)) {
+		return nil
+	}
+	err := c.station.ReportEquipment(ctx, report)
+	// A refusal would only be repeated.
+	if code := client.GetErrorCode(err); err == nil || code == client.CodeInvalid || code == client.CodeNotFound {
+		c.sentReport, c.sentAt = report, startedAt
+	}
+	return err
 }

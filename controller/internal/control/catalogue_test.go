@@ -55,6 +55,44 @@ func TestPollOfADeadUnitCostsAnotherUnitNoVote(t *testing.T) {
 	require.NoError(t, err)
 }
 
+func TestStationHasThePositionsOfAnOperationBeforeItsResult(t *testing.T) {
+	s := startSubstation(t, "50ms")
+	s.acceptAction("close 1")
+	require.False(t, s.buildEquipmentReport().Actions[0].InPosition)
+	s.executeAction("close 1", waitTimeout)
+	s.requireResult("close 1", client.ResultSwitched)
+	require.NotEmpty(t, s.reportAtResult.Actions)
+	require.Equal(t, client.ActionTemplate{Action: "close 1", Description: "sets Q1 closed; requires Q11 open", InPosition: true}, s.reportAtResult.Actions[0])
+}
+
+func TestOverduePollYieldsOnlyToAWindowWithNoRoomForItsTimeout(t *testing.T) {
+	s := startSubstation(t, "50ms")
+	s.stationClock.Store(&clockSample{scriptedTime, time.Now()})
+	s.schedule.commitOperation(s.switchgear.planOperation(client.Decision{
+		ID: "earliest", ExecutionMode: client.ExecutionEarliest, CommitAt: scriptedTime.Add(-time.Minute), ExecuteAt: scriptedTime.Add(time.Hour),
+	}, s.switchgear.actions["close 1"]))
+	s.unansweredCount.Add(1)
+	const shortTimeout = 500 * time.Millisecond
+	require.True(t, s.shouldDeferPoll(s.server.address, shortTimeout, false))
+	require.False(t, s.shouldDeferPoll(s.server.address, shortTimeout, true))
+	require.True(t, s.shouldDeferPoll(s.server.address, 2*time.Second, true))
+
+	settings := writeSubstationConfig(t, s.directory, s.server.address, "50ms")
+	settings.Equipment["Q2"].Modbus.RequestTimeout = shortTimeout
+	s.switchgear = newSwitchgear(settings)
+	s.switchgear.states.updateState("Q2", 0, func(*client.DeviceState) {})
+	s.switchgear.states.pollTimes["Q2"] = time.Now().Add(-maxPollDeferral)
+	s.server.updateState(func(state *serverState) { state.units[2].isSilent = true })
+	s.tasks.Go(func() error {
+		s.pollDevices(s.ctx, []string{"Q1", "Q2"})
+		return nil
+	})
+	s.waitUntil("the fault is reported", func() bool {
+		state, _ := s.switchgear.states.getState("Q2")
+		return state.Fault != ""
+	})
+}
+
 func TestNoPollWhileAnEarliestDecisionCanExecute(t *testing.T) {
 	s := startSubstation(t, "50ms")
 	s.stationClock.Store(&clockSample{scriptedTime, time.Now()})
@@ -76,5 +114,5 @@ func TestReportStaysWithinTheStationsLimits(t *testing.T) {
 	}
 	report := s.buildEquipmentReport()
 	require.Len(t, report.Actions, maxReportedActions)
-	require.Equal(t, client.ActionTemplate{Action: "close 1", Description: "sets Q1 closed; requires Q11 open"}, report.Actions[0])
+	require.Equal(t, client.ActionTemplate{Action: "close 1", Description: "sets Q1 closed; requires Q11 open", InPosition: true}, report.Actions[0])
 }

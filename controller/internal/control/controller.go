@@ -67,6 +67,10 @@ type controller struct {
 	stationClock   atomic.Pointer[clockSample]
 	// lastClockReading is the source of stationClock.
 	lastClockReading atomic.Pointer[client.ClockReading]
+	// reportMutex keeps an older report from following a newer one.
+	reportMutex sync.Mutex
+	sentReport  client.EquipmentReport
+	sentAt      time.Time
 }
 
 // Run controls the equipment until ctx ends or an error makes it unsafe to continue. It requires the DirectoryLock.
@@ -154,10 +158,12 @@ func (c *controller) waitForStation(ctx context.Context) error {
 }
 
 func (c *controller) handleEvents(ctx context.Context, saved client.StreamState) error {
-	if err := c.waitForStation(ctx); err != nil {
+	stopEndingPulses := c.endUnrecordedPulses(ctx)
+	err := c.waitForStation(ctx)
+	if stopEndingPulses(); err != nil {
 		return err
 	}
-	saved, err := c.adoptUnrecordedOperations(ctx, saved)
+	saved, err = c.adoptUnrecordedOperations(ctx, saved)
 	if err != nil {
 		return err
 	}

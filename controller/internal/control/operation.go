@@ -101,6 +101,8 @@ func (c *controller) reportResult(ctx context.Context, pending operation, isLate
 			current, err = c.station.Get(ctx, pending.DecisionID, 0)
 		}
 		if err == nil && current.Result == "" {
+			// After the result, a position from before the operation would make a repeated SCADA command look new.
+			_ = c.sendReport(ctx) // publishCatalogue logs a failure, which must not hold the result back.
 			current, err = c.station.ReportResult(ctx, pending.DecisionID, pending.Result)
 		}
 		// A request whose body is delayed gets client.CodeInvalid, so that is not final.

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/pelham-grid/gonogo/client"
+	"github.com/pelham-grid/gonogo/controller/internal/equipment"
 )
 
 // The record of an operation keeps the next process from repeating its commands. A disk that fails after commit_at must not cost the
@@ -17,6 +18,9 @@ const minRecordWait = commandMargin
 
 // adoptionPollInterval is short, since the first votes wait for the first review, and that for adoptUnrecordedOperations.
 const adoptionPollInterval = 2 * time.Millisecond
+
+// stationWaitTime spares the equipment any write after an ordinary restart, and separates the repeats of one.
+const stationWaitTime = 500 * time.Millisecond
 
 // saveOperationRecord returns nil once the record is on disk, or an error after the time that the plan has for it, plus minRecordWait.
 func (c *controller) saveOperationRecord(window context.Context) error {
@@ -29,6 +33,33 @@ func (c *controller) saveOperationRecord(window context.Context) error {
 			c.recordToken.remove()
 			return err
 		}
+	}
+}
+
+// endUnrecordedPulses ends every pulse of the reserved devices, if the previous process may have started one with no record and the
+// station has not said which within stationWaitTime. The end of a pulse moves nothing. No write follows the return of stop.
+func (c *controller) endUnrecordedPulses(ctx context.Context) (stop func()) {
+	ctx, cancel := context.WithCancel(ctx)
+	var ends sync.WaitGroup
+	for name, device := range c.switchgear.devices {
+		if holderID := c.interlocks.GetHolder(name); holderID == "" || c.file.hasOperation(holderID) || c.recordToken.isPresent() {
+			continue
+		}
+		for _, position := range device.ListPulsedPositions() {
+			ends.Go(func() {
+				// A gateway may still hold the command.
+				for endAt, hasEnded := time.Now().Add(maxCommandDelay), false; !hasEnded && sleep(ctx, stationWaitTime) == nil; {
+					hasEnded = time.Now().After(endAt)
+					if err := device.ResetOutput(ctx, equipment.Priority{IsAfterCommit: true}, position, "", func() error { return nil }); err != nil {
+						hasEnded = false
+					}
+				}
+			})
+		}
+	}
+	return func() {
+		cancel()
+		ends.Wait()
 	}
 }
 

@@ -144,7 +144,7 @@ func TestUnrecordedPulseEndsOnceTheStationHasRecoveredItsDecision(t *testing.T) 
 	require.Zero(t, s.server.getUnit(1).commandCount)
 }
 
-func TestKnownIssueUnrecordedPulseStaysSetWhileTheStationIsDown(t *testing.T) {
+func TestUnrecordedPulseEndsWhileTheStationIsDown(t *testing.T) {
 	s := startSubstation(t, "50ms")
 	s.server.updateState(func(state *serverState) { state.units[1].coils[addressClosed] = true })
 	s.updateDecision("close 1", func(d *client.Decision) {
@@ -154,8 +154,6 @@ func TestKnownIssueUnrecordedPulseStaysSetWhileTheStationIsDown(t *testing.T) {
 	s.isStationDown.Store(true)
 	settings := writeSubstationConfig(t, s.directory, s.server.address, "50ms")
 	s.tasks.Go(func() error { return Run(s.ctx, s.station, settings, s.logger) })
-	hasPulseEnded := func() bool { return !s.server.getUnit(1).coils[addressClosed] }
-	require.Never(t, hasPulseEnded, retryInterval, readBackInterval, "the issue is fixed: expect the end of the pulse, and remove its row")
-	s.isStationDown.Store(false)
-	s.waitUntil("the pulse has ended", hasPulseEnded)
+	s.waitUntil("the pulse has ended", func() bool { return !s.server.getUnit(1).coils[addressClosed] })
+	require.Equal(t, []int{0, 0}, []int{s.server.getUnit(1).commandCount, s.server.getUnit(2).writeCount}, "commands, and writes to a device that is not reserved")
 }

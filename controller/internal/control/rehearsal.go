@@ -38,14 +38,8 @@ func (s *switchgear) rehearseDevice(ctx context.Context, priority equipment.Prio
 	return err
 }
 
-// watchDevices spares the first votes their rehearsals, and then keeps the catalogue current. Any device may be dead and hold a gateway's bus,
-// so it sends nothing while a vote, the last checks or a window need the connection.
+// watchDevices spares the first votes their rehearsals, and then keeps the catalogue current.
 func (c *controller) watchDevices(ctx context.Context) {
-	priority := equipment.Priority{DueAt: time.Now().Add(time.Hour), ShouldDefer: func(address string, _ time.Duration) bool {
-		now := c.estimateStationTime()
-		return c.needsFirstReview.Load() || c.unansweredCount.Load() > 0 || c.shutdownHoldCount.Load() > 0 ||
-			c.schedule.mayStartSoon(now, address) || c.schedule.hasCommitNear(now, address, maxCheckAge+superviseInterval)
-	}}
 	namesByAddress := map[string][]string{}
 	for _, name := range c.switchgear.listNames() {
 		address := c.switchgear.devices[name].EstimateLoad("").Address
@@ -53,13 +47,24 @@ func (c *controller) watchDevices(ctx context.Context) {
 	}
 	for _, names := range namesByAddress {
 		c.tasks.Go(func() error {
+			overdueAt := time.Now().Add(maxPollDeferral)
+			// Each vote rehearses what is left.
+			rehearsalCtx, cancel := context.WithCancel(ctx)
+			defer cancel()
+			priority := equipment.Priority{DueAt: time.Now().Add(time.Hour), ShouldDefer: func(address string, timeout time.Duration) bool {
+				shouldDefer := c.shouldDeferPoll(address, timeout, false)
+				if shouldDefer && time.Now().After(overdueAt) {
+					cancel()
+				}
+				return shouldDefer
+			}}
 			for _, name := range names {
-				if err := c.switchgear.rehearseDevice(ctx, priority, name); err != nil && ctx.Err() == nil {
+				if err := c.switchgear.rehearseDevice(rehearsalCtx, priority, name); err != nil && rehearsalCtx.Err() == nil {
 					c.logger.Warn("cannot read a device", "equipment", name, "error", err)
 				}
 			}
 			c.storeCommandHistory()
-			c.pollDevices(ctx, priority, names)
+			c.pollDevices(ctx, names)
 			return nil
 		})
 	}

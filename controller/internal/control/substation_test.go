@@ -48,6 +48,8 @@ type substation struct {
 
 	mutex     sync.Mutex
 	decisions map[string]client.Decision
+	// report is the last one, and reportAtResult the last before a result.
+	report, reportAtResult client.EquipmentReport
 }
 
 func writeSubstationConfig(t *testing.T, directory, address, pulse string) *config.Config {
@@ -126,11 +128,17 @@ func (s *substation) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		response = client.Error{Code: client.CodeUnavailable}
 	case r.URL.Path == "/v1/clock":
 		response = client.ClockReading{Uptime: client.Duration(s.uptime.Load()), Time: scriptedTime}
+	case r.URL.Path == "/v1/equipment":
+		s.report = client.EquipmentReport{}
+		_ = json.NewDecoder(r.Body).Decode(&s.report)
 	case r.URL.Path == "/v1/decisions":
 		listed := slices.SortedFunc(maps.Values(s.decisions), func(a, b client.Decision) int { return strings.Compare(b.ID, a.ID) })
 		until, err := time.Parse(time.RFC3339Nano, r.URL.Query().Get("until"))
 		response = client.Page{Decisions: slices.DeleteFunc(listed, func(d client.Decision) bool { return err == nil && !d.CreatedAt.Before(until) })}
 	default:
+		if operationName == "result" {
+			s.reportAtResult = s.report
+		}
 		decision := s.decisions[id]
 		_ = json.NewDecoder(r.Body).Decode(&decision) // The fields of a request's body have the names of the decision's.
 		if operationName == "cancel" || decision.Vote == client.VoteNo {

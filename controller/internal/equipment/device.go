@@ -5,6 +5,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -86,6 +88,11 @@ func (d Device) HasCommand(position string) bool {
 
 // GetPulse returns the Pulse of the command for position.
 func (d Device) GetPulse(position string) time.Duration { return d.commands[position].Pulse }
+
+// ListPulsedPositions returns the positions whose commands have a pulse.
+func (d Device) ListPulsedPositions() []string {
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(d.commands)), func(position string) bool { return d.GetPulse(position) == 0 })
+}
 
 // ListCommandScopes returns the Scopes of the command for position, or none if it has no command or the device is simulated.
 func (d Device) ListCommandScopes(position string) []string { return d.commands[position].Scopes }

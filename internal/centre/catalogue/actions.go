@@ -54,7 +54,7 @@ func acceptsAnyGroup(action *feed.Item) bool {
 
 // ListActions returns one entry for each text and group. request.Limit must be positive.
 func (c *Catalogue) ListActions(stations *fleet.Fleet, request client.CatalogueRequest) client.Catalogue {
-	texts, search := []string{NormalizeAction(request.Action)}, NormalizeAction(request.Search)
+	texts, search := []string{feed.NormalizeAction(request.Action)}, feed.NormalizeAction(request.Search)
 	if request.Action == "" {
 		c.mutex.RLock()
 		texts = slices.Collect(maps.Keys(c.holders))
@@ -62,7 +62,7 @@ func (c *Catalogue) ListActions(stations *fleet.Fleet, request client.CatalogueR
 	}
 	texts = slices.DeleteFunc(texts, func(text string) bool { return text == refusalKey.Name || !strings.Contains(text, search) })
 	slices.Sort(texts)
-	result := client.Catalogue{Actions: []client.CatalogueEntry{}, Incomplete: c.describeRefusals(stations)}
+	result := client.Catalogue{Actions: []client.CatalogueEntry{}, Incomplete: cmp.Or(c.describeRefusals(stations), c.describeAwaited(stations))}
 	for _, text := range texts {
 		for _, entry := range c.listEntries(stations, text) {
 			if request.WarningsOnly && len(entry.Warnings) == 0 {

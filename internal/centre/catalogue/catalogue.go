@@ -10,8 +10,6 @@ import (
 	"strings"
 	"sync"
 
-	"golang.org/x/text/unicode/norm"
-
 	"github.com/pelham-grid/gonogo/client"
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
 	"github.com/pelham-grid/gonogo/internal/domain/fleet"
@@ -20,11 +18,6 @@ import (
 
 // maxItemCount is that of the largest client.EquipmentReport.
 const maxItemCount = 2500
-
-// NormalizeAction makes texts equal that gonogo-controller takes for one action.
-func NormalizeAction(text string) string {
-	return norm.NFC.String(strings.Join(strings.Fields(strings.ToLower(text)), " "))
-}
 
 type itemSet map[feed.ItemKey]feed.Item
 
@@ -51,6 +44,8 @@ type Catalogue struct {
 	holders map[string][]fleet.StationID
 	// unsaved has the stations whose actions have changed since SaveActions.
 	unsaved map[fleet.StationID]bool
+	// awaited has the stations whose actions were lost with the database, and have not arrived again.
+	awaited map[fleet.StationID]bool
 	// itemCount is the sum of stationRecord.countItems. itemLimit replaces maxTotalItemCount unless it is 0.
 	itemCount, itemLimit int
 }
@@ -128,6 +123,7 @@ func (c *Catalogue) showChanges(station fleet.StationID, record *stationRecord) 
 			c.holders[key.Name] = append(c.holders[key.Name], station)
 		}
 	}
+	delete(c.awaited, station)
 	record.changes, record.isReplacement, record.faults = nil, false, describeFaults(record.current)
 }
 
@@ -176,7 +172,7 @@ func (c *Catalogue) DescribeFaults(station fleet.StationID) string {
 func (c *Catalogue) FindFailureCause(station fleet.StationID, spec *decision.Spec) string {
 	c.mutex.RLock()
 	defer c.mutex.RUnlock()
-	if failure := c.getItems(station)[feed.ItemKey{Kind: feed.ItemFailure, Name: NormalizeAction(spec.Action)}]; failure.Decision == spec.ID {
+	if failure := c.getItems(station)[feed.ItemKey{Kind: feed.ItemFailure, Name: feed.NormalizeAction(spec.Action)}]; failure.Decision == spec.ID {
 		return failure.Text
 	}
 	return ""
@@ -194,7 +190,7 @@ func (c *Catalogue) GetReport(stations *fleet.Fleet, station fleet.StationID) (r
 		report.Devices = append(report.Devices, client.DeviceState{Name: device.Name, Position: device.Position, NotReady: device.NotReady, Fault: device.Fault})
 	}
 	for _, action := range items.listItems(feed.ItemAction) {
-		template := client.ActionTemplate{Action: action.Name, Members: listMemberNames(stations, &action), Description: action.Text}
+		template := client.ActionTemplate{Action: action.Name, Members: listMemberNames(stations, &action), Description: action.Text, InPosition: action.IsInPosition}
 		if failure, hasFailed := items[feed.ItemKey{Kind: feed.ItemFailure, Name: action.Name}]; hasFailed {
 			template.LastFailure = &client.Failure{Decision: failure.Decision.String(), Cause: failure.Text}
 		}

@@ -19,7 +19,7 @@ func ConvertReport(stations *fleet.Fleet, report client.EquipmentReport) (items 
 		})
 	}
 	for _, template := range report.Actions {
-		action := feed.Item{ItemKey: feed.ItemKey{Kind: feed.ItemAction, Name: NormalizeAction(template.Action)}, Text: truncateText(template.Description)}
+		action := feed.Item{ItemKey: feed.ItemKey{Kind: feed.ItemAction, Name: feed.NormalizeAction(template.Action)}, Text: truncateText(template.Description), IsInPosition: template.InPosition}
 		for _, name := range template.Members {
 			if member := stations.FindByName(name); member != nil {
 				action.Members = append(action.Members, member.ID)

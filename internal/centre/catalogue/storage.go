@@ -1,7 +1,13 @@
 package catalogue
 
 import (
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
 	"github.com/pelham-grid/gonogo/internal/domain/fleet"
+	"github.com/pelham-grid/gonogo/internal/domain/protocol"
 	"github.com/pelham-grid/gonogo/internal/station/feed"
 )
 
@@ -41,4 +47,41 @@ func (c *Catalogue) SaveActions(save func(map[fleet.StationID][]feed.Item) error
 		}
 	}
 	return err
+}
+
+// SetRefills takes the stations that have yet to repeat what the database has lost. Those with no actions here are awaited until
+// their whole set has arrived, or until their refill ends with no part of one.
+func (c *Catalogue) SetRefills(stations *fleet.Fleet, refills map[fleet.StationID]time.Time) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	maps.DeleteFunc(c.awaited, func(id fleet.StationID, _ bool) bool { return c.stations[id] == nil || stations.FindByID(id) == nil })
+	for id := range refills {
+		if station := stations.FindByID(id); station != nil && station.CanBeMember() && c.getItems(id) == nil {
+			if c.awaited == nil {
+				c.awaited = map[fleet.StationID]bool{}
+			}
+			c.awaited[id] = true
+		}
+	}
+}
+
+// IsAwaitingGroup reports whether enough stations are awaited to form a group that the catalogue lacks.
+func (c *Catalogue) IsAwaitingGroup() bool {
+	c.mutex.RLock()
+	defer c.mutex.RUnlock()
+	return len(c.awaited) >= protocol.MinMembers
+}
+
+// describeAwaited returns the empty string unless IsAwaitingGroup.
+func (c *Catalogue) describeAwaited(stations *fleet.Fleet) string {
+	if !c.IsAwaitingGroup() {
+		return ""
+	}
+	c.mutex.RLock()
+	defer c.mutex.RUnlock()
+	if len(c.awaited) > maxNamesInText {
+		return fmt.Sprintf("the centre's database is new, and lacks the actions of %d stations", len(c.awaited))
+	}
+	return "the centre's database is new, and lacks the actions of " +
+		joinSome(slices.Sorted(maps.Keys(c.awaited)), func(id fleet.StationID) string { return formatStation(stations, id) })
 }

@@ -15,10 +15,10 @@ import (
 
 	"github.com/otfabric/go-iec104/asdu"
 
-	"github.com/pelham-grid/gonogo/internal/centre/catalogue"
 	"github.com/pelham-grid/gonogo/internal/domain/alarm"
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
 	"github.com/pelham-grid/gonogo/internal/domain/protocol"
+	"github.com/pelham-grid/gonogo/internal/station/feed"
 )
 
 // Limits of a Config.
@@ -130,7 +130,7 @@ func (c *Config) Validate() error {
 	}
 	for index, action := range c.Actions {
 		key, command := fmt.Sprintf("actions[%d]", index), action.getCommandKey()
-		text := catalogue.NormalizeAction(action.Action)
+		text := feed.NormalizeAction(action.Action)
 		require(text != "" && len(action.Action) <= decision.MaxActionBytes, key+".action", "needs a text of at most %d bytes", decision.MaxActionBytes)
 		require(action.Members == nil || len(action.Members) >= protocol.MinMembers, key+".members", "needs at least %d names", protocol.MinMembers)
 		require(command.isOn || strings.EqualFold(action.Value, "off"), key+".value", "expected on or off, got %q", action.Value)

@@ -1,14 +1,16 @@
 package scada
 
 import (
+	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
 	"time"
 
 	"github.com/pelham-grid/gonogo/internal/centre"
-	"github.com/pelham-grid/gonogo/internal/centre/catalogue"
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
+	"github.com/pelham-grid/gonogo/internal/station/feed"
 )
 
 // searchBatchSize is that of the API's listings.
@@ -26,7 +28,7 @@ func isAttempt(view *decision.View) bool {
 // searchHistory returns the action's decisions in searchPeriod, back to the last that may have switched.
 // otherGoOpenedAt is when the newest GO of another action of the group in that time was opened, or zero.
 func (p *actionPoint) searchHistory(members *group) (found history, otherGoOpenedAt time.Time, err error) {
-	text, now := catalogue.NormalizeAction(p.Action.Action), p.server.readClock()
+	now := p.server.readClock()
 	for from := (decision.ID{}); ; {
 		views, err := p.server.centre.ListWithHint(centre.Hint{Members: members.ids[:1]}, from, searchBatchSize, true)
 		for index := range views {
@@ -34,7 +36,7 @@ func (p *actionPoint) searchHistory(members *group) (found history, otherGoOpene
 			case now.Sub(view.Spec.ID.CreatedAt()) > searchPeriod:
 				return found, otherGoOpenedAt, nil
 			case !isAttempt(view) || !slices.Equal(view.Spec.Members, members.ids):
-			case catalogue.NormalizeAction(view.Spec.Action) == text:
+			case feed.NormalizeAction(view.Spec.Action) == p.text:
 				if found = append(found, *view); classifyView(view, now).mayHaveSwitched() {
 					return found, otherGoOpenedAt, nil
 				}
@@ -47,6 +49,29 @@ func (p *actionPoint) searchHistory(members *group) (found history, otherGoOpene
 		}
 		from = views[len(views)-1].Spec.ID
 	}
+}
+
+// fetchHistory is searchHistory once the centre has each of namedIDs, with the present state of the decisions that may still change.
+func (p *actionPoint) fetchHistory(ctx context.Context, members *group, namedIDs []decision.ID) (found history, otherGoOpenedAt time.Time, err error) {
+	for _, id := range namedIDs {
+		// A member that has lost a decision no longer names it.
+		if view, err := p.server.centre.Get(ctx, id); err != nil || view.Spec.Rounds == 0 && view.Status != decision.StatusExpired {
+			p.namedIDs.Store(new([]decision.ID))
+			return nil, time.Time{}, errors.Join(fmt.Errorf("cannot read decision %s of the action", id), err)
+		}
+	}
+	found, otherGoOpenedAt, err = p.searchHistory(members)
+	// The reports lag behind the members.
+	for index := 0; index < len(found) && err == nil; index++ {
+		if index == 0 || classifyView(&found[index], p.server.readClock()) != StateNoGo {
+			found[index], err = p.server.centre.Get(ctx, found[index].Spec.ID)
+		}
+	}
+	return found, otherGoOpenedAt, err
+}
+
+func (h history) hasDecision(id decision.ID) bool {
+	return slices.ContainsFunc(h, func(view decision.View) bool { return view.Spec.ID == id })
 }
 
 // keepRelevant returns the pending decisions, the newest NO-GO, and the last that may have switched. No other can affect findState again.

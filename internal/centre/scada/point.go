@@ -7,18 +7,22 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/pelham-grid/gonogo/client"
+	"github.com/pelham-grid/gonogo/internal/centre"
 	"github.com/pelham-grid/gonogo/internal/centre/catalogue"
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
 	"github.com/pelham-grid/gonogo/internal/domain/fleet"
+	"github.com/pelham-grid/gonogo/internal/station/feed"
 )
 
 const (
 	// searchPeriod is how far back the decisions of an action are sought. It covers any that is in progress.
 	searchPeriod = 2 * decision.MaxDeadline
-	// repeatPeriod after an action has switched or was cancelled, its command is taken for a repeat. It exceeds a master's usual timeout and reconnection.
+	// repeatPeriod after an action has switched or was cancelled, its command is refused even though a device is out of position, as after a
+	// trip. Nothing else tells that repeat from a new order. It exceeds a master's usual timeout and reconnection.
 	repeatPeriod = 30 * time.Second
 	// followInterval is that of the reads of a decision in progress.
 	followInterval = 250 * time.Millisecond
@@ -26,10 +30,16 @@ const (
 	callerPrefix = "scada:"
 )
 
+var errTimedOut = errors.New("the command has waited too long to be opened, or its connection has ended")
+
 // actionPoint is one Action while the server runs.
 type actionPoint struct {
 	Action
 	server *Server
+	// text is the normalized Action.Action.
+	text string
+	// namedIDs has the decisions that the members last named. Reading them first saves a second question.
+	namedIDs atomic.Pointer[[]decision.ID]
 	// turn is held by the one command that looks for the latest decision and opens the next.
 	turn chan struct{}
 	// statePoint is nil if State is 0.
@@ -73,13 +83,17 @@ func (p *actionPoint) findGroup() (*group, error) {
 	return found, nil
 }
 
-// commandPlan is what an execute does: it joins a decision in progress, or else sends request.
+// commandPlan is what an execute does: it joins a decision in progress, or else sends request to the member of basis.
 type commandPlan struct {
 	joined  *decision.View
 	request decision.Request
+	basis   centre.MemberActionState
 }
 
 // planCommand returns why the command must be refused. It opens nothing.
+//
+// A command is new only if a member has a device out of position. That counts only if each decision which the members name had
+// ended before they were asked, so the question is repeated until they name no further one.
 func (p *actionPoint) planCommand(ctx context.Context, master *Master) (plan commandPlan, err error) {
 	if !master.CanOperate || !p.server.centre.GetSelf().CanOperate {
 		return plan, errors.New("the master or the centre may only observe")
@@ -88,34 +102,43 @@ func (p *actionPoint) planCommand(ctx context.Context, master *Master) (plan com
 	if err != nil {
 		return plan, err
 	}
-	views, otherGoOpenedAt, err := p.searchHistory(members)
-	if err != nil {
-		return plan, err
-	}
-	// The reports lag behind the members.
-	for index := range views {
-		if index == 0 || classifyView(&views[index], p.server.readClock()) != StateNoGo {
-			if views[index], err = p.server.centre.Get(ctx, views[index].Spec.ID); err != nil {
-				return plan, err
-			}
+	for namedIDs := *p.namedIDs.Load(); ctx.Err() == nil; {
+		views, otherGoOpenedAt, err := p.fetchHistory(ctx, members, namedIDs)
+		if err != nil {
+			return plan, err
+		}
+		if plan.joined, err = views.evaluateCommand(p.server.readClock(), otherGoOpenedAt); err != nil || plan.joined != nil {
+			return plan, err
+		}
+		states, judgedIDs := p.server.centre.FetchActionStates(ctx, members.ids, p.text), namedIDs
+		namedIDs = nil
+		for _, state := range states {
+			namedIDs = append(namedIDs, state.Decisions...)
+		}
+		slices.SortFunc(namedIDs, decision.CompareIDs)
+		namedIDs = slices.Compact(namedIDs)
+		p.namedIDs.Store(new(namedIDs))
+		switch {
+		case len(states) == 0:
+			return plan, errors.New("no member whose controller has the action answers")
+		case slices.ContainsFunc(namedIDs, func(id decision.ID) bool { return !slices.Contains(judgedIDs, id) && !views.hasDecision(id) }):
+		case !slices.ContainsFunc(states, func(state centre.MemberActionState) bool { return !state.IsInPosition }):
+			return plan, fmt.Errorf("%d of %d members answer, and none has a device out of position, so this may be a repeat", len(states), len(members.ids))
+		default:
+			return commandPlan{request: p.buildRequest(master, members, states[0]), basis: states[0]}, nil
 		}
 	}
-	now := p.server.readClock()
-	if plan.joined, err = views.evaluateCommand(now, otherGoOpenedAt); err != nil || plan.joined != nil {
-		return plan, err
-	}
-	predecessor := now.Truncate(decision.MaxDeadline).UTC().Format(time.RFC3339)
-	if len(views) > 0 {
-		predecessor = views[0].Spec.ID.String()
-	}
-	// Every centre and process that lacks the report of a newer decision derives that decision's key.
-	digest := sha256.Sum256(fmt.Appendf(nil, "%q %d %s", catalogue.NormalizeAction(p.Action.Action), members.ids, predecessor))
-	plan.request = decision.Request{
-		Members: members.names, Action: catalogue.NormalizeAction(p.Action.Action), MaxRisk: p.MaxRisk, Deadline: p.Deadline, VoteTime: p.VoteTime, MaxSkew: p.MaxSkew,
+	return plan, errTimedOut
+}
+
+// buildRequest derives the key from a member's state alone, so simultaneous commands at two centres have the same one.
+func (p *actionPoint) buildRequest(master *Master, members *group, basis centre.MemberActionState) decision.Request {
+	digest := sha256.Sum256(fmt.Appendf(nil, "%q %d %d %d", p.text, members.ids, basis.Member, basis.Version))
+	return decision.Request{
+		Members: members.names, Action: p.text, MaxRisk: p.MaxRisk, Deadline: p.Deadline, VoteTime: p.VoteTime, MaxSkew: p.MaxSkew,
 		Timing: decision.TimingEarliest, Priority: decision.Priority(strings.ToLower(p.Priority)),
 		OpenedBy: callerPrefix + master.Name, IdempotencyKey: fmt.Sprintf("%s%x", callerPrefix, digest[:16]),
 	}
-	return plan, nil
 }
 
 // operation is a command that has been accepted. id is zero if its request had no answer, and key is empty if it has joined a decision.
@@ -133,26 +156,33 @@ func (p *actionPoint) startOperation(ctx context.Context, master *Master, mayOpe
 	case <-ctx.Done():
 		return operation{}, errors.New("an earlier command of the action is still being opened")
 	}
-	plan, err := p.planCommand(ctx, master)
-	switch {
-	case err != nil:
-		return operation{}, err
-	case plan.joined != nil:
-		return operation{id: plan.joined.Spec.ID}, nil
-	case !mayOpen:
-		return operation{}, errors.New("no select precedes the execute")
+	for {
+		plan, err := p.planCommand(ctx, master)
+		switch {
+		case err != nil:
+			return operation{}, err
+		case plan.joined != nil:
+			return operation{id: plan.joined.Spec.ID}, nil
+		case !mayOpen:
+			return operation{}, errors.New("no select precedes the execute")
+		case ctx.Err() != nil:
+			return operation{}, errTimedOut
+		}
+		started, err := p.openDecision(ctx, &plan)
+		if refusal, isRefused := errors.AsType[*decision.Error](err); !isRefused || refusal.Field != feed.ActionVersionField {
+			return started, err
+		}
 	}
-	if ctx.Err() != nil {
-		return operation{}, errors.New("the command has waited too long to be opened, or its connection has ended")
-	}
+}
+
+func (p *actionPoint) openDecision(ctx context.Context, plan *commandPlan) (operation, error) {
 	started := operation{key: plan.request.IdempotencyKey, startedAt: p.server.readClock()}
-	view, isRepeat, err := p.server.centre.Open(ctx, plan.request)
+	view, isRepeat, err := p.server.centre.OpenIfUnchanged(ctx, plan.request, &plan.basis)
 	if code := decision.GetErrorCode(err); err != nil && code != "" && code != decision.CodeTimeout {
 		return operation{}, err
 	} else if err != nil {
 		p.server.logger.Warn("a master's request may have opened a decision", "action", p.Action.Action, "error", err)
 	} else if isRepeat && !classifyView(&view, started.startedAt).isInProgress() {
-		// The centre lacked this decision, whose result may be old. It has it now, so the next command is judged by it.
 		return operation{}, fmt.Errorf("decision %s has already ended, so this may be a repeat", view.Spec.ID)
 	} else {
 		started.id = view.Spec.ID

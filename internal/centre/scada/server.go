@@ -18,8 +18,8 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/pelham-grid/gonogo/internal/centre"
-	"github.com/pelham-grid/gonogo/internal/centre/catalogue"
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
+	"github.com/pelham-grid/gonogo/internal/station/feed"
 )
 
 const (
@@ -62,9 +62,10 @@ func New(config Config, served *centre.Centre, readClock func() time.Time, logge
 		pointsByCommand: map[commandKey]*actionPoint{}, pointsByText: map[string][]*statePoint{}, values: map[asdu.IOA]pointValue{}, changed: make(chan struct{}),
 	}
 	for _, action := range config.Actions {
-		point := &actionPoint{Action: action, server: s, turn: make(chan struct{}, 1)}
+		point := &actionPoint{Action: action, server: s, text: feed.NormalizeAction(action.Action), turn: make(chan struct{}, 1)}
+		point.namedIDs.Store(new([]decision.ID))
 		s.pointsByCommand[action.getCommandKey()] = point
-		if text := catalogue.NormalizeAction(action.Action); action.State != 0 {
+		if text := point.text; action.State != 0 {
 			point.statePoint = &statePoint{action: point, wake: make(chan struct{}, 1)}
 			s.pointsByText[text], s.values[asdu.IOA(action.State)] = append(s.pointsByText[text], point.statePoint), pointValue{}
 		}
@@ -161,7 +162,7 @@ func (s *Server) route(handle func(*session, *asdu.ASDU)) func(*server.Session, 
 func (s *Server) observeEvents(events []decision.Event) {
 	for index := range events {
 		view := &events[index].View
-		for _, point := range s.pointsByText[catalogue.NormalizeAction(view.Spec.Action)] {
+		for _, point := range s.pointsByText[feed.NormalizeAction(view.Spec.Action)] {
 			point.observeView(view)
 		}
 	}

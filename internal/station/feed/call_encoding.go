@@ -52,6 +52,10 @@ type Call struct {
 	MemberNames NamesDigest
 	// KeyTags, in a ping, asks for Reply.KeyOwner.
 	KeyTags []decision.Tag
+	// Action, in a ping, is a normalized text, and asks for Reply.ActionState.
+	Action string
+	// ActionVersion, unless 0, opens the decision only while that is the ActionState.Version of its action.
+	ActionVersion uint64
 }
 
 // Encode returns the bytes of call.
@@ -72,6 +76,7 @@ func (call *Call) codeFields(c *codec.Coder) {
 	case OperationPing:
 		c.Time(&call.IssuedAt)
 		codec.Slice(c, &call.KeyTags, maxKeyTags, func(tag *decision.Tag) { c.Fixed(tag[:]) })
+		c.Text(&call.Action, decision.MaxActionBytes)
 	default:
 		c.Time(&call.IssuedAt)
 		c.Fixed(call.MemberNames[:])
@@ -80,6 +85,7 @@ func (call *Call) codeFields(c *codec.Coder) {
 		codec.Enumeration(c, &call.Request.KeyUse, []decision.KeyUse{"", decision.KeyUseFirst, decision.KeyUseRepeat})
 		decision.CodeCancellationIDs(c, &call.Request.AfterCancellations)
 		codec.Signed(c, &call.Request.MaxSkew)
+		codec.Unsigned(c, &call.ActionVersion, math.MaxUint64)
 	}
 }
 
@@ -143,6 +149,8 @@ type Reply struct {
 	// IsAvailable answers ping. KeyOwner is the decision that the station holds for Call.KeyTags, or zero.
 	IsAvailable bool
 	KeyOwner    decision.ID
+	// ActionState is nil unless the controller has reported Call.Action.
+	ActionState *ActionState
 }
 
 // IsServed reports whether the station has done what the call asked for.
@@ -178,6 +186,7 @@ func (r *Reply) codeFields(c *codec.Coder) {
 		codePlan(&table.Chosen)
 		codec.Slice(c, &table.Alternatives, maxPlans, codePlan)
 	})
+	codec.Optional(c, &r.ActionState, func(state *ActionState) { c.Delimited(state.codeFields) })
 }
 
 func codePlanFields(c *codec.Coder, plan *decision.Plan) {

@@ -119,7 +119,7 @@ func (s *Station) answerPing(now clock.Now, call *Call) *Reply {
 		return describeError(decision.NewError(decision.CodeUnavailable, "", "the clocks of the station and the centre differ by about %v", age.Round(time.Second)))
 	}
 	if len(call.KeyTags) == 0 {
-		return &Reply{IsAvailable: true}
+		return &Reply{IsAvailable: true, ActionState: s.describeAction(call.Action)}
 	}
 	owner, _, err := s.host.FindKeyOwner(call.KeyTags)
 	if err != nil {
@@ -144,6 +144,10 @@ func (s *Station) startOpening(now clock.Now, request rpc.Request, call *Call) {
 	// The endpoint does not recognize a copy after rpc.ReplyRetention, or of a call that the previous process received.
 	if age := now.Wall.Sub(call.IssuedAt); age.Abs() > CallLifetime || age+2*s.config.MaxClockError > now.Mono-s.config.StartedAt {
 		s.sendReply(now, request, &Reply{})
+		return
+	}
+	if call.ActionVersion != 0 && call.ActionVersion != s.actions[call.Request.Action].Version {
+		s.sendReply(now, request, describeError(decision.NewError(decision.CodeConflict, ActionVersionField, "the action has had another decision, or the station has restarted")))
 		return
 	}
 	// The host looks the key up even if the fleet lacks a member.

@@ -50,6 +50,8 @@ type Item struct {
 	// Text is the description of an action, or the cause of a failure.
 	Text     string
 	Decision decision.ID
+	// IsInPosition is client.ActionTemplate.InPosition. It is not encoded, since a centre needs its present value, and asks for it.
+	IsInPosition bool
 }
 
 // CodeFields is part of the wire format, and for ItemAction of the centre's database too.
@@ -115,6 +117,7 @@ func (s *Station) SetEquipment(now clock.Now, items []Item) {
 		s.equipment.process = s.config.Random.Uint32() | 1
 	}
 	s.equipment.replaceItems(items)
+	s.replaceActions(items)
 	for _, sender := range s.senders {
 		sender.wake(now)
 	}

@@ -60,8 +60,10 @@ type Station struct {
 	senders []*sender
 	calls   callQueues
 
-	unfinished  map[decision.ID]*unfinished
-	equipment   equipmentTable
+	unfinished map[decision.ID]*unfinished
+	equipment  equipmentTable
+	// actions is by the text of each action in equipment.
+	actions     map[string]ActionState
 	traffic     *Traffic
 	health      Health
 	healthTimer clock.Timer
@@ -195,6 +197,7 @@ func (s *Station) observeEntry(now clock.Now, entry *Entry, isFinished bool) {
 		state = &unfinished{entry: &Entry{}}
 		state.holdTimer.Fire = func(now clock.Now) { s.offerEntry(now, state.entry.copyWithSpec(nil), priorityBulk) }
 		s.unfinished[entry.ID] = state
+		s.observeDecision(entry.Spec)
 	}
 	previous := state.entry
 	state.entry, state.hasAlarmed = entry, state.hasAlarmed || entry.IsAlarm() || entry.Resolution != nil
