@@ -151,7 +151,10 @@ func FindByCode[Code ~string](code Code) (found Type, isAlarm bool) {
 }
 
 // Set has one bit for each Type.
-type Set uint16
+type Set uint32
+
+// This fails to compile once a Type has no bit.
+const _ Set = 1 << (typeCount - 1)
 
 // If returns the set of t if isRaised, and otherwise the empty set.
 func (t Type) If(isRaised bool) Set {
