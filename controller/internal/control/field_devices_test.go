@@ -11,6 +11,7 @@ import (
 
 	"github.com/pelham-grid/gonogo/client"
 	"github.com/pelham-grid/gonogo/controller/internal/config"
+	"github.com/pelham-grid/gonogo/controller/internal/equipment"
 )
 
 // reloadSwitchgear gives the controller new devices and the saved history of commands, as a restart does.
@@ -165,6 +166,31 @@ func TestCommandKeepsTheGapThatItsDeviceNeeds(t *testing.T) {
 	s.requireOnePulse(1)
 	s.reloadSwitchgear(shortenTimeout)
 	require.Greater(t, s.switchgear.devices["Q1"].EstimateLoad("open").ResponseTime, minGap, "the gap after a restart")
+}
+
+func TestDelayedProbeDoesNotHideTheGapThatItsDeviceNeeds(t *testing.T) {
+	const minGap = 70 * time.Millisecond
+	for name, delayProbe := range map[string]func(*serverState){
+		"before it is sent": func(*serverState) { time.Sleep(minGap) },
+		"on its way":        func(state *serverState) { state.respondedAt = state.respondedAt.Add(-minGap) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := startSubstation(t, "50ms")
+			s.server.updateState(func(state *serverState) { state.minGap, state.respondedAt = minGap, time.Time{} })
+			s.reloadSwitchgear(func(device *config.Modbus) { device.RequestTimeout = 500 * time.Millisecond })
+			device, isDelayed := s.switchgear.devices["Q1"], false
+			require.NoError(t, device.Rehearse(s.ctx, equipment.Priority{OnSend: func() {
+				s.server.updateState(func(state *serverState) {
+					// This selects the first probe that follows a gap which is too short, and is not zero.
+					if silence := time.Since(state.respondedAt); !isDelayed && silence >= 20*time.Millisecond && silence < minGap {
+						isDelayed = true
+						delayProbe(state)
+					}
+				})
+			}}, ""))
+			require.GreaterOrEqual(t, device.Times.GetRequestGap(), minGap)
+		})
+	}
 }
 
 func TestRefusalInPositionKeepsACommandThatHasWorkedUsable(t *testing.T) {

@@ -107,9 +107,14 @@ func (d *driver) newProbe(priority equipment.Priority, span addressRange) reques
 func (d *driver) measureGap(ctx context.Context, priority equipment.Priority, pair [2]addressRange, recordResponse func(addressRange, error) error) error {
 	var secondErr error
 	for _, gap := range testedGaps {
+		// The first read is no test, so it follows a silence that has worked, or the longest once a shorter one has failed.
+		firstGap, successCount := time.Duration(0), 0
+		if gap > 0 {
+			firstGap = maxTestedGap
+		}
 		for attempt := 1; attempt <= maxGapAttempts; attempt++ {
 			first, second := d.newProbe(priority, pair[0]), d.newProbe(priority, pair[1])
-			if first.gap = max(first.gap, gap); d.unit.IsSilent.Load() {
+			if first.gap = max(first.gap, firstGap); d.unit.IsSilent.Load() {
 				first.gap = maxTestedGap
 			}
 			second.gap, second.hasLostConnection = gap, isClosedByServer(secondErr)
@@ -121,10 +126,13 @@ func (d *driver) measureGap(ctx context.Context, priority equipment.Priority, pa
 			if secondErr = recordResponse(pair[1], first.successor.err); secondErr == nil {
 				// Only the silence that there was has been seen to work.
 				actualGap := first.successor.actualGap.Truncate(maxGapExcess)
-				if actualGap > gap && attempt < maxGapAttempts {
+				workingGap := actualGap + actualGap/gapMarginDivisor
+				// A delay on the way to the device lengthens the silence unseen, so a device that needs one must answer twice.
+				if successCount++; (actualGap > gap || gap > 0 && successCount == 1) && attempt < maxGapAttempts {
+					firstGap = max(firstGap, min(workingGap, maxTestedGap))
 					continue
 				}
-				d.times.SetRequestGap(actualGap + actualGap/gapMarginDivisor)
+				d.times.SetRequestGap(workingGap)
 				d.isGapMeasured.Store(true)
 				return nil
 			}
