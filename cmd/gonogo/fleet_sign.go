@@ -1,6 +1,7 @@
 package main
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -55,6 +56,9 @@ func signFleetFile(cmd *cobra.Command, path string, options fleetSignOptions) er
 	signers, err := options.chooseSigners(previous.ListSigners(), key.DeriveSigner())
 	if err != nil {
 		return err
+	}
+	if len(options.removedSigners) > 0 && previous.HasListedWithOthers(signers) {
+		return errors.New("--remove-signer needs --add-signer with a new key of gonogo keygen --signing; otherwise a node with an empty disk could still trust the removed key")
 	}
 	signed, err := fleet.Sign(content, key, signers)
 	if err != nil {

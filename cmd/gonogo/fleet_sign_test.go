@@ -28,6 +28,9 @@ func TestSignChangesSignersOnlyWithOneOfTheirKeys(t *testing.T) {
 	requireCommand(t, exitCodeFailure, "sign with another signer's key", "fleet", "sign", path, "--key", firstKey, "--remove-signer", first)
 	requireCommand(t, exitCodeFailure, "none of the file's signers", "fleet", "sign", path, "--key", firstKey, "--remove-signer", second)
 	requireCommand(t, exitCodeFailure, "--add-signer has 3 characters", "fleet", "sign", path, "--key", firstKey, "--add-signer", "abc")
+	spare := strings.TrimSpace(requireCommand(t, 0, "", "keygen", "--signing", filepath.Join(directory, "spare.key")))
+	requireCommand(t, 0, "added signer "+spare, "fleet", "sign", path, "--key", firstKey, "--add-signer", spare)
+	requireCommand(t, exitCodeFailure, "needs --add-signer", "fleet", "sign", path, "--key", firstKey, "--remove-signer", spare)
 	requireCommand(t, 0, "removed signer "+first, "fleet", "sign", path, "--key", secondKey, "--all-signers-lost")
 
 	signed, err := fleet.Load(path)

@@ -62,6 +62,10 @@ type signerList struct {
 	message []byte
 }
 
+func (l signerList) hasSigners(signers []Signer) bool {
+	return !slices.ContainsFunc(signers, func(signer Signer) bool { return !slices.Contains(l.signers, signer) })
+}
+
 func getSignerListMessage(earlierLists []string, keys string) []byte {
 	return getSignedMessage(signerListContext, []byte(strings.Join(earlierLists, ",")+","+keys))
 }
@@ -146,10 +150,12 @@ func (s *SignedFile) Verify(trusted []Signer) error {
 	if err != nil {
 		return fmt.Errorf("%w: %w", ErrBadSignature, err)
 	}
+	// A list that lacks one of the configured keys may precede them, and name a key that has been removed since. The holder of that key
+	// could leave out the later lists.
+	hasStarted := false
 	for _, list := range lists {
-		// A list from before the trusted keys does not verify, and has no effect.
-		if list.signature.isFromAny(trusted, list.message) {
-			trusted = list.signers
+		if (hasStarted || list.hasSigners(trusted)) && list.signature.isFromAny(trusted, list.message) {
+			trusted, hasStarted = list.signers, true
 		}
 	}
 	if !s.Signature.isFromAny(trusted, getSignedMessage(fileContext, s.Body)) {
@@ -177,6 +183,13 @@ func (f *Fleet) ListSigners() []Signer {
 		return nil
 	}
 	return lists[len(lists)-1].signers
+}
+
+// HasListedWithOthers reports whether one signer list has all of signers and a further key. A node that is configured with signers
+// and has no file cannot tell that this key has been removed.
+func (f *Fleet) HasListedWithOthers(signers []Signer) bool {
+	lists, _ := parseSignerLists(f.signerLists) // Parse has checked them.
+	return slices.ContainsFunc(lists, func(list signerList) bool { return len(list.signers) > len(signers) && list.hasSigners(signers) })
 }
 
 // HasSignerListsOf reports whether the signer lists of f start with all of previous. Otherwise a replaced key may have signed f.

@@ -77,6 +77,15 @@ func TestSignerListsLeadFromAnyEarlierKeyToTheNewest(t *testing.T) {
 	require.ErrorIs(t, replayed.Verify(getSigners("AB")), ErrBadSignature)
 }
 
+// A has signed a list with B. The holder of B leaves out the list that has replaced B.
+func TestNodeWithoutAFileTrustsNoSignerThatWasRemovedBeforeItsInstallation(t *testing.T) {
+	first := mustSign(t, formatFleet(t, mustBuild(t, sampleList, nil)), "AB")
+	require.NoError(t, verifyText(mustSign(t, mustSign(t, first, "AC"), "CD"), "AC"))
+	for _, forged := range []string{mustSign(t, first, "BA"), mustSign(t, first, "BAC")} {
+		require.ErrorIs(t, verifyText(forged, "AC"), ErrBadSignature)
+	}
+}
+
 func TestBuildKeepsTheSignersAndDropsTheSignatureOfAChange(t *testing.T) {
 	unsigned := mustBuild(t, sampleList, nil)
 	signed, err := Parse(strings.NewReader(mustSign(t, formatFleet(t, unsigned), "AB")))
