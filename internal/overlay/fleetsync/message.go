@@ -14,6 +14,8 @@ type request struct {
 	// It asks for up to pageBytes from offset of the update for base.
 	pageBytes, offset int
 	base              digest
+	// update, in an announcement, is the whole update for base, or empty. It saves the receiver a fetch.
+	update []byte
 }
 
 func (r *request) codeFields(c *codec.Coder) {
@@ -21,6 +23,9 @@ func (r *request) codeFields(c *codec.Coder) {
 	if codec.Unsigned(c, &r.pageBytes, wiredPageBytes); r.pageBytes > 0 {
 		codec.Unsigned(c, &r.offset, maxUpdateBytes)
 		c.Fixed(r.base[:])
+	} else if len(r.update) > 0 || c.HasInput() {
+		c.Fixed(r.base[:])
+		codeBytes(c, &r.update, smallUpdateBytes)
 	}
 }
 

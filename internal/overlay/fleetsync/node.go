@@ -85,7 +85,7 @@ func New(now clock.Now, config Config) *Node {
 	n.start.isComplete = len(n.listSources()) == 0
 	n.startPoll(now)
 	// The previous process may have stopped before its announcements had arrived.
-	n.announceRevision(now, n.snapshot.Fleet)
+	n.announceRevision(now, n.snapshot)
 	return n
 }
 
@@ -104,7 +104,7 @@ func (n *Node) SetSnapshot(now clock.Now, snapshot *Snapshot) {
 	n.snapshot, n.verifying = snapshot, nil
 	maps.DeleteFunc(n.downloads, func(_ fleet.StationID, d download) bool { return now.Mono-d.askedAt > maxPageTimeouts*pageTimeout })
 	n.restartTransfers()
-	n.announceRevision(now, previous.Fleet)
+	n.announceRevision(now, previous)
 	// A poll passes a copied file on to the sources, and shows whether the revision has cut this node off.
 	if !isFetched || slices.ContainsFunc(append(slices.Clone(n.listSources()), n.config.Self), func(id fleet.StationID) bool {
 		before := previous.Fleet.FindByID(id)
@@ -161,28 +161,32 @@ func (n *Node) startCall(now clock.Now, asked request, call rpc.Call) rpc.CallID
 }
 
 // announceRevision also tells the dependents in previous, which may not know the nodes that the new revision makes their sources.
-func (n *Node) announceRevision(now clock.Now, previous *fleet.Fleet) {
+func (n *Node) announceRevision(now clock.Now, previous *Snapshot) {
 	for _, call := range n.announcements {
 		n.config.RPC.Cancel(call)
 	}
 	n.announcements = nil
-	self, before, after, isNotified := n.config.Self, getTopology(previous), getTopology(n.snapshot.Fleet), map[fleet.StationID]bool{n.config.Self: true}
-	announce := func(now clock.Now, peers []fleet.StationID, timeout time.Duration, isDirect bool) {
+	self, before, after, isNotified := n.config.Self, getTopology(previous.Fleet), getTopology(n.snapshot.Fleet), map[fleet.StationID]bool{n.config.Self: true}
+	announce := func(now clock.Now, announcement request, peers []fleet.StationID, timeout time.Duration, isDirect bool) {
 		for _, peer := range peers {
 			if !isNotified[peer] && n.snapshot.Fleet.FindByID(peer) != nil {
 				isNotified[peer] = true
-				n.announcements = append(n.announcements, n.startCall(now, request{}, rpc.Call{Peers: []fleet.StationID{peer}, Timeout: timeout, IsDirect: isDirect}))
+				n.announcements = append(n.announcements, n.startCall(now, announcement, rpc.Call{Peers: []fleet.StationID{peer}, Timeout: timeout, IsDirect: isDirect}))
 			}
 		}
 	}
+	var first request
+	if update := n.snapshot.findUpdate(previous.digest); len(update) <= smallUpdateBytes {
+		first = request{base: previous.digest, update: update}
+	}
 	// A wired relay tells its members through its cell nodes, whose keepalives follow each member's NAT.
-	announce(now, after.dependents[self], announcementTimeout, !n.snapshot.Fleet.FindByID(self).RelayOnly)
-	announce(now, before.dependents[self], announcementTimeout, true)
+	announce(now, first, after.dependents[self], announcementTimeout, !n.snapshot.Fleet.FindByID(self).RelayOnly)
+	announce(now, first, before.dependents[self], announcementTimeout, true)
 	if n.snapshot.Fleet.FindByID(self).IsCentre {
-		announce(now, listDependentsOfRemovedKeys(previous, n.snapshot.Fleet), announcementTimeout, true)
+		announce(now, first, listDependentsOfRemovedKeys(previous.Fleet, n.snapshot.Fleet), announcementTimeout, true)
 	}
 	if later := slices.Concat(after.secondaryDependents[self], before.secondaryDependents[self]); len(later) > 0 {
-		n.announcementTimer.Fire = func(now clock.Now) { announce(now, later, secondaryTimeout, true) }
+		n.announcementTimer.Fire = func(now clock.Now) { announce(now, request{}, later, secondaryTimeout, true) }
 		n.timers.Expedite(&n.announcementTimer, now.Mono+secondaryDelay)
 	}
 }

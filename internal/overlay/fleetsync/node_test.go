@@ -83,6 +83,25 @@ func TestPollOfTheSecondaryRelayFindsAWithheldRevision(t *testing.T) {
 	require.Equal(t, next.digest, m.node.snapshot.digest)
 }
 
+func TestAnnouncedUpdateNeedsNoFetchAndAFalseOneBlocksNone(t *testing.T) {
+	base := newSnapshot(t, 12)
+	next := acceptRevision(t, base, 0)
+	for update, expectedPageCount := range map[string]int{string(next.findUpdate(base.digest)): 0, "forged": 1} {
+		m := startMember(t, base)
+		m.startServer(secondaryID, base, nil)
+		m.startServer(relayID, base, nil)
+		m.RunFor(time.Second)
+		m.startServer(relayID, next, nil)
+		announcement := request{serial: next.Fleet.GetSerial(), base: base.digest, update: []byte(update)}
+		for range 2 {
+			m.node.HandleEvent(m.Now, &rpc.Event{Type: rpc.EventRequest, Peer: relayID, Body: codec.Encode(announcement.codeFields)})
+			m.advanceNode(m.Now)
+		}
+		m.RunFor(refusalDelay + time.Second)
+		require.Equal(t, []any{next.digest, expectedPageCount}, []any{m.node.snapshot.digest, m.pageCounts[relayID]})
+	}
+}
+
 func TestStartWaitsForBothSourcesOrForOneAndATimeout(t *testing.T) {
 	base := newSnapshot(t, 12)
 	m := startMember(t, base)

@@ -26,6 +26,10 @@ func (n *Node) serveRequest(now clock.Now, event *rpc.Event) {
 	answer := n.buildReply(now, event.Peer, &asked)
 	n.config.RPC.Reply(now, event.Request, codec.Encode(answer.codeFields))
 	n.compareSerial(event.Peer, asked.serial)
+	// A relay can forge the sender of an announcement, so it may cost that peer only its first refusal.
+	if t := n.findTransfer(event.Peer); t != nil && len(asked.update) > 0 && asked.base == n.snapshot.digest && t.update.length == 0 && t.call == 0 && n.refusals[t.peer].count == 0 {
+		t.update, t.content = updateID{length: len(asked.update)}, asked.update
+	}
 }
 
 func (n *Node) buildReply(now clock.Now, peer fleet.StationID, asked *request) reply {

@@ -18,6 +18,7 @@ const (
 	// wiredPageBytes apply between two nodes with no tower.
 	wiredPageBytes = 15_000
 	// smallUpdateBytes is the expected length of a first page, which paces it: a signature and a few changed rows.
+	// An announcement carries an update of up to that length.
 	smallUpdateBytes = 200
 	// maxTransfers from nodes that are no source are enough to get past a faulty one. More would only repeat the first page.
 	maxTransfers = 3
