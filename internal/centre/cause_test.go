@@ -102,3 +102,29 @@ func TestCentreThatWasDownIgnoresOneMemberThatNamesAllOthers(t *testing.T) {
 		}
 	}
 }
+
+// The accounts are the same as if the other three stations had been cut off.
+func TestCentreThatWasDownOrRefilledDoesNotNameTheLargerSideOfACut(t *testing.T) {
+	t.Parallel()
+	for name, isRefilled := range map[string]bool{"down": false, "refilled": true} {
+		t.Run(name, func(t *testing.T) {
+			runVirtualFleet(t, 5, func(f *virtualFleet) {
+				node := f.nodes[len(f.stations)]
+				node.cutLink(2 * time.Minute)
+				f.stations[0].partition, f.stations[1].partition = 1, 1
+				id := f.openDecision(f.stations[0], buildOrder(f.stations...))
+				f.runFor(time.Minute)
+				f.stations[0].partition, f.stations[1].partition = 0, 0
+				f.runFor(2 * time.Minute)
+				if isRefilled {
+					node.replaceDisk()
+					f.startCentre(node)
+					f.runFor(time.Minute)
+				}
+				view := f.getView(node.centre, id)
+				require.Equal(t, decision.StatusNoGo, view.Status)
+				require.Subset(t, []fleet.StationID{1, 2}, view.HeldUpBy)
+			})
+		})
+	}
+}

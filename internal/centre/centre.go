@@ -70,6 +70,7 @@ type Centre struct {
 	otherReports       chan ReceivedReport
 	requests           chan rpc.Event
 	livenessRequests   chan rpc.Event
+	keyedSpecs         chan *decision.Spec
 	contacts           contactLog
 	acknowledged       acknowledgedIDs
 	catalogue          catalogue.Catalogue
@@ -96,6 +97,7 @@ func New(config Config) *Centre {
 		alarmReports: make(chan ReceivedReport, maxQueuedReports), otherReports: make(chan ReceivedReport, maxQueuedReports),
 		requests:         make(chan rpc.Event, maxQueuedRequests),
 		livenessRequests: make(chan rpc.Event, maxQueuedRequests),
+		keyedSpecs:       make(chan *decision.Spec, maxQueuedRequests),
 		refreshes:        map[decision.ID]*refresh{},
 	}
 	c.contacts.restoreSilence(c.db.GetStationAlarms())
@@ -117,6 +119,7 @@ func (c *Centre) Run(ctx context.Context) {
 	maintenance.Go(func() { c.serveRequests(ctx.Done()) })
 	maintenance.Go(func() { c.serveLiveness(ctx) })
 	maintenance.Go(func() { c.watchOverdue(ctx) })
+	maintenance.Go(func() { c.reviewKeys(ctx) })
 	maintenance.Go(func() { c.watchUnsaved(ctx) })
 	maintenance.Go(func() { c.deliverResolutions(ctx) })
 	maintenance.Go(func() { c.repeatTask(ctx, stationAlarmInterval, "save the stations' alarms", c.saveStationAlarms) })
@@ -204,6 +207,11 @@ func (c *Centre) SetEventObserver(observe func([]decision.Event)) { c.observeEve
 // PublishEvents is that of the Node, and informs the observer.
 func (c *Centre) PublishEvents(events []decision.Event) {
 	c.Node.PublishEvents(events)
+	for index := range events {
+		if spec := &events[index].View.Spec; events[index].Type == decision.EventProposed && spec.ID.HasKey() && spec.RetryOf.IsZero() {
+			tryEnqueue(c.keyedSpecs, new(*spec))
+		}
+	}
 	if observe := c.observeEvents.Load(); observe != nil {
 		(*observe)(events)
 	}

@@ -13,9 +13,9 @@ func (c *Centre) HandleEvent(event rpc.Event) {
 	} else if event.Type == rpc.EventRequest && event.Kind == rpc.KindReport {
 		c.queueReport(&event)
 	} else if event.Type == rpc.EventRequest && event.Kind == rpc.KindLiveness {
-		queueRequest(c.livenessRequests, event)
+		tryEnqueue(c.livenessRequests, event)
 	} else if event.Type == rpc.EventRequest {
-		queueRequest(c.requests, event)
+		tryEnqueue(c.requests, event)
 	}
 }
 
@@ -33,18 +33,18 @@ func (c *Centre) queueReport(event *rpc.Event) {
 	if report.hasAlarm() || len(report.Entries) == 0 {
 		queue = c.alarmReports
 	}
-	select {
-	case queue <- report:
-	default:
+	if !tryEnqueue(queue, report) {
 		c.droppedReportCount.Add(1)
 	}
 }
 
-// queueRequest drops a request that finds the queue full. Its caller repeats it.
-func queueRequest(queue chan<- rpc.Event, event rpc.Event) {
+// tryEnqueue drops an element that finds the queue full.
+func tryEnqueue[T any](queue chan<- T, element T) (isQueued bool) {
 	select {
-	case queue <- event:
+	case queue <- element:
+		return true
 	default:
+		return false
 	}
 }
 

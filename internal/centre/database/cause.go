@@ -121,8 +121,10 @@ func (s *Summary) explainOutcome() (decision.Reason, protocol.MemberSet) {
 			return reason, members
 		}
 	}
-	if isTimeout(s.Reason) && s.firstTimeouts.connected == 0 && s.areFirstTimeoutsLate() && heldUpBy.Count() == len(s.States)-1 {
-		return s.Reason, 0 // One member names all others, as it does if its own link is down.
+	// With no report from the time of a cut, only the size of a side suggests that it was the one cut off.
+	hasTimelyReport := s.firstTimeouts.connected != 0 || !s.firstTimeouts.firstAt.IsZero() && !s.areFirstTimeoutsLate()
+	if isTimeout(s.Reason) && !hasTimelyReport && 2*heldUpBy.Count() >= len(s.States) {
+		return s.Reason, 0
 	}
 	return s.Reason, heldUpBy
 }

@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
+	"github.com/pelham-grid/gonogo/internal/domain/fleet"
 )
 
 // maxAttemptBytes is the encoded size from which an action has no further attempt: over 400 attempts of one group, or 40 if each
@@ -80,11 +81,14 @@ func (s *State) FindObstacle(candidate Attempt) Obstacle {
 }
 
 // isFirstOfAnotherGroup reports whether candidate repeats, with another group, the first request of an action that has had an attempt.
-// That attempt's initiator, which has closed its number, may be no member of candidate, and neither may the quorum that holds its retries.
+// That attempt's initiator, which closes its number, may be no member of candidate, and neither may the quorum that holds its retries.
+// So neither of two such first attempts may displace the other, and a member that holds both votes no in both if it can.
 func (s *State) isFirstOfAnotherGroup(candidate *Attempt) bool {
+	isOtherGroup := func(members []fleet.StationID) bool { return !slices.Equal(members, candidate.Members) }
 	return candidate.Number == 1 && slices.ContainsFunc(s.Attempts, func(other Attempt) bool {
-		return other.ID != candidate.ID && other.Status.PermitsOthers() && !other.Endings.IsWithdrawn()
-	}) && slices.ContainsFunc(s.FirstGroups, func(group decision.FirstGroup) bool { return !slices.Equal(group.Members, candidate.Members) })
+		isCompeting := other.Number == 1 && len(candidate.Members) > 0 && isOtherGroup(other.Members) && other.Endings&EndedAsRefused == 0
+		return other.ID != candidate.ID && (isCompeting || other.Status.PermitsOthers() && !other.Endings.IsWithdrawn())
+	}) && slices.ContainsFunc(s.FirstGroups, func(group decision.FirstGroup) bool { return isOtherGroup(group.Members) })
 }
 
 // findLatest returns the attempt, other than excluded, that the next retry must name. It is one that is known to have been
