@@ -77,10 +77,8 @@ Refusals and costs:
 
 Wrong answers and late switches, with no test:
 
-- A SCADA command that is repeated over 30 s after its switch is a new order. From reading, a repeat can also switch twice at a centre that lacks the first report and derives another key, such as across an hour boundary.
-- A centre with a new disk can fill in the wrong group while two groups share an action text and one has not reported yet.
 - Simulated: a group that is paused together with its wired relays switches late and together, with no alarm, in 26 of 642 decisions, against 3 with field relays.
-- A relay with an older fleet file still counts the votes of a re-keyed member. From reading, an empty node could accept a file from a removed signer, if its `signers` has the key that signed the old list.
+- A relay with an older fleet file still counts the votes of a re-keyed member.
 - In a fleet mixed with 4e98aa9, one group with no GO stayed `uncertain`.
 
 Refusals, delays and costs:
@@ -89,6 +87,5 @@ Refusals, delays and costs:
 - One real run in six that killed a wired relay at the peak lost one admitted decision. 3,264 simulated decisions did not repeat it.
 - `TestControlMessagesLeaveRoomForGuaranteedDecisions` loses a guaranteed decision on some seeds that it does not run, such as 6 and 7. `TestFleetWideRestartEndsIdle` failed in 1 of 150 timings.
 - A station's restart clears `link_down` for at least 30 s. Two opposite one-way links lose decisions.
-- A pending decision defers all polls on its device's connection, so `device_unreadable` once took 98 s.
 - One peer can create 131,072 streams in `link/mux`.
 - Records of real processes still break the checker's rules on late `busy` and on repeats of keys under faults. Only samples were traced, to stated limits.

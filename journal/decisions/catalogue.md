@@ -17,6 +17,8 @@ The first plan relied on the receipt series to notice a restarted centre. A flag
 
 The centre first kept the catalogue in memory only, since the other members of each action supply its group. That was wrong for a text that two groups use. With one group silent at the centre's restart,
 `propose` and a SCADA point switched the other one, on real processes, where both had refused before. So the actions are now stored. Refusing until every station has reported was rejected: a large fleet always has a silent one.
+A centre that has lost its disk has no such store, and did switch the other group on real processes. It now supplies no group while it lacks the actions of two stations, which is the least that can form one.
+That costs a fleet with dead stations the filled-in groups at that centre until they return or are removed. Letting the stations remember which texts are shared would avoid it, but needs a message and a stored item of its own.
 It shows a set only once it is whole, or every start would raise warnings about missing actions.
 
 The cause of a failure belongs to the action and not to the decision's record. That needs no change of the stored formats, and the interlock keeps an action from failing again before its incident is resolved. Older causes are only in the controller's log.
@@ -30,5 +32,8 @@ That wait first counted against the vote's `request_timeout`, and the polls of s
 9 of 22 decisions on a healthy unit were NO-GO, and 13 of 24 with a timeout of 1.5 s. Now no poll follows an unanswered one for 2 s, and any other read outside a window gets the rest of that time added to its timeout. None of 32 was then NO-GO.
 These runs began 30 s after the controller's start, whose own reads still queue up that way.
 A longer timeout for the polls themselves was rejected: behind a gateway that never answers for a dead unit, votes would wait for nothing.
+
+A decision with earliest execution, or a stream of decisions, deferred every poll of its connection, and an alarm once took 98 s. A poll that is 10 s overdue now yields only to a window whose plan has no room for its timeout.
+A device that is known to be dead gets no such poll. So each death risks at most two timeouts, which cost a command only if the gateway's timeout exceeds `request_timeout`.
 
 **Tests.** `TestCentresConvergeOnTheEquipmentDespiteLossAndRestarts`, `TestOnlyChangesOfEquipmentAreSentAndOnlyAFaultAddsAReport`, `TestCentreShowsTheCatalogueAFailureCauseAndADeadOutstation`.

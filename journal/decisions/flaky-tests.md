@@ -9,6 +9,7 @@ five or six at once on two cores, with and without `-race`.
 | `infeasible` for 10 rounds in 6 or 8 s, in 6 of 12 race runs of `daemon` and the example; refusals in 3 of 6 of `runner` | The second sync of a process set the estimate with no limit. A starved process also really measures 130 to 185 ms | A later sync now limits the first five. Tests take twice the offered deadline; the runner's use 14 s |
 | Two hosts were not ready at their start time | 6 s is too short under the race detector | 14 s |
 | A read of an old decision did not stall | The test assumed that background archiving had moved it out of the log, and that no block of it was cached. Ensuring only the first left 1 failure in 60 | It stores decisions until they have left the log, and asks for 250 of them |
+| A vote failed with "no response" in `TestCommandKeepsTheGapThatItsDeviceNeeds` | A probe that the host had delayed was answered, and the repeat of that pair sent its first read after the gap under test | The first read follows a gap that has worked, and a gap counts after two answers |
 | None seen | Tests released an ephemeral port before its station bound it | Each fleet has its own loopback address and fixed ports |
 | None seen in 30,000 or more cases each | Property tests drew a new seed in every run | A fixed seed |
 

@@ -22,6 +22,9 @@ An independent model's review found two faults in that order:
   keys, so a removed key could sign again. One function now finds them for both.
 - **An update was expanded before its signature was checked,** by up to 256 patches of 64 MiB each. One with 255 patches of 32 MiB took 8 s. The sum is now limited to 128 MiB, and each refusal delays the next fetch from that peer.
 
+A node with no file has no chain of its own to extend. With the signers A and C it followed an old list of A and B, which A had signed, so the holder of the removed B could present the chain up to there.
+The first list that counts must now name every configured key, and `fleet sign` removes a key only together with a new one. Binding each list to a serial number was rejected: an operator who raises `min_serial` and leaves `signers` would cut the node off.
+
 ## The difference
 
 One row removed from generated files, in bytes. The last two rows are for the whole file.
@@ -41,8 +44,8 @@ A node keeps its last patches on disk. Comparing hashes of row ranges would need
 
 ## Spreading
 
-There is one exchange: two nodes compare serial numbers, and the one that is behind fetches. An announcement and a poll are the same message. Sending the patch with the announcement
-would save two small packets, and was not needed for the 2 kB.
+There is one exchange: two nodes compare serial numbers, and the one that is behind fetches. An announcement and a poll are the same message. An announcement carries a patch of up to 200 bytes,
+which saves four packets: the median cost at 400 idle simulated stations fell from 1,274 to 940 bytes.
 
 Each of these was added after a test had failed without it:
 

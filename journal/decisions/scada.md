@@ -4,6 +4,31 @@
 
 ## What makes a repeat
 
+The first design is described below, and its key has been replaced. It took a command for a new order 30 s after its switch, and derived the key from the centre's own reports.
+On real processes at 20% loss, a repeat after 35 s sent every command again, and so did one at a centre with a new disk.
+
+| Option | Verdict |
+|---|---|
+| The controller votes no if its devices are in position | A veto is an AND over the members. After one breaker of three has tripped, the other two would stop the reclosure |
+| The controller skips the command of a device in position | Each repeat would still open a decision, with its risk of a split |
+| A chain of keys from a constant root | Its root expires at different times at each node |
+| The controller stores the last decision of each action | A lost file, or a member that missed a GO, would block the point for good |
+| **The centre asks the members, and one member checks again when it opens** | Chosen |
+
+A member answers with a version, its recent decisions of the action, and whether its controller last read the devices in position. A command is new if some member is out of position.
+Three rules close the races, and none uses a clock:
+
+- The controller sends its positions before its result. A position counts only if every decision that the members name had ended before they were asked. Otherwise the centre reads those and asks again.
+- The key is a digest of the first member's version, which changes with each decision of the action. Two centres that ask at once get one key.
+- That member opens the decision only while the version holds. A centre that pauses after its question therefore opens nothing.
+
+The 30 s remain, as a further refusal: a breaker that trips at once is out of position, and a repeat must not close it onto the fault. A command for equipment that is already in position is now refused, even if it is the first.
+
+On real processes with two centres at 20% loss, repeats after 35 s were refused at both, and at one with a new disk for 25 s from its start. Open, close, open and a reclosure after a trip each switched once.
+So did each of 10 commands that both centres got 0 to 5 s apart, with a positive termination at both.
+
+### The first design
+
 | Option | Verdict |
 |---|---|
 | Remember the commands in progress | Lost in a restart, and unknown to the other centre |

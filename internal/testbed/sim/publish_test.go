@@ -7,7 +7,6 @@ import (
 	"net/netip"
 	"os"
 	"slices"
-	"sync/atomic"
 	"testing"
 	"time"
 
@@ -20,7 +19,6 @@ import (
 	"github.com/pelham-grid/gonogo/internal/planning/placement"
 	"github.com/pelham-grid/gonogo/internal/station/engine"
 	"github.com/pelham-grid/gonogo/internal/testbed/check"
-	"github.com/pelham-grid/gonogo/internal/testbed/linkmodel"
 	"github.com/pelham-grid/gonogo/internal/testbed/report"
 	"github.com/pelham-grid/gonogo/internal/testbed/scenario"
 )
@@ -320,9 +318,8 @@ func TestRevocationUnderLoad(t *testing.T) {
 		require.NoError(t, err)
 	}
 	const publishAt, timeout, maxBytes = 5 * time.Second, time.Minute, 2000
-	const secondaryDelay, windowTime = 20 * time.Second, 3 * time.Second
 	var goRates [2]float64
-	var byteCounts, windowByteCounts [2][]int
+	var byteCounts [2][]int
 	for index, isPublished := range []bool{false, true} {
 		world := expandScenario(t, string(text), "fleet.centres=1", "faults=[]", fmt.Sprint("seed=", *publishingSeed))
 		// The removed station's own decisions would fail for the right reason.
@@ -331,19 +328,8 @@ func TestRevocationUnderLoad(t *testing.T) {
 		for index := range world.Decisions {
 			world.Decisions[index].Index = index
 		}
-		// The difference of two runs includes the chance of each keepalive's loss. All bytes of the seconds in which the relay and
-		// the secondary relay announce are an upper bound of those exchanges, with a tenth of that chance.
-		config, windowBytes, publishedAt := Config{World: world}, make([]atomic.Int64, len(world.Stations)), clock.Never
-		config.Hooks.OnSend = func(now time.Duration, datagram Datagram) Verdict {
-			if elapsed := now - publishedAt; elapsed >= 0 && elapsed < 2*secondaryDelay && elapsed%secondaryDelay < windowTime {
-				windowBytes[datagram.From].Add(int64(len(datagram.Payload) + linkmodel.HeaderBytes))
-				windowBytes[datagram.To].Add(int64(len(datagram.Payload) + linkmodel.HeaderBytes))
-			}
-			return Verdict{}
-		}
-		r := startPublishingRun(t, config)
+		r := startPublishingRun(t, Config{World: world})
 		r.runFor(publishAt)
-		publishedAt = r.Now()
 		if isPublished {
 			r.removeStation(world.Stations[removed].ID)
 		}
@@ -367,7 +353,6 @@ func TestRevocationUnderLoad(t *testing.T) {
 			}
 			sent, received := st.shard.model.TakeLinkBytes(st.index)
 			byteCounts[index] = append(byteCounts[index], int(sent+received+st.loadUsage.BytesSent+st.loadUsage.BytesReceived))
-			windowByteCounts[index] = append(windowByteCounts[index], int(windowBytes[st.index].Load()))
 		}
 		require.NoError(t, r.Run(t.Context()))
 		result, err := r.collector.Check(check.Options{})
@@ -381,13 +366,11 @@ func TestRevocationUnderLoad(t *testing.T) {
 	for index, count := range byteCounts[1] {
 		added, total = append(added, count-byteCounts[0][index]), total+count-byteCounts[0][index]
 	}
-	describe := func(counts []int) string {
-		slices.Sort(counts)
-		within, _ := slices.BinarySearch(counts, maxBytes)
-		return fmt.Sprintf("1st percentile %d, median %d, 90th %d, 99th %d, %d under %d", counts[len(counts)/100], counts[len(counts)/2], counts[len(counts)*9/10], counts[len(counts)*99/100], within, maxBytes)
-	}
-	t.Logf("GO rate %.4f without and %.4f with the revocation; added bytes sent and received by %d stations: mean %d, %s", goRates[0], goRates[1], len(added), total/len(added), describe(added))
-	t.Logf("all bytes in the announcements' windows: %s; without the revocation: %s", describe(windowByteCounts[1]), describe(windowByteCounts[0]))
+	slices.Sort(added)
+	// The difference includes the chance of each keepalive's loss in both runs, which the 1st percentile shows.
+	withinCount, _ := slices.BinarySearch(added, maxBytes)
+	t.Logf("GO rate %.4f without and %.4f with the revocation; added bytes sent and received by %d stations: mean %d, 1st percentile %d, median %d, 90th %d, 99th %d, %d under %d",
+		goRates[0], goRates[1], len(added), total/len(added), added[len(added)/100], added[len(added)/2], added[len(added)*9/10], added[len(added)*99/100], withinCount, maxBytes)
 	require.GreaterOrEqual(t, goRates[1], goRates[0]-0.002)
 	require.Less(t, total/len(added), maxBytes)
 }

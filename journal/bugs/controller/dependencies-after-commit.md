@@ -38,7 +38,7 @@ An independent model's test found them, on real processes. 4e98aa9 has none of t
 |---|---|
 | Votes used the last IP address too, for good if the name server takes over 100 ms or has dropped the name. After the gateway had moved, the controller closed the breaker of the server at the old address, with `completed` | Only requests after `commit_at` fall back |
 | After a crash in an unrecorded pulse, a `release` file freed the interlock before the next process had adopted the operation. The close coil stayed set, with no alarm left | The first review waits for the adoption |
-| With the station down too, that coil stays set until the station answers | None. Only the station knows of the command, and a write of 0 to every reserved device at each start would also reach locked-out ones (`TestKnownIssueUnrecordedPulseStaysSetWhileTheStationIsDown`) |
+| With the station down too, that coil stays set until the station answers | At first none, since a write of 0 to every reserved device at each start would also reach locked-out ones. It is now sent only if the station has not answered after 0.5 s, and a lockout never stopped the end of a pulse (`TestUnrecordedPulseEndsWhileTheStationIsDown`) |
 | A controller that is paused at `execute` and killed 0.4 s later leaves its standby no command, with `failed` | A token in a named pipe, described below |
 
 Killing the station with the controller after an unrecorded command, also with both on the full disk, repeated no command.
