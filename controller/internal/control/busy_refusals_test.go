@@ -63,7 +63,7 @@ func TestVoteReadsUntilTheShareOfBusyRefusalsDecidesIt(t *testing.T) {
 			s := startSubstation(t, "50ms")
 			synctest.Test(t, func(t *testing.T) {
 				gateway := &busyGateway{connection: timing.Connection{Address: "gateway"}, responseTime: test.responseTime, isRefused: test.isRefused}
-				s.stationClock.Store(&clockSample{scriptedTime, time.Now()})
+				s.times.recordReading(client.ClockReading{Time: scriptedTime})
 				decision, action := client.Decision{ID: "d", VoteBy: scriptedTime.Add(time.Second)}, config.Action{Set: map[string]string{}}
 				for index := range test.breakerCount {
 					name := fmt.Sprint("B", index)
@@ -74,7 +74,7 @@ func TestVoteReadsUntilTheShareOfBusyRefusalsDecidesIt(t *testing.T) {
 					require.NoError(t, err)
 				}
 				require.NoError(t, s.sampleRefusals(t.Context(), decision, action))
-				require.Less(t, s.estimateStationTime(), decision.VoteBy)
+				require.Less(t, s.times.estimateNow(), decision.VoteBy)
 				err := s.checkLatestCapacity(decision, action)
 				require.Equal(t, test.expectsYes, err == nil, "%v", err)
 				require.LessOrEqual(t, gateway.requestCount, test.expectedMaxRequests)

@@ -3,6 +3,7 @@ package control
 import (
 	"cmp"
 	"context"
+	"log/slog"
 	"maps"
 	"reflect"
 	"slices"
@@ -115,12 +116,12 @@ func (c *controller) pollDevices(ctx context.Context, names []string) {
 			// A deferred poll is left to the next round, so that it holds up no overdue one. A device that is known to be dead is never overdue.
 			isOverdue := state.Fault == "" && time.Since(cmp.Or(pollAt, startedAt)) >= maxPollDeferral
 			pollCtx, cancel := context.WithCancel(ctx)
-			c.pollDevice(pollCtx, equipment.Priority{ShouldDefer: func(address string, timeout time.Duration) bool {
+			c.switchgear.pollDevice(pollCtx, equipment.Priority{ShouldDefer: func(address string, timeout time.Duration) bool {
 				if c.shouldDeferPoll(address, timeout, isOverdue) {
 					cancel()
 				}
 				return pollCtx.Err() != nil
-			}}, state)
+			}}, state, c.logger)
 			cancel()
 		}
 		if sleep(ctx, superviseInterval) != nil {
@@ -132,28 +133,28 @@ func (c *controller) pollDevices(ctx context.Context, names []string) {
 // shouldDeferPoll protects votes, last checks and windows from a dead device, whose request holds a gateway's bus for timeout.
 // An overdue poll yields only to the windows that have no room for that.
 func (c *controller) shouldDeferPoll(address string, timeout time.Duration, isOverdue bool) bool {
-	now := c.estimateStationTime()
+	now := c.times.estimateNow()
 	if isOverdue {
-		return c.needsFirstReview.Load() || !c.schedule.hasRoomForTimeout(now, address, timeout)
+		return c.restoration.needsFirstReview.Load() || !c.schedule.hasRoomForTimeout(now, address, timeout)
 	}
-	return c.needsFirstReview.Load() || c.unansweredCount.Load() > 0 || c.shutdownHoldCount.Load() > 0 ||
+	return c.restoration.needsFirstReview.Load() || c.unansweredCount.Load() > 0 || c.shutdown.holdCount.Load() > 0 ||
 		c.schedule.mayStartSoon(now, address) || c.schedule.hasCommitNear(now, address, maxCheckAge+superviseInterval)
 }
 
-func (c *controller) pollDevice(ctx context.Context, priority equipment.Priority, last client.DeviceState) {
+func (s *switchgear) pollDevice(ctx context.Context, priority equipment.Priority, last client.DeviceState, logger *slog.Logger) {
 	priority.DueAt, priority.IsPoll = time.Now().Add(time.Hour), true
 	var err error
 	for range pollAttempts {
-		if _, err = c.switchgear.readState(ctx, last.Name, priority, true); err == nil || ctx.Err() != nil {
+		if _, err = s.readState(ctx, last.Name, priority, true); err == nil || ctx.Err() != nil {
 			return
 		} else if last.Fault != "" {
 			break
 		}
 	}
 	if last.Fault == "" {
-		c.logger.Warn("cannot read a device", "equipment", last.Name, "error", err)
+		logger.Warn("cannot read a device", "equipment", last.Name, "error", err)
 	}
-	c.switchgear.states.updateState(last.Name, faultyPollInterval, func(state *client.DeviceState) {
+	s.states.updateState(last.Name, faultyPollInterval, func(state *client.DeviceState) {
 		// The text of a network error changes with each connection, so the first one stays.
 		if state.Fault == "" {
 			*state = client.DeviceState{Fault: err.Error()}
@@ -190,24 +191,23 @@ func describeAction(action config.Action) string {
 }
 
 // buildEquipmentReport returns an empty report for a controller that accepts every action.
-func (c *controller) buildEquipmentReport() (report client.EquipmentReport) {
-	if c.switchgear.actions == nil {
+func (s *switchgear) buildEquipmentReport(failures map[string]client.Failure) (report client.EquipmentReport) {
+	if s.actions == nil {
 		return report
 	}
-	for _, name := range c.switchgear.listNames() {
-		state, _ := c.switchgear.states.getState(name)
+	for _, name := range s.listNames() {
+		state, _ := s.states.getState(name)
 		report.Devices = append(report.Devices, state)
 	}
 	// The station refuses a whole report that exceeds a limit, which would also hide the faults.
 	report.Devices = slices.DeleteFunc(report.Devices, func(device client.DeviceState) bool { return len(device.Name) > maxReportedNameBytes })
 	report.Devices = report.Devices[:min(len(report.Devices), maxReportedDevices)]
-	failures := c.file.getFailures()
-	for _, text := range slices.Sorted(maps.Keys(c.switchgear.actions)) {
-		action := c.switchgear.actions[text]
+	for _, text := range slices.Sorted(maps.Keys(s.actions)) {
+		action := s.actions[text]
 		if text == "" || len(text) > maxReportedNameBytes || len(action.Members.Names) > maxReportedMembers || len(report.Actions) == maxReportedActions {
 			continue
 		}
-		template := client.ActionTemplate{Action: text, Members: action.Members.Names, Description: describeAction(action), InPosition: c.switchgear.states.isInPosition(action)}
+		template := client.ActionTemplate{Action: text, Members: action.Members.Names, Description: describeAction(action), InPosition: s.states.isInPosition(action)}
 		if failure, hasFailed := failures[text]; hasFailed {
 			template.LastFailure = &failure
 		}
@@ -227,21 +227,29 @@ func (c *controller) publishCatalogue(ctx context.Context) {
 	}
 }
 
+// lastReport is what the station has of the equipment.
+type lastReport struct {
+	// mutex keeps an older report from following a newer one.
+	mutex  sync.Mutex
+	report client.EquipmentReport
+	sentAt time.Time
+}
+
 // sendReport returns nil once the station has the present state of the equipment.
 func (c *controller) sendReport(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, superviseTimeout)
 	defer cancel()
-	c.reportMutex.Lock()
-	defer c.reportMutex.Unlock()
-	report, disconnectedAt, startedAt := c.buildEquipmentReport(), c.disconnectedAt.Load(), time.Now()
+	c.sent.mutex.Lock()
+	defer c.sent.mutex.Unlock()
+	report, startedAt := c.switchgear.buildEquipmentReport(c.file.getSnapshot().Failures), time.Now()
 	// A station that has restarted has lost the report.
-	if reflect.DeepEqual(report, c.sentReport) && time.Since(c.sentAt) < catalogueRepeatInterval && (disconnectedAt == nil || disconnectedAt.Before(c.sentAt)) {
+	if reflect.DeepEqual(report, c.sent.report) && time.Since(c.sent.sentAt) < catalogueRepeatInterval && !c.times.hasDisconnectedSince(c.sent.sentAt) {
 		return nil
 	}
 	err := c.station.ReportEquipment(ctx, report)
 	// A refusal would only be repeated.
 	if code := client.GetErrorCode(err); err == nil || code == client.CodeInvalid || code == client.CodeNotFound {
-		c.sentReport, c.sentAt = report, startedAt
+		c.sent.report, c.sent.sentAt = report, startedAt
 	}
 	return err
 }

@@ -27,8 +27,8 @@ func TestPollReportsAFaultOnlyAfterTwoFailedReads(t *testing.T) {
 			return 0
 		})
 		last, _ := s.switchgear.states.getState("Q1")
-		s.pollDevice(s.ctx, equipment.Priority{}, last)
-		device := s.buildEquipmentReport().Devices[0]
+		s.switchgear.pollDevice(s.ctx, equipment.Priority{}, last, s.logger)
+		device := s.switchgear.buildEquipmentReport(nil).Devices[0]
 		require.Equal(t, []any{step.expectedPosition, step.expectedPosition == ""}, []any{device.Position, device.Fault != ""})
 	}
 }
@@ -39,7 +39,7 @@ func TestPollOfADeadUnitCostsAnotherUnitNoVote(t *testing.T) {
 	for _, entry := range settings.Equipment {
 		entry.Modbus.RequestTimeout = 500 * time.Millisecond
 	}
-	s.switchgear = newSwitchgear(settings)
+	s.replaceSwitchgear(settings)
 	// The gateway holds its bus for longer than request_timeout.
 	s.server.setInterceptor(func(_ *serverState, request serverRequest) byte {
 		if request.unit != 2 {
@@ -48,7 +48,7 @@ func TestPollOfADeadUnitCostsAnotherUnitNoVote(t *testing.T) {
 		time.Sleep(1200 * time.Millisecond)
 		return modbus.ExceptionCodeGatewayTargetDeviceFailedToRespond
 	})
-	s.pollDevice(s.ctx, equipment.Priority{}, client.DeviceState{Name: "Q2"})
+	s.switchgear.pollDevice(s.ctx, equipment.Priority{}, client.DeviceState{Name: "Q2"}, s.logger)
 	dead, _ := s.switchgear.states.getState("Q2")
 	require.Contains(t, dead.Fault, "no response")
 	_, err := s.switchgear.checkAction(s.ctx, getVotePriority(), s.switchgear.actions["close 1"])
@@ -58,7 +58,7 @@ func TestPollOfADeadUnitCostsAnotherUnitNoVote(t *testing.T) {
 func TestStationHasThePositionsOfAnOperationBeforeItsResult(t *testing.T) {
 	s := startSubstation(t, "50ms")
 	s.acceptAction("close 1")
-	require.False(t, s.buildEquipmentReport().Actions[0].InPosition)
+	require.False(t, s.switchgear.buildEquipmentReport(nil).Actions[0].InPosition)
 	s.executeAction("close 1", waitTimeout)
 	s.requireResult("close 1", client.ResultSwitched)
 	require.NotEmpty(t, s.reportAtResult.Actions)
@@ -67,7 +67,7 @@ func TestStationHasThePositionsOfAnOperationBeforeItsResult(t *testing.T) {
 
 func TestOverduePollYieldsOnlyToAWindowWithNoRoomForItsTimeout(t *testing.T) {
 	s := startSubstation(t, "50ms")
-	s.stationClock.Store(&clockSample{scriptedTime, time.Now()})
+	s.times.recordReading(client.ClockReading{Time: scriptedTime})
 	s.schedule.commitOperation(s.switchgear.planOperation(client.Decision{
 		ID: "earliest", ExecutionMode: client.ExecutionEarliest, CommitAt: scriptedTime.Add(-time.Minute), ExecuteAt: scriptedTime.Add(time.Hour),
 	}, s.switchgear.actions["close 1"]))
@@ -79,7 +79,7 @@ func TestOverduePollYieldsOnlyToAWindowWithNoRoomForItsTimeout(t *testing.T) {
 
 	settings := writeSubstationConfig(t, s.directory, s.server.address, "50ms")
 	settings.Equipment["Q2"].Modbus.RequestTimeout = shortTimeout
-	s.switchgear = newSwitchgear(settings)
+	s.replaceSwitchgear(settings)
 	s.switchgear.states.updateState("Q2", 0, func(*client.DeviceState) {})
 	s.switchgear.states.pollTimes["Q2"] = time.Now().Add(-maxPollDeferral)
 	s.server.updateState(func(state *serverState) { state.units[2].isSilent = true })
@@ -95,12 +95,12 @@ func TestOverduePollYieldsOnlyToAWindowWithNoRoomForItsTimeout(t *testing.T) {
 
 func TestNoPollWhileAnEarliestDecisionCanExecute(t *testing.T) {
 	s := startSubstation(t, "50ms")
-	s.stationClock.Store(&clockSample{scriptedTime, time.Now()})
+	s.times.recordReading(client.ClockReading{Time: scriptedTime})
 	s.schedule.commitOperation(s.switchgear.planOperation(client.Decision{
 		ID: "earliest", ExecutionMode: client.ExecutionEarliest, CommitAt: scriptedTime.Add(-time.Minute), ExecuteAt: scriptedTime.Add(time.Hour),
 	}, s.switchgear.actions["close 1"]))
 	s.watchDevices(s.ctx)
-	isPolled := func() bool { return s.buildEquipmentReport().Devices[0].Position != "" }
+	isPolled := func() bool { return s.switchgear.buildEquipmentReport(nil).Devices[0].Position != "" }
 	require.Never(t, isPolled, retryInterval, readBackInterval)
 	s.schedule.markFinished("earliest")
 	s.waitUntil("the device is polled", isPolled)
@@ -112,7 +112,7 @@ func TestReportStaysWithinTheStationsLimits(t *testing.T) {
 	for index := range maxReportedActions {
 		s.switchgear.actions[fmt.Sprint("step ", index)] = config.Action{}
 	}
-	report := s.buildEquipmentReport()
+	report := s.switchgear.buildEquipmentReport(nil)
 	require.Len(t, report.Actions, maxReportedActions)
 	require.Equal(t, client.ActionTemplate{Action: "close 1", Description: "sets Q1 closed; requires Q11 open", InPosition: true}, report.Actions[0])
 }

@@ -130,7 +130,7 @@ func TestReleaseFromBetweenRoundsFreesOnlyEarlierAlarms(t *testing.T) {
 	}
 	// The next round starts a superviseInterval after the first, and the file dates from before the later alarm.
 	s.startSupervision()
-	s.waitUntil("the first round has read the clock", func() bool { return s.stationClock.Load() != nil })
+	s.waitUntil("the first round has read the clock", func() bool { return s.times.clock.Load() != nil })
 	require.NoError(t, os.WriteFile(s.releasePath+".tmp", nil, 0o600))
 	require.NoError(t, os.Chtimes(s.releasePath+".tmp", time.Time{}, time.Now().Add(-superviseInterval)))
 	require.NoError(t, os.Rename(s.releasePath+".tmp", s.releasePath))

@@ -61,7 +61,7 @@ func (c *controller) operateEquipment(ctx context.Context, pending operation, ex
 		return errors.Join(errNoResult, err)
 	}
 	defer c.schedule.trackReadBack(pending.DecisionID, func() map[string]connectionLoad { return c.switchgear.estimateLoads(action) })()
-	releaseShutdown := c.holdShutdown()
+	releaseShutdown := c.shutdown.holdShutdown()
 	defer releaseShutdown()
 	// The group is switching, so a shutdown does not hold the commands back.
 	window, cancel := context.WithDeadline(context.WithoutCancel(ctx), execute.ExpiresAt)
@@ -240,7 +240,7 @@ func (c *controller) endPulse(ctx context.Context, device *deviceOperation, rele
 	// A shutdown must neither shorten the pulse nor leave the output set.
 	time.Sleep(device.GetPulse(device.target))
 	c.switchgear.commandingOperations.CompareAndDelete(device.name, device)
-	c.yieldToCommands(device)
+	c.backlog.yieldToCommands(device)
 	urgentCtx, cancel := context.WithTimeout(context.WithoutCancel(ctx), urgentPulseEndTime)
 	defer cancel()
 	deadline, _ := urgentCtx.Deadline()

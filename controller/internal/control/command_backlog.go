@@ -90,13 +90,13 @@ func (b *commandBacklog) listEndangeredEntries(address string, requestTime time.
 
 // yieldToCommands delays the end of a pulse until the commands that it could cost their window have been sent, or for commandBudget.
 // The schedule has time for both, so this waits only if requests are slower than planned.
-func (c *controller) yieldToCommands(device *deviceOperation) {
+func (b *commandBacklog) yieldToCommands(device *deviceOperation) {
 	load := device.EstimateLoad(device.target)
 	// The next command at a shared output needs this end first.
 	if load.SharedOutput != "" {
 		return
 	}
-	endangered := c.backlog.listEndangeredEntries(load.Address, max(load.CommandTime, load.WriteTime-load.CommandTime))
+	endangered := b.listEndangeredEntries(load.Address, max(load.CommandTime, load.WriteTime-load.CommandTime))
 	if len(endangered) == 0 {
 		return
 	}

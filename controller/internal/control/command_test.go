@@ -206,7 +206,7 @@ func TestUnreadableDeviceIsNotPolledNearAnotherWindow(t *testing.T) {
 	s := startSubstation(t, "50ms")
 	s.acceptAction("only require")
 	s.acceptAction("close 3")
-	s.stationClock.Store(&clockSample{s.getDecision("close 3").ExecuteAt.Add(-windowClearance), time.Now()})
+	s.times.recordReading(client.ClockReading{Time: s.getDecision("close 3").ExecuteAt.Add(-windowClearance)})
 	windowEnd := time.Now().Add(2*windowClearance - readBackInterval)
 	var requestCount, earlyRequestCount atomic.Int64
 	s.server.setInterceptor(func(*serverState, serverRequest) byte {

@@ -39,7 +39,7 @@ func (s *substation) startConnectionProxy() *connectionProxy {
 	for _, device := range settings.Equipment {
 		device.Modbus.RequestTimeout = waitTimeout
 	}
-	s.switchgear = newSwitchgear(settings)
+	s.replaceSwitchgear(settings)
 	return proxy
 }
 

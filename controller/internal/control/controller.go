@@ -18,7 +18,6 @@ import (
 
 	"github.com/pelham-grid/gonogo/client"
 	"github.com/pelham-grid/gonogo/controller/internal/config"
-	"github.com/pelham-grid/gonogo/controller/internal/latency"
 )
 
 // controller handles events in one loop, which waits for no disk or device, since it also answers the station's
@@ -31,22 +30,14 @@ type controller struct {
 	recordToken *recordToken
 	releasePath string
 	logger      *slog.Logger
-	// needsFirstReview means that the station has yet to be asked about the interlocks that were saved before the start.
-	needsFirstReview atomic.Bool
-	// unplannedIDs holds the decisions of those interlocks until the station has given their times.
-	unplannedIDs sync.Map
-	// needsFirstListing means that completeRestoredState has yet to finish its first attempt.
-	needsFirstListing atomic.Bool
+	restoration *restoration
 	// needsAdoption means that adoptUnrecordedOperations has yet to return.
 	needsAdoption atomic.Bool
 	// An error of a task stops the controller.
 	tasks *errgroup.Group
 	// unansweredCount is the number of proposals that have no vote yet.
 	unansweredCount atomic.Int64
-	// shutdownHoldCount is the number of operations for which delayShutdown waits.
-	shutdownHoldCount atomic.Int64
-	// isStopping means that delayShutdown is waiting.
-	isStopping atomic.Bool
+	shutdown        shutdownGate
 	// recheckedIDs holds the decisions for which castVote or cancelIfUnsafe is running.
 	recheckedIDs sync.Map
 	// cancelledIDs holds the pending holders whose cancellation the station has answered. Each further one would count against the action's retries.
@@ -54,23 +45,14 @@ type controller struct {
 	// recoveringIDs holds the holders that the station could not describe when this process started.
 	recoveringIDs sync.Map
 	// stream is nil until the station has answered.
-	stream atomic.Pointer[client.Stream]
-	// disconnectedAt is when the event stream last failed.
-	disconnectedAt atomic.Pointer[time.Time]
-	schedule       operationSchedule
-	backlog        commandBacklog
-	checkTimes     checkTimes
+	stream     atomic.Pointer[client.Stream]
+	schedule   operationSchedule
+	backlog    commandBacklog
+	checkTimes checkTimes
 	// lastPlanMutex keeps the plans for one commit_at from queueing ahead of the schedule's other users.
 	lastPlanMutex sync.Mutex
-	// roundTripTimes are those of the station's API.
-	roundTripTimes latency.Window
-	stationClock   atomic.Pointer[clockSample]
-	// lastClockReading is the source of stationClock.
-	lastClockReading atomic.Pointer[client.ClockReading]
-	// reportMutex keeps an older report from following a newer one.
-	reportMutex sync.Mutex
-	sentReport  client.EquipmentReport
-	sentAt      time.Time
+	times         stationTimes
+	sent          lastReport
 }
 
 // Run controls the equipment until ctx ends or an error makes it unsafe to continue. It requires the DirectoryLock.
@@ -84,18 +66,16 @@ func Run(ctx context.Context, station *client.Client, settings *config.Config, l
 		return err
 	}
 	defer c.recordToken.close()
+	c.restoration = &restoration{station: station, switchgear: c.switchgear, file: c.file, schedule: &c.schedule, logger: logger}
 	if c.file.isNew {
 		c.recordToken.remove()
-		if err := c.waitForStation(ctx); err != nil {
-			return err
-		}
-		if err := c.rebuildState(ctx); err != nil {
+		if err := c.restoration.rebuildState(ctx); err != nil {
 			return err
 		}
 	}
 	saved := c.file.state
 	c.switchgear.importCommandHistory(&saved)
-	c.loadSavedHolders(saved)
+	c.restoration.loadSavedHolders(saved)
 	c.needsAdoption.Store(true)
 	// Interlocks saves one change at a time. The write is left to checkExecutable, which precedes every YES and shares it.
 	c.interlocks = station.NewInterlocks(saved.Interlocks, func(holders map[string]string) error {
@@ -103,15 +83,16 @@ func Run(ctx context.Context, station *client.Client, settings *config.Config, l
 		return nil
 	})
 	c.interlocks.DeclareRechecks()
-	ctx, cancelTasks := c.delayShutdown(ctx)
+	c.restoration.interlocks = c.interlocks
+	ctx, cancelTasks := c.shutdown.delayShutdown(ctx)
 	defer cancelTasks()
 	c.tasks, ctx = errgroup.WithContext(ctx)
 	for _, interrupted := range maps.Clone(saved.Operations) {
 		c.tasks.Go(func() error { return c.finishOperation(ctx, interrupted, client.Event{}) })
 	}
 	if coverageEnd := saved.getCoverageEnd(); !coverageEnd.IsZero() {
-		c.needsFirstListing.Store(true)
-		c.tasks.Go(func() error { return c.completeRestoredState(ctx, coverageEnd) })
+		c.restoration.needsFirstListing.Store(true)
+		c.tasks.Go(func() error { return c.restoration.completeRestoredState(ctx, coverageEnd) })
 	}
 	c.tasks.Go(func() error { return c.superviseHolders(ctx) })
 	c.tasks.Go(func() error { return c.handleEvents(ctx, saved.Stream) })
@@ -124,7 +105,7 @@ func Run(ctx context.Context, station *client.Client, settings *config.Config, l
 	err = c.tasks.Wait()
 	saveCtx, cancel := context.WithTimeout(context.WithoutCancel(ctx), superviseInterval)
 	defer cancel()
-	c.storeReadTimes()
+	c.restoration.storeReadTimes()
 	c.saveState(saveCtx)
 	return err
 }
@@ -139,10 +120,10 @@ func (c *controller) saveState(ctx context.Context) (isSaved bool) {
 }
 
 // waitForStation refuses a station with no /v1/clock, beside which no decision would be checked again.
-func (c *controller) waitForStation(ctx context.Context) error {
+func waitForStation(ctx context.Context, station *client.Client, logger *slog.Logger) error {
 	for {
 		callCtx, cancel := context.WithTimeout(ctx, client.HeartbeatTimeout)
-		_, err := c.station.ReadClock(callCtx)
+		_, err := station.ReadClock(callCtx)
 		cancel()
 		switch code := client.GetErrorCode(err); {
 		case code == client.CodeNotFound:
@@ -150,7 +131,7 @@ func (c *controller) waitForStation(ctx context.Context) error {
 		case err == nil || code == client.CodeUnauthorized || errors.As(err, new(*tls.CertificateVerificationError)):
 			return err
 		}
-		c.logger.Warn("waiting for the station", "error", err)
+		logger.Warn("waiting for the station", "error", err)
 		if err := sleep(ctx, readBackInterval); err != nil {
 			return err
 		}
@@ -159,7 +140,7 @@ func (c *controller) waitForStation(ctx context.Context) error {
 
 func (c *controller) handleEvents(ctx context.Context, saved client.StreamState) error {
 	stopEndingPulses := c.endUnrecordedPulses(ctx)
-	err := c.waitForStation(ctx)
+	err := waitForStation(ctx, c.station, c.logger)
 	if stopEndingPulses(); err != nil {
 		return err
 	}
@@ -171,7 +152,7 @@ func (c *controller) handleEvents(ctx context.Context, saved client.StreamState)
 	stream := c.station.NewStream(ctx, client.StreamOptions{
 		Role: client.RoleController, State: saved,
 		OnDisconnect: func(err error) {
-			c.disconnectedAt.Store(new(time.Now()))
+			c.times.disconnectedAt.Store(new(time.Now()))
 			c.logger.Warn("reconnecting", "error", err)
 		},
 	})
@@ -221,7 +202,7 @@ func (c *controller) handleEvent(ctx context.Context, event client.Event, stream
 	if decision.Outcome == client.OutcomeNoGo {
 		c.schedule.markFinished(decision.ID)
 	}
-	c.adoptRecoveredDecision(event, logger)
+	c.restoration.adoptRecoveredDecision(event, logger)
 	if err := c.interlocks.Update(decision); err != nil {
 		return err
 	}
@@ -239,15 +220,15 @@ func (c *controller) castVote(ctx context.Context, proposal client.Decision, log
 	c.recheckedIDs.Store(proposal.ID, owner)
 	defer c.recheckedIDs.CompareAndDelete(proposal.ID, owner)
 	action, actionErr := c.switchgear.findPermittedAction(proposal)
-	c.waitForFirstReview(ctx)
-	c.recordProposal(proposal.CreatedAt)
-	c.releaseSupersededHolders(ctx, action)
+	c.restoration.waitForFirstReview(ctx)
+	c.restoration.recordProposal(proposal.CreatedAt)
+	c.restoration.releaseSupersededHolders(ctx, action)
 	// actionErr covers the skew.
 	refusal, err := c.interlocks.VoteWithSkew(ctx, proposal, time.Duration(proposal.MaxSkew), listEquipment(action), func(ctx context.Context) error {
 		if actionErr != nil {
 			return actionErr
 		}
-		if c.needsFirstReview.Load() {
+		if c.restoration.needsFirstReview.Load() {
 			return errors.New("the controller has just started, and has yet to read the decisions that hold its equipment")
 		}
 		c.waitForOtherWindows(ctx, listEquipment(action), maxEarlyDeferral)
@@ -257,18 +238,18 @@ func (c *controller) castVote(ctx context.Context, proposal client.Decision, log
 		}
 		c.checkTimes.recordCheck(proposal.ID, readAt)
 		checkCapacity := c.checkCapacity
-		if c.isCommitNear(proposal.CommitAt.Sub(c.estimateStationTime())) {
+		if c.times.isCommitNear(proposal.CommitAt.Sub(c.times.estimateNow())) {
 			checkCapacity = c.checkLatestCapacity
 		}
-		if err = cmp.Or(c.checkNotStopping(), checkCapacity(proposal, action)); err == nil {
-			err = c.schedule.checkLastChecks(proposal.ID, c.estimateStationTime())
+		if err = cmp.Or(c.shutdown.checkNotStopping(), checkCapacity(proposal, action)); err == nil {
+			err = c.schedule.checkLastChecks(proposal.ID, c.times.estimateNow())
 		}
 		// The response to the YES may be delayed, and the rechecks must not wait for it.
 		if err == nil && c.checkInterlock(proposal.ID, action) == nil {
 			c.recheckedIDs.CompareAndDelete(proposal.ID, owner)
 			// commit_at may precede the next round of superviseHolders.
-			timeToCommit := proposal.CommitAt.Sub(c.estimateStationTime())
-			if !proposal.Test && proposal.Outcome == client.OutcomePending && timeToCommit > 0 && c.isCommitNear(timeToCommit) {
+			timeToCommit := proposal.CommitAt.Sub(c.times.estimateNow())
+			if !proposal.Test && proposal.Outcome == client.OutcomePending && timeToCommit > 0 && c.times.isCommitNear(timeToCommit) {
 				c.startRecheck(ctx, proposal, timeToCommit)
 			}
 		}

@@ -18,7 +18,7 @@ import (
 // openWindow sets the station's clock to the execute_at of action, and returns the end of its clearance.
 func (s *substation) openWindow(action string) time.Time {
 	now := time.Now()
-	s.stationClock.Store(&clockSample{s.getDecision(action).ExecuteAt, now})
+	s.times.clock.Store(&clockSample{client.ClockReading{Time: s.getDecision(action).ExecuteAt}, now})
 	return now.Add(windowClearance)
 }
 
@@ -81,7 +81,7 @@ func TestDeadUnitIsNotCheckedBeforeTheCommandsOfAnotherAction(t *testing.T) {
 
 func TestPulseEndAfterALongOutageUsesAGapBetweenWindows(t *testing.T) {
 	s := startSubstation(t, "50ms")
-	s.stationClock.Store(&clockSample{scriptedTime, time.Now()})
+	s.times.recordReading(client.ClockReading{Time: scriptedTime})
 	for index := range 20 {
 		start := scriptedTime.Add(time.Duration(index) * (2*windowClearance - time.Millisecond))
 		s.schedule.commitOperation(plannedOperation{decisionID: start.String(), earliestStart: start, latestStart: start,
@@ -119,9 +119,9 @@ func TestDeadUnitsArePolledOneAtATimeAndNotBeforeCommitAt(t *testing.T) {
 		require.Error(t, s.readBack(ctx, "", devices))
 		return requestCount.Load()
 	}
-	s.stationClock.Store(&clockSample{stationTime: s.getDecision("close 3").CommitAt.Add(-2 * time.Second), readAt: time.Now()})
+	s.times.recordReading(client.ClockReading{Time: s.getDecision("close 3").CommitAt.Add(-2 * time.Second)})
 	require.Zero(t, countRequests(retryInterval))
-	s.stationClock.Store(nil)
+	s.times.clock.Store(nil)
 	require.LessOrEqual(t, countRequests(retryInterval/2), int64(1))
 }
 
@@ -203,7 +203,7 @@ func TestPulseEndsOnTimeAfterOneLostResponse(t *testing.T) {
 	s := startSubstation(t, "50ms")
 	s.acceptAction("close 1")
 	s.acceptAction("close 3")
-	s.stationClock.Store(&clockSample{s.getDecision("close 3").CommitAt.Add(-3 * time.Second), time.Now()})
+	s.times.recordReading(client.ClockReading{Time: s.getDecision("close 3").CommitAt.Add(-3 * time.Second)})
 	s.server.setInterceptor(func(state *serverState, request serverRequest) byte {
 		if !request.isCommand() {
 			return 0

@@ -22,7 +22,7 @@ func (s *substation) reloadSwitchgear(editDevice func(*config.Modbus)) {
 	settings := writeSubstationConfig(s.t, s.directory, s.server.address, "50ms")
 	settings.Actions["open 1"] = config.Action{Set: map[string]string{"Q1": "open"}}
 	editDevice(settings.Equipment["Q1"].Modbus)
-	s.switchgear = newSwitchgear(settings)
+	s.replaceSwitchgear(settings)
 	s.switchgear.importCommandHistory(&saved.state)
 }
 

@@ -52,7 +52,7 @@ func (s *substation) loadEquipment(text string) {
 	require.NoError(s.t, os.WriteFile(path, []byte("token_file: token\ndirectory: .\n"+strings.ReplaceAll(text, "ADDRESS", s.server.address)), 0o600))
 	settings, err := config.Load(path)
 	require.NoError(s.t, err)
-	s.switchgear = newSwitchgear(settings)
+	s.replaceSwitchgear(settings)
 }
 
 // editMessages also returns a function that lists the commands which the outstation has received.

@@ -19,7 +19,7 @@ import (
 
 func TestOneFailedReadIsRepeatedDespiteOtherWindows(t *testing.T) {
 	s := startSubstation(t, "50ms")
-	s.stationClock.Store(&clockSample{scriptedTime, time.Now()})
+	s.times.recordReading(client.ClockReading{Time: scriptedTime})
 	for second := range 60 {
 		start := scriptedTime.Add(time.Duration(second) * time.Second)
 		s.schedule.commitOperation(plannedOperation{decisionID: start.String(), earliestStart: start, latestStart: start,
@@ -101,12 +101,12 @@ func TestUnsafeActionIsCancelledOverASlowLink(t *testing.T) {
 func TestReconnectionBeforeCommitAtRenewsTheApproval(t *testing.T) {
 	s := startSubstation(t, "50ms")
 	s.acceptAction("close 1")
-	s.stationClock.Store(&clockSample{scriptedTime, time.Now()})
+	s.times.recordReading(client.ClockReading{Time: scriptedTime})
 	holder, readCount := s.getDecision("close 1"), 0
 	s.server.setInterceptor(func(*serverState, serverRequest) byte {
 		if readCount++; readCount == 3 {
 			s.updateDecision("close 1", func(d *client.Decision) { d.Vote = "" })
-			s.disconnectedAt.Store(new(time.Now()))
+			s.times.disconnectedAt.Store(new(time.Now()))
 		}
 		return 0
 	})
@@ -119,7 +119,7 @@ func TestCheckThatSpansAPauseRenewsNoApproval(t *testing.T) {
 	s := startSubstation(t, "50ms")
 	s.acceptAction("close 1")
 	holder := s.updateDecision("close 1", func(d *client.Decision) { d.Vote = "" })
-	s.stationClock.Store(&clockSample{scriptedTime.Add(-time.Minute), time.Now()})
+	s.times.recordReading(client.ClockReading{Time: scriptedTime.Add(-time.Minute)})
 	s.cancelIfUnsafe(s.ctx, holder, time.Minute)
 	require.NoError(t, s.tasks.Wait())
 	require.Equal(t, holder, s.getDecision("close 1"))
@@ -168,7 +168,7 @@ func TestInterruptedOperationDoesNotShortenALaterPulse(t *testing.T) {
 	s := startSubstation(t, "50ms")
 	settings := writeSubstationConfig(t, s.directory, s.server.address, "50ms")
 	settings.Equipment["Q1"].Modbus.Positions["closed"].Command.Pulse = pulse
-	s.switchgear = newSwitchgear(settings)
+	s.replaceSwitchgear(settings)
 	var commandedAt, endedAt atomic.Pointer[time.Time]
 	s.server.setInterceptor(func(_ *serverState, request serverRequest) byte {
 		if request.unit == 1 && request.isCommand() {

@@ -20,23 +20,16 @@ const (
 
 // watchForLateSlowdown returns a context for the checks of holder. It ends, in time for a cancellation, if checkLatestCapacity fails.
 // It plans once and as late as possible, so a slowdown that has ended by then cancels nothing.
-func (c *controller) watchForLateSlowdown(ctx context.Context, holder client.Decision, action config.Action, commitAt time.Time) (_ context.Context, stop func()) {
-	ctx, cancel := context.WithCancelCause(ctx)
-	roundTripTime, _ := c.roundTripTimes.GetStatistics()
-	timer := time.AfterFunc(time.Until(commitAt)-cancellationMargin-roundTripTime, func() {
+func (c *controller) watchForLateSlowdown(ctx context.Context, holder client.Decision, action config.Action, commitAt time.Time) context.Context {
+	ctx, _ = c.times.checkBeforeCommit(ctx, commitAt, func(ctx context.Context) error {
 		c.lastPlanMutex.Lock()
 		defer c.lastPlanMutex.Unlock()
 		if ctx.Err() != nil {
-			return
+			return ctx.Err()
 		}
-		if err := c.checkLatestCapacity(holder, action); err != nil {
-			cancel(err)
-		}
+		return c.checkLatestCapacity(holder, action)
 	})
-	return ctx, func() {
-		timer.Stop()
-		cancel(nil)
-	}
+	return ctx
 }
 
 // checkLatestCapacity is checkCapacity for a decision whose commit_at leaves no time for the medians to follow a slowdown,
@@ -83,7 +76,7 @@ func (c *controller) repeatOutliers(ctx context.Context, decision client.Decisio
 // busy refusals that the responses permit, or fails with none, or the time ends. A small action or a fast server needs no such read.
 func (c *controller) sampleRefusals(ctx context.Context, decision client.Decision, action config.Action) error {
 	names := listEquipment(action)
-	endAt := time.Now().Add(min(decision.VoteBy.Add(-voteMargin-2*c.roundTripTimes.GetMedian()).Sub(c.estimateStationTime()), maxSamplingTime))
+	endAt := time.Now().Add(min(decision.VoteBy.Add(-voteMargin-2*c.times.roundTrips.GetMedian()).Sub(c.times.estimateNow()), maxSamplingTime))
 	// A read that is in progress at endAt may end. Other votes go first.
 	ctx, cancel := context.WithDeadline(ctx, endAt.Add(voteMargin/2))
 	defer cancel()

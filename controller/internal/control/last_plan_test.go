@@ -62,7 +62,7 @@ func TestVoteAtCommitAtPlansWithItsOwnReads(t *testing.T) {
 	s.switchgear.actions["close both"].Set["Q3"] = "closed"
 	s.repeatReads(5, "Q1", "Q2", "Q3")
 	s.server.updateState(func(state *serverState) { state.responseTime = slowResponseTime })
-	s.stationClock.Store(&clockSample{scriptedTime.Add(time.Minute), time.Now()})
+	s.times.recordReading(client.ClockReading{Time: scriptedTime.Add(time.Minute)})
 	require.Equal(t, client.VoteNo, s.proposeAction("close both").Vote)
 }
 
@@ -89,7 +89,7 @@ func TestVoteAtCommitAtRepeatsALoneSlowRead(t *testing.T) {
 	s.repeatReads(5, "Q1")
 	// The window needs two such reads: its own, and one in progress.
 	s.server.updateState(func(state *serverState) { state.responseTime = commandBudget/2 + readBackInterval })
-	s.stationClock.Store(&clockSample{scriptedTime.Add(time.Minute), time.Now()})
+	s.times.recordReading(client.ClockReading{Time: scriptedTime.Add(time.Minute)})
 	delete(s.switchgear.actions["close 1"].Require, "Q11")
 	require.Equal(t, client.VoteNo, s.proposeAction("close 1").Vote)
 }

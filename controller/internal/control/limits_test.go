@@ -42,7 +42,7 @@ func TestWindowThatADeadUnitUsesUpIsReportedAsFailed(t *testing.T) {
 	s := startSubstation(t, "50ms")
 	s.acceptAction("close 1")
 	s.acceptAction("close 3")
-	s.stationClock.Store(&clockSample{s.getDecision("close 3").ExecuteAt, time.Now()})
+	s.times.recordReading(client.ClockReading{Time: s.getDecision("close 3").ExecuteAt})
 	var isBusHeld atomic.Bool
 	s.server.setInterceptor(func(state *serverState, request serverRequest) byte {
 		if request.isReset() {

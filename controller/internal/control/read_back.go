@@ -103,7 +103,7 @@ func (c *controller) waitForOtherWindows(ctx context.Context, names []string, ma
 		if time.Since(startedAt) > windowClearance {
 			leadTime = load.RequestTimeout
 		}
-		now := c.estimateStationTime()
+		now := c.times.estimateNow()
 		return load.IsSilent && (c.schedule.hasWindowNear(now, load.Address, leadTime) || c.schedule.hasCommitNear(now, load.Address, leadTime+superviseInterval))
 	}
 	for slices.ContainsFunc(names, mayDelayCommand) && sleep(ctx, readBackInterval) == nil {
@@ -115,7 +115,7 @@ func (c *controller) waitForOtherWindows(ctx context.Context, names []string, ma
 func (c *controller) deferUntilSlack(priority equipment.Priority) equipment.Priority {
 	deadline := time.Now().Add(maxEarlyDeferral)
 	priority.ShouldDefer = func(address string, requestTimeout time.Duration) bool {
-		return time.Now().Before(deadline) && !c.schedule.canAffordTimeout(c.estimateStationTime(), address, requestTimeout)
+		return time.Now().Before(deadline) && !c.schedule.canAffordTimeout(c.times.estimateNow(), address, requestTimeout)
 	}
 	return priority
 }

@@ -68,7 +68,7 @@ func (c *controller) checkBeforeVote(ctx context.Context, proposal client.Decisi
 		return readAt, err
 	}
 	readAt, err = c.checkExecutable(ctx, action, priority)
-	if err == nil && c.isCommitNear(proposal.CommitAt.Sub(c.estimateStationTime())) {
+	if err == nil && c.times.isCommitNear(proposal.CommitAt.Sub(c.times.estimateNow())) {
 		if err = c.repeatOutliers(ctx, proposal, action); err == nil {
 			err = c.sampleRefusals(ctx, proposal, action)
 		}
@@ -91,7 +91,7 @@ func (c *controller) checkCapacity(decision client.Decision, action config.Actio
 // admitOperation offers planned to the schedule, with the part of commandBudget that the state file and the API leave,
 // less the room for requests that are slower by the fraction uncertainty.
 func (c *controller) admitOperation(planned plannedOperation, writeTime time.Duration, uncertainty float64) error {
-	roundTripTime, _ := c.roundTripTimes.GetStatistics()
+	roundTripTime := c.times.getRoundTrip()
 	// The operation's record may wait for a write in progress. The stream's confirmation of the window takes
 	// one round trip, and ends the window up to another one early.
 	budget := commandBudget - 2*writeTime - 2*roundTripTime

@@ -30,15 +30,15 @@ func TestRebuildOutlastsAFailingListAndReportsAnIncompleteOne(t *testing.T) {
 	station, err := client.New(client.Config{Address: api.URL})
 	require.NoError(t, err)
 	var log strings.Builder
-	s.station, s.logger = station, slog.New(slog.NewTextHandler(&log, nil))
-	require.NoError(t, s.rebuildState(s.ctx))
+	s.restoration.station, s.restoration.logger = station, slog.New(slog.NewTextHandler(&log, nil))
+	require.NoError(t, s.restoration.rebuildState(s.ctx))
 	require.Equal(t, map[string]string{"Q1": "d"}, s.file.state.Interlocks)
 	require.Regexp(t, "ALARM.*a damaged block", log.String())
 }
 
 func TestDecisionThatIsRecoveredAfterTheRebuildGetsItsInterlockOnce(t *testing.T) {
 	s := startSubstation(t, "50ms")
-	require.NoError(t, s.rebuildState(s.ctx))
+	require.NoError(t, s.restoration.rebuildState(s.ctx))
 	deliverAlarm := func(action string, createdAt time.Time) {
 		decision := client.Decision{ID: action, Action: action, CreatedAt: createdAt, Outcome: client.OutcomeGo, Confirmation: client.ConfirmationFailed}
 		require.NoError(t, s.handleEvent(s.ctx, client.Event{Type: client.EventFailed, Decision: decision}, client.StreamState{}))
@@ -66,7 +66,7 @@ func TestRecoveredAlarmIsReleasedOnlyByAGoThatFollowedItBeforeTheLoss(t *testing
 	} {
 		t.Run(name, func(t *testing.T) {
 			s := startSubstation(t, "50ms")
-			require.NoError(t, s.rebuildState(s.ctx))
+			require.NoError(t, s.restoration.rebuildState(s.ctx))
 			alarm := s.updateDecision("close 1", func(d *client.Decision) {
 				d.CreatedAt, d.ExecuteAt = scriptedTime.Add(-time.Hour-time.Second), scriptedTime.Add(-time.Hour+time.Second)
 				d.Outcome, d.Confirmation = client.OutcomeGo, client.ConfirmationFailed
@@ -91,6 +91,6 @@ func TestRebuildKeepsTheAlarmOfADecisionThatWaitedForANewerOne(t *testing.T) {
 	s.updateDecision("close both", func(d *client.Decision) {
 		d.Vote, d.Outcome, d.Confirmation, d.ExecuteAt = client.VoteYes, client.OutcomeGo, client.ConfirmationCompleted, scriptedTime.Add(-2*time.Minute)
 	})
-	require.NoError(t, s.rebuildState(s.ctx))
+	require.NoError(t, s.restoration.rebuildState(s.ctx))
 	require.Equal(t, "close 1", s.file.state.Interlocks["Q1"])
 }

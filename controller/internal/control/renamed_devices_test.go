@@ -14,8 +14,8 @@ func TestAlarmKeepsTheInterlockOfARenamedDevice(t *testing.T) {
 		t.Run(formerName, func(t *testing.T) {
 			s := startSubstation(t, "50ms")
 			saved := map[string]string{formerName: "close 1", "Q11": "close 1", "former Q3": "close 3"}
-			s.interlocks = s.station.NewInterlocks(saved, func(map[string]string) error { return nil })
-			s.needsFirstReview.Store(true)
+			s.replaceInterlocks(saved)
+			s.restoration.needsFirstReview.Store(true)
 			s.updateDecision("close 1", func(d *client.Decision) {
 				d.Outcome, d.Confirmation, d.Result = client.OutcomeGo, client.ConfirmationFailed, client.ResultSwitched
 			})

@@ -1,6 +1,7 @@
 package control
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"time"
@@ -9,8 +10,8 @@ import (
 )
 
 // recordProposal must precede the write of the state file that precedes a YES.
-func (c *controller) recordProposal(createdAt time.Time) {
-	c.file.update(func(s *state) {
+func (r *restoration) recordProposal(createdAt time.Time) {
+	r.file.update(func(s *state) {
 		if createdAt.After(s.LastProposalAt) {
 			s.LastProposalAt = createdAt
 		}
@@ -26,16 +27,16 @@ func (s *state) getCoverageEnd() time.Time {
 }
 
 // completeRestoredState repeats adoptLaterDecisions until it succeeds. Only votes wait for it, so a slow list delays no check or command.
-func (c *controller) completeRestoredState(ctx context.Context, coverageEnd time.Time) error {
+func (r *restoration) completeRestoredState(ctx context.Context, coverageEnd time.Time) error {
 	for {
-		if err := c.waitForStation(ctx); err != nil {
+		if err := waitForStation(ctx, r.station, r.logger); err != nil {
 			return err
 		}
-		err := c.adoptLaterDecisions(ctx, coverageEnd)
-		if c.needsFirstListing.Store(false); err == nil {
+		err := r.adoptLaterDecisions(ctx, coverageEnd)
+		if r.needsFirstListing.Store(false); err == nil {
 			return nil
 		}
-		c.logger.Warn("cannot list the decisions since the last one in state.json", "error", err)
+		r.logger.Warn("cannot list the decisions since the last one in state.json", "error", err)
 		if err := sleep(ctx, superviseTimeout); err != nil {
 			return err
 		}
@@ -44,10 +45,10 @@ func (c *controller) completeRestoredState(ctx context.Context, coverageEnd time
 
 // adoptLaterDecisions takes the interlocks that a state file lacks because it was restored from a copy: those of the unsettled
 // decisions that were created after coverageEnd, may have switched, and precede no GO on their devices. The present file has no such decision.
-func (c *controller) adoptLaterDecisions(ctx context.Context, coverageEnd time.Time) error {
+func (r *restoration) adoptLaterDecisions(ctx context.Context, coverageEnd time.Time) error {
 	ctx, cancel := context.WithTimeout(ctx, superviseTimeout)
 	defer cancel()
-	stationClock, err := c.station.ReadClock(ctx)
+	stationClock, err := r.station.ReadClock(ctx)
 	if err != nil {
 		return err
 	}
@@ -56,49 +57,47 @@ func (c *controller) adoptLaterDecisions(ctx context.Context, coverageEnd time.T
 		request.Since = earliest
 	}
 	var laterDecisions []client.Decision
-	for {
-		page, err := c.station.List(ctx, request)
-		for _, decision := range page.Decisions {
-			laterDecisions = append(laterDecisions, decision)
-			mayHaveSwitched := decision.Outcome == client.OutcomeGo || decision.Group == client.GroupSplit
-			if !decision.CreatedAt.After(coverageEnd) || !mayHaveSwitched || decision.Vote != client.VoteYes || decision.IsSettled() {
-				continue
-			}
-			isReleaseProof := func(later client.Decision) bool { return c.provesRelease(later, decision) }
-			if !decision.IsAwaitingConfirmation() && slices.ContainsFunc(laterDecisions, isReleaseProof) {
-				continue
-			}
-			action, _ := c.switchgear.findAction(decision.ID, decision.Action) // An unknown action has no equipment.
-			for _, name := range listEquipment(action) {
-				if err := c.releaseObsoleteHolder(ctx, name, decision); err != nil {
-					return err
-				}
-				if c.interlocks.GetHolder(name) == "" {
-					c.switchgear.devices[name].Times.AssumeReadTime(0)
-					c.unplannedIDs.Store(decision.ID, true)
-					c.logger.Warn("reserving a device for a decision that state.json lacks", "decision", decision.ID, "equipment", name, "error", c.interlocks.Reserve(decision.ID, name))
-				}
-			}
-			c.recordProposal(decision.CreatedAt)
+	var adoptionErr error
+	_, err = r.listDecisions(ctx, request, func(decision client.Decision) bool {
+		laterDecisions = append(laterDecisions, decision)
+		mayHaveSwitched := decision.Outcome == client.OutcomeGo || decision.Group == client.GroupSplit
+		isReleaseProof := func(later client.Decision) bool { return r.provesRelease(later, decision) }
+		if decision.CreatedAt.After(coverageEnd) && mayHaveSwitched && decision.Vote == client.VoteYes && !decision.IsSettled() &&
+			(decision.IsAwaitingConfirmation() || !slices.ContainsFunc(laterDecisions, isReleaseProof)) {
+			adoptionErr = r.adoptLaterDecision(ctx, decision)
 		}
-		if request.PageToken = page.NextPageToken; err != nil || request.PageToken == "" {
+		return adoptionErr == nil
+	})
+	return cmp.Or(adoptionErr, err)
+}
+
+func (r *restoration) adoptLaterDecision(ctx context.Context, decision client.Decision) error {
+	for _, name := range r.switchgear.listDecisionEquipment(decision) {
+		if err := r.releaseObsoleteHolder(ctx, name, decision); err != nil {
 			return err
 		}
+		if r.interlocks.GetHolder(name) == "" {
+			r.switchgear.devices[name].Times.AssumeReadTime(0)
+			r.unplannedIDs.Store(decision.ID, true)
+			r.logger.Warn("reserving a device for a decision that state.json lacks", "decision", decision.ID, "equipment", name, "error", r.interlocks.Reserve(decision.ID, name))
+		}
 	}
+	r.recordProposal(decision.CreatedAt)
+	return nil
 }
 
 // releaseObsoleteHolder frees the named device from a holder in a restored state file that is settled, or that later proves to have been released.
-func (c *controller) releaseObsoleteHolder(ctx context.Context, name string, later client.Decision) error {
-	holderID := c.interlocks.GetHolder(name)
+func (r *restoration) releaseObsoleteHolder(ctx context.Context, name string, later client.Decision) error {
+	holderID := r.interlocks.GetHolder(name)
 	if holderID == "" || holderID == later.ID {
 		return nil
 	}
-	holder, err := c.station.Get(ctx, holderID, 0)
+	holder, err := r.station.Get(ctx, holderID, 0)
 	if client.GetErrorCode(err) == client.CodeNotFound {
 		return nil
 	}
-	if err == nil && (holder.IsSettled() || !holder.IsAwaitingConfirmation() && c.provesRelease(later, holder)) {
-		return c.interlocks.Release(holderID)
+	if err == nil && (holder.IsSettled() || !holder.IsAwaitingConfirmation() && r.provesRelease(later, holder)) {
+		return r.interlocks.Release(holderID)
 	}
 	return err
 }

@@ -17,11 +17,11 @@ func TestRestoredStateFileGetsTheInterlockOfALaterAlarmOnce(t *testing.T) {
 		})
 	}
 	// The file has seen "close 3", so it lacks that interlock because of a release.
-	require.NoError(t, s.completeRestoredState(s.ctx, scriptedTime.Add(-time.Hour)))
+	require.NoError(t, s.restoration.completeRestoredState(s.ctx, scriptedTime.Add(-time.Hour)))
 	require.Equal(t, []string{"close 1"}, s.interlocks.ListHolders())
 
 	require.NoError(t, s.interlocks.Release("close 1"))
-	require.NoError(t, s.completeRestoredState(s.ctx, s.file.state.getCoverageEnd()))
+	require.NoError(t, s.restoration.completeRestoredState(s.ctx, s.file.state.getCoverageEnd()))
 	require.Empty(t, s.interlocks.ListHolders())
 }
 
@@ -41,7 +41,7 @@ func TestStateFileOfAnEarlierVersionIsNotTakenForAnOldCopy(t *testing.T) {
 
 func TestRebuiltStateFileCoversTheTimeOfItsRebuild(t *testing.T) {
 	s := startSubstation(t, "50ms")
-	require.NoError(t, s.rebuildState(s.ctx))
+	require.NoError(t, s.restoration.rebuildState(s.ctx))
 	require.NotZero(t, s.file.state.getCoverageEnd())
 }
 
@@ -55,7 +55,7 @@ func TestRestoredStateFileTakesNoInterlockThatALaterGoHasUsed(t *testing.T) {
 		})
 	}
 	s.updateDecision("close 1", func(d *client.Decision) { d.Confirmation = client.ConfirmationFailed })
-	require.NoError(t, s.completeRestoredState(s.ctx, scriptedTime.Add(-2*time.Hour)))
+	require.NoError(t, s.restoration.completeRestoredState(s.ctx, scriptedTime.Add(-2*time.Hour)))
 	require.Empty(t, s.interlocks.ListHolders())
 }
 
@@ -74,7 +74,7 @@ func TestObsoleteHolderInARestoredStateFileYieldsToALaterAlarm(t *testing.T) {
 				d.Vote, d.Outcome, d.Confirmation, d.Result = client.VoteYes, client.OutcomeGo, client.ConfirmationFailed, client.ResultSwitched
 			})
 			require.NoError(t, s.interlocks.Reserve(holder.ID, "Q1"))
-			require.NoError(t, s.completeRestoredState(s.ctx, holder.CreatedAt))
+			require.NoError(t, s.restoration.completeRestoredState(s.ctx, holder.CreatedAt))
 			require.NoError(t, s.interlocks.Update(holder))
 			require.Equal(t, "close 1", s.interlocks.GetHolder("Q11"))
 			require.Equal(t, expectedHolder, s.interlocks.GetHolder("Q1"))

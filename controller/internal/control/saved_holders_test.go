@@ -12,12 +12,12 @@ import (
 // restartWithHolder gives the controller the state of a new process, in which "close both" holds its devices and no read of them ends.
 func (s *substation) restartWithHolder(readTimes map[string]time.Duration, edit func(*client.Decision)) {
 	saved := state{Interlocks: map[string]string{"Q1": "close both", "Q2": "close both"}, ReadTimes: readTimes}
-	s.interlocks = s.station.NewInterlocks(saved.Interlocks, func(map[string]string) error { return nil })
+	s.replaceInterlocks(saved.Interlocks)
 	s.updateDecision("close both", func(d *client.Decision) {
 		d.Vote, d.CommitAt, d.ExecuteAt = client.VoteYes, scriptedTime.Add(-time.Minute), scriptedTime.Add(2*time.Minute)
 		edit(d)
 	})
-	s.loadSavedHolders(saved)
+	s.restoration.loadSavedHolders(saved)
 	s.blockReads("Q1", "Q2")
 }
 
@@ -89,7 +89,7 @@ func TestChecksOfANewProcessAreNotPreemptedAndShareAConnection(t *testing.T) {
 	proxy := s.startConnectionProxy()
 	s.server.updateState(func(state *serverState) { state.responseTime = 200 * time.Millisecond })
 	// The saved times are far above the server's, as a margin for a busy host.
-	s.loadSavedHolders(state{
+	s.restoration.loadSavedHolders(state{
 		Interlocks: map[string]string{"Q1": "close both", "Q2": "close both"},
 		ReadTimes:  map[string]time.Duration{"Q1": waitTimeout, "Q2": waitTimeout},
 	})

@@ -88,7 +88,7 @@ func TestCommandThatWaitsForASharedOutputIsCheckedOnceMore(t *testing.T) {
 	s := startSubstation(t, "300ms")
 	settings := writeSubstationConfig(t, s.directory, s.server.address, "300ms")
 	settings.Equipment["Q2"].Modbus.Unit = settings.Equipment["Q1"].Modbus.Unit
-	s.switchgear = newSwitchgear(settings)
+	s.replaceSwitchgear(settings)
 	require.NoError(t, s.interlocks.Reserve("close both", "Q1", "Q2"))
 	var readCount atomic.Int64
 	s.server.setInterceptor(func(state *serverState, request serverRequest) byte {

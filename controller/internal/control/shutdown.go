@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -13,31 +14,38 @@ const maxShutdownDelay = 40 * time.Second
 // shutdownPollInterval is how often delayShutdown looks for a moment with no operation.
 const shutdownPollInterval = 10 * time.Millisecond
 
+// shutdownGate keeps the process running while an operation needs it. It is safe for concurrent use.
+type shutdownGate struct {
+	holdCount atomic.Int64
+	// isStopping means that delayShutdown is waiting.
+	isStopping atomic.Bool
+}
+
 // delayShutdown returns a context that ends after ctx, once no operation holds the shutdown. A standby cannot take over
 // before the process exits, so until then this one must go on handling events.
-func (c *controller) delayShutdown(ctx context.Context) (context.Context, context.CancelFunc) {
+func (g *shutdownGate) delayShutdown(ctx context.Context) (context.Context, context.CancelFunc) {
 	delayed, cancel := context.WithCancel(context.WithoutCancel(ctx))
 	context.AfterFunc(ctx, func() {
 		defer cancel()
-		for deadline := time.Now().Add(maxShutdownDelay); c.shutdownHoldCount.Load() > 0 && time.Now().Before(deadline) && sleep(delayed, shutdownPollInterval) == nil; {
-			c.isStopping.Store(true)
+		for deadline := time.Now().Add(maxShutdownDelay); g.holdCount.Load() > 0 && time.Now().Before(deadline) && sleep(delayed, shutdownPollInterval) == nil; {
+			g.isStopping.Store(true)
 		}
 	})
 	return delayed, cancel
 }
 
 // checkNotStopping keeps a decision from committing on the approval of a process that may exit before its execute_at.
-func (c *controller) checkNotStopping() error {
-	if c.isStopping.Load() {
+func (g *shutdownGate) checkNotStopping() error {
+	if g.isStopping.Load() {
 		return errors.New("the controller is stopping")
 	}
 	return nil
 }
 
 // holdShutdown returns a function that ends the hold, and that may be called more than once.
-func (c *controller) holdShutdown() (release func()) {
-	c.shutdownHoldCount.Add(1)
-	return sync.OnceFunc(func() { c.shutdownHoldCount.Add(-1) })
+func (g *shutdownGate) holdShutdown() (release func()) {
+	g.holdCount.Add(1)
+	return sync.OnceFunc(func() { g.holdCount.Add(-1) })
 }
 
 // getResetDeadline returns by when the last output that is still set on a connection should have been reset, or zero if there is none.

@@ -8,7 +8,6 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -115,23 +114,11 @@ func (f *stateFile) findOperation(decisionID string) (operation, bool) {
 	return current, found
 }
 
-func (f *stateFile) getRebuild() (rebuiltAt time.Time, knownIDs []string) {
+// getSnapshot leaves out the maps that edits change in place. The caller must not change the others.
+func (f *stateFile) getSnapshot() state {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	return f.state.RebuiltAt, slices.Clone(f.state.KnownIDs)
-}
-
-// getReadTimes returns a map that must not be changed.
-func (f *stateFile) getReadTimes() map[string]time.Duration {
-	f.mutex.Lock()
-	defer f.mutex.Unlock()
-	return f.state.ReadTimes
-}
-
-func (f *stateFile) getFailures() map[string]client.Failure {
-	f.mutex.Lock()
-	defer f.mutex.Unlock()
-	return f.state.Failures
+	return state{RebuiltAt: f.state.RebuiltAt, KnownIDs: f.state.KnownIDs, Failures: f.state.Failures, ReadTimes: f.state.ReadTimes}
 }
 
 func (f *stateFile) hasOperation(decisionID string) bool {

@@ -87,9 +87,11 @@ func startSubstation(t *testing.T, pulse string) *substation {
 	require.NoError(t, err)
 	s.controller = &controller{
 		station: station, switchgear: newSwitchgear(writeSubstationConfig(t, s.directory, s.server.address, pulse)), file: file, tasks: &errgroup.Group{},
-		interlocks: station.NewInterlocks(nil, func(map[string]string) error { return nil }), releasePath: filepath.Join(s.directory, "release"),
-		logger: slog.New(slog.NewTextHandler(t.Output(), nil)),
+		releasePath: filepath.Join(s.directory, "release"),
+		logger:      slog.New(slog.NewTextHandler(t.Output(), nil)),
 	}
+	s.restoration = &restoration{station: station, switchgear: s.switchgear, file: file, schedule: &s.schedule, logger: s.logger}
+	s.replaceInterlocks(nil)
 	t.Cleanup(func() {
 		cancel()
 		_ = s.tasks.Wait() // A task may end with the cancellation.
@@ -98,6 +100,16 @@ func startSubstation(t *testing.T, pulse string) *substation {
 	})
 	s.rehearseDevices()
 	return s
+}
+
+func (s *substation) replaceInterlocks(holders map[string]string) {
+	s.interlocks = s.station.NewInterlocks(holders, func(map[string]string) error { return nil })
+	s.restoration.interlocks = s.interlocks
+}
+
+func (s *substation) replaceSwitchgear(settings *config.Config) {
+	s.switchgear = newSwitchgear(settings)
+	s.restoration.switchgear = s.switchgear
 }
 
 // rehearseDevices does what a controller does after its start.

@@ -30,17 +30,6 @@ const (
 	replanLead = 10 * time.Second
 )
 
-// clockSample is the station's wall clock at a time of this process.
-type clockSample struct{ stationTime, readAt time.Time }
-
-// estimateStationTime returns zero until the station has answered.
-func (c *controller) estimateStationTime() time.Time {
-	if sample := c.stationClock.Load(); sample != nil {
-		return sample.stationTime.Add(time.Since(sample.readAt))
-	}
-	return time.Time{}
-}
-
 // superviseHolders polls the decisions that hold equipment, for what no event says or a lost one did.
 func (c *controller) superviseHolders(ctx context.Context) error {
 	// releaseRequestedAt is zero unless an operator, who has checked the equipment after an alarm, has created the file.
@@ -59,7 +48,7 @@ func (c *controller) superviseHolders(ctx context.Context) error {
 			releaseRequestedAt = startedAt.Add(-min(max(startedAt.Sub(info.ModTime()), 0), startedAt.Sub(releaseAbsentAt)))
 		}
 		c.resetHistoryOnRequest()
-		c.storeReadTimes()
+		c.restoration.storeReadTimes()
 		isComplete := c.reviewHolders(ctx, releaseRequestedAt)
 		saveCtx, cancel := context.WithTimeout(ctx, superviseInterval)
 		isSaved := c.saveState(saveCtx)
@@ -67,7 +56,7 @@ func (c *controller) superviseHolders(ctx context.Context) error {
 		if isComplete && isSaved && !releaseRequestedAt.IsZero() && os.Remove(c.releasePath) == nil {
 			releaseRequestedAt, releaseAbsentAt = time.Time{}, startedAt
 		}
-		for isDue := false; !isDue; isDue = time.Since(startedAt) >= superviseInterval || c.mayHaveReconnected() {
+		for isDue := false; !isDue; isDue = time.Since(startedAt) >= superviseInterval || c.times.mayHaveReconnected() {
 			if err := sleep(ctx, min(reconnectionInterval, superviseInterval-time.Since(startedAt))); err != nil {
 				return err
 			}
@@ -86,16 +75,10 @@ func repeatRequest[T any](ctx context.Context, send func() (T, error)) (T, error
 	}
 }
 
-func (c *controller) mayHaveReconnected() bool {
-	disconnectedAt := c.disconnectedAt.Load()
-	return disconnectedAt != nil && time.Since(*disconnectedAt) < superviseInterval
-}
-
 // reviewHolders reports whether the station has given the state of every holder.
 func (c *controller) reviewHolders(ctx context.Context, releaseRequestedAt time.Time) (isComplete bool) {
 	callCtx, cancel := context.WithTimeout(ctx, superviseTimeout)
 	defer cancel()
-	// A decision's times are on the station's wall clock, and this machine's may differ.
 	var requestedAt time.Time
 	stationClock, err := repeatRequest(callCtx, func() (client.ClockReading, error) {
 		requestedAt = time.Now()
@@ -105,9 +88,8 @@ func (c *controller) reviewHolders(ctx context.Context, releaseRequestedAt time.
 		c.logger.Warn("cannot read the station's clock", "error", err)
 		return false
 	}
-	c.stationClock.Store(&clockSample{stationClock.Time, time.Now()})
-	c.lastClockReading.Store(&stationClock)
-	c.roundTripTimes.AddSample(time.Since(requestedAt))
+	c.times.recordReading(stationClock)
+	c.times.roundTrips.AddSample(time.Since(requestedAt))
 	// A holder that is released first would keep the output that an unrecorded command has set.
 	for c.needsAdoption.Load() {
 		if sleep(callCtx, adoptionPollInterval) != nil {
@@ -131,14 +113,14 @@ func (c *controller) reviewHolders(ctx context.Context, releaseRequestedAt time.
 				return c.station.Get(callCtx, id, 0)
 			})
 			if index == 0 && err == nil {
-				c.roundTripTimes.AddSample(time.Since(calledAt))
+				c.times.roundTrips.AddSample(time.Since(calledAt))
 			}
 			if err == nil {
-				c.planSavedHolder(holder)
+				c.restoration.planSavedHolder(holder)
 			}
 			switch {
 			case err == nil && holder.Outcome != client.OutcomeRecovering:
-				c.reviewHolder(ctx, holder, c.estimateStationTime(), wasOperating)
+				c.reviewHolder(ctx, holder, c.times.estimateNow(), wasOperating)
 			case client.GetErrorCode(err) != client.CodeNotFound || releasedBefore.IsZero():
 				c.logger.Warn("cannot read a decision that holds equipment", "decision", id, "outcome", holder.Outcome, "error", err)
 				hasUnknownHolder.Store(true)
@@ -153,7 +135,7 @@ func (c *controller) reviewHolders(ctx context.Context, releaseRequestedAt time.
 		})
 	}
 	reviews.Wait()
-	c.needsFirstReview.Store(false)
+	c.restoration.needsFirstReview.Store(false)
 	holderIDs := c.interlocks.ListHolders()
 	c.checkTimes.retainHolders(holderIDs)
 	for id := range c.cancelledIDs.Range {
@@ -165,7 +147,7 @@ func (c *controller) reviewHolders(ctx context.Context, releaseRequestedAt time.
 }
 
 func (c *controller) reviewHolder(ctx context.Context, holder client.Decision, stationTime time.Time, wasOperating bool) {
-	c.reserveRenamedDevices(holder)
+	c.restoration.reserveRenamedDevices(holder)
 	if stream := c.stream.Load(); stream != nil {
 		stream.WatchExecute(holder)
 	}
@@ -190,52 +172,28 @@ func (c *controller) startRecheck(ctx context.Context, holder client.Decision, t
 	}
 }
 
-// isCommitNear reports whether the next regular check, which follows two requests, could be too late to cancel.
-func (c *controller) isCommitNear(timeToCommit time.Duration) bool {
-	roundTripTime, _ := c.roundTripTimes.GetStatistics()
-	return timeToCommit < 2*(superviseInterval+roundTripTime)
-}
-
 // hasWindowClosed does not rely on the wall clock alone, which may have stepped.
 func hasWindowClosed(decision client.Decision, stationTime time.Time) bool {
 	return decision.Execution == client.ExecutionMissed || decision.Execution == client.ExecutionUnknown ||
 		decision.Confirmation != client.ConfirmationPending && stationTime.After(decision.ExecuteNotAfter)
 }
 
-// estimateClockReading errs early. It returns zero until the station has answered.
-func (c *controller) estimateClockReading() (reading client.ClockReading) {
-	// In this order, since reviewHolders stores the sample first.
-	if last := c.lastClockReading.Load(); last != nil {
-		reading = *last
-	}
-	if sample := c.stationClock.Load(); sample != nil {
-		age := time.Since(sample.readAt)
-		reading.Time, reading.Uptime = sample.stationTime.Add(age), reading.Uptime+client.Duration(age)
-	}
-	return reading
-}
-
-// startRenewal does not wait for the station, which would delay the next check.
+// startRenewal lets the station go on after an absence of this controller. checkedAt is the station's clock
+// at the start of the check. It does not wait for the station, which would delay the next check.
 func (c *controller) startRenewal(ctx context.Context, decisionID string, maxSkew time.Duration, checkedAt client.ClockReading) {
 	c.tasks.Go(func() error {
-		c.renewApproval(ctx, decisionID, maxSkew, checkedAt)
+		// A later arrival would vouch for an old check.
+		ctx, cancel := context.WithTimeout(ctx, maxApprovedCheckAge)
+		defer cancel()
+		// The absence may have begun during the check, and only the station's clock is sure to show it.
+		if stationClock, err := c.station.ReadClock(ctx); err != nil || stationClock.Time.Sub(checkedAt.Time).Abs() > maxApprovedCheckAge {
+			return nil //nolint:nilerr // The next check renews it.
+		}
+		if _, err := c.interlocks.ApproveWithSkew(ctx, decisionID, maxSkew, checkedAt); err != nil {
+			c.logger.Warn("cannot repeat the vote", "decision", decisionID, "error", err)
+		}
 		return nil
 	})
-}
-
-// renewApproval lets the station go on after an absence of this controller. checkedAt is the station's clock
-// at the start of the check.
-func (c *controller) renewApproval(ctx context.Context, decisionID string, maxSkew time.Duration, checkedAt client.ClockReading) {
-	// A later arrival would vouch for an old check.
-	ctx, cancel := context.WithTimeout(ctx, maxApprovedCheckAge)
-	defer cancel()
-	// The absence may have begun during the check, and only the station's clock is sure to show it.
-	if stationClock, err := c.station.ReadClock(ctx); err != nil || stationClock.Time.Sub(checkedAt.Time).Abs() > maxApprovedCheckAge {
-		return
-	}
-	if _, err := c.interlocks.ApproveWithSkew(ctx, decisionID, maxSkew, checkedAt); err != nil {
-		c.logger.Warn("cannot repeat the vote", "decision", decisionID, "error", err)
-	}
 }
 
 // cancelIfUnsafe also keeps the response times and the schedule current for a holder that can no longer be cancelled.
@@ -245,7 +203,7 @@ func (c *controller) cancelIfUnsafe(ctx context.Context, holder client.Decision,
 	if excess := timeToCommit - maxCheckAge; holder.Outcome == client.OutcomePending && excess > 0 && excess < superviseInterval && sleep(ctx, excess+readBackInterval) != nil {
 		return
 	}
-	checkedAt := c.estimateClockReading()
+	checkedAt := c.times.estimateReading()
 	action, cause := c.switchgear.findAction(holder.ID, holder.Action)
 	if cause == nil {
 		cause = cmp.Or(action.CheckTerms(holder), c.checkInterlock(holder.ID, action))
@@ -266,10 +224,7 @@ func (c *controller) cancelIfUnsafe(ctx context.Context, holder client.Decision,
 		var stopWatching func()
 		checkCtx, recordCheck, stopWatching = c.watchForStalledCheck(ctx, action, commitAt)
 		defer stopWatching()
-		checkCtx, stopWatching = c.watchForOverdueCheck(checkCtx, holder.ID, commitAt)
-		defer stopWatching()
-		checkCtx, stopWatching = c.watchForLateSlowdown(checkCtx, holder, action, commitAt)
-		defer stopWatching()
+		checkCtx = c.watchForLateSlowdown(c.watchForOverdueCheck(checkCtx, holder.ID, commitAt), holder, action, commitAt)
 		priority.PromoteAt = c.getPromotionTime(holder.ID, commitAt)
 	}
 	var readAt time.Time
@@ -288,20 +243,20 @@ func (c *controller) cancelIfUnsafe(ctx context.Context, holder client.Decision,
 		c.startRenewal(ctx, holder.ID, action.MaxSkew, checkedAt)
 	}
 	// The next round of superviseHolders could start an overdue check after overdueCheckLead.
-	isCommitNear := c.isCommitNear(time.Until(commitAt)) ||
-		c.isCheckOverdue(holder.ID, commitAt, readAt) && c.isCommitNear(time.Until(commitAt)-superviseInterval)
+	isCommitNear := c.times.isCommitNear(time.Until(commitAt)) ||
+		c.checkTimes.isOverdue(holder.ID, commitAt, readAt) && c.times.isCommitNear(time.Until(commitAt)-superviseInterval)
 	if cause == nil && isCommitNear {
-		cause = c.checkNotStopping()
+		cause = c.shutdown.checkNotStopping()
 	}
 	for cause == nil && isCommitNear && time.Now().Before(commitAt) && sleep(checkCtx, readBackInterval) == nil {
 		stallTimes := c.switchgear.readStallTimes(action)
-		checkedAt = c.estimateClockReading()
+		checkedAt = c.times.estimateReading()
 		priority = equipment.Priority{DueAt: time.Now(), PromoteAt: c.getPromotionTime(holder.ID, commitAt)}
 		if readAt, cause = c.checkEquipment(checkCtx, action, priority); cause == nil {
 			recordCheck(stallTimes)
 			c.checkTimes.recordCheck(holder.ID, readAt)
 		}
-		if cause = cmp.Or(cause, c.checkNotStopping()); cause == nil && c.mayHaveReconnected() {
+		if cause = cmp.Or(cause, c.shutdown.checkNotStopping()); cause == nil && c.times.mayHaveReconnected() {
 			c.startRenewal(ctx, holder.ID, action.MaxSkew, checkedAt)
 		}
 	}

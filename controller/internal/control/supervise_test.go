@@ -91,7 +91,7 @@ func TestLostStateIsRebuiltFromTheStation(t *testing.T) {
 		s.updateDecision(action, func(d *client.Decision) { *d = decision })
 	}
 	require.True(t, s.file.isNew)
-	require.NoError(t, s.rebuildState(s.ctx))
+	require.NoError(t, s.restoration.rebuildState(s.ctx))
 	require.Equal(t, map[string]string{"Q3": "close 3", "Q13": "close 3", "Q4": "close 4", "Q14": "close 4", "Q5": "close 5", "Q15": "close 5"}, s.file.state.Interlocks)
 	require.Len(t, s.file.state.Stream.HandledExecutes, 1)
 	require.Contains(t, s.file.state.Stream.HandledExecutes, "close 5.execute")

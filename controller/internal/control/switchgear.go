@@ -108,6 +108,12 @@ func listEquipment(action config.Action) []string {
 	return slices.Compact(names)
 }
 
+// listDecisionEquipment returns nothing for an unknown action.
+func (s *switchgear) listDecisionEquipment(decision client.Decision) []string {
+	action, _ := s.findAction(decision.ID, decision.Action)
+	return listEquipment(action)
+}
+
 // listSupersededNames returns earlier.SupersededNames, with the devices of earlier that later may move.
 func (s *switchgear) listSupersededNames(earlier, later operation) []string {
 	// An unknown action has no equipment.

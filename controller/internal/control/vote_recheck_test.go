@@ -40,7 +40,7 @@ func TestRechecksStartWhileTheResponseToTheYesIsDelayed(t *testing.T) {
 func TestRecheckDoesNotWaitForTheRenewalOfItsApproval(t *testing.T) {
 	s := startSubstation(t, "50ms")
 	s.acceptAction("close 1")
-	s.stationClock.Store(&clockSample{scriptedTime, time.Now()})
+	s.times.recordReading(client.ClockReading{Time: scriptedTime})
 	holder := s.updateDecision("close 1", func(d *client.Decision) { d.Vote = "" })
 	s.responseDelay.Store(int64(maxApprovedCheckAge / 4))
 	s.cancelIfUnsafe(s.ctx, holder, time.Minute)
@@ -53,13 +53,13 @@ func TestChecksFollowTheYesWhenCommitAtIsNear(t *testing.T) {
 		"Q11: the position is closed": func(s *substation) {
 			s.server.updateState(func(state *serverState) { state.units[11].position = addressClosed })
 		},
-		"stopping": func(s *substation) { s.isStopping.Store(true) },
+		"stopping": func(s *substation) { s.shutdown.isStopping.Store(true) },
 	} {
 		t.Run(expectedNote, func(t *testing.T) {
 			s := startSubstation(t, "50ms")
 			// commit_at is 2 s after the vote's first read.
 			s.server.setInterceptor(func(state *serverState, _ serverRequest) byte {
-				s.stationClock.Store(&clockSample{scriptedTime.Add(time.Minute - 2*superviseInterval), time.Now()})
+				s.times.recordReading(client.ClockReading{Time: scriptedTime.Add(time.Minute - 2*superviseInterval)})
 				state.interceptRequest = nil
 				return 0
 			})
