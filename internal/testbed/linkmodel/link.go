@@ -59,12 +59,14 @@ func (l *link) drawLoss(d *direction, at time.Duration, loss float64, burst time
 // rateLimiter is a drop-tail FIFO queue in front of a transmitter.
 type rateLimiter struct {
 	busyUntil time.Duration
+	// latestArrival is the latest now of any call. A stalled proxy delivers datagrams out of order, and their age is no backlog.
+	latestArrival time.Duration
 }
 
 // enqueue returns when a datagram finishes transmission. ok is false if it would wait longer than
 // queueLimit. Its own transmitTime does not count, or a slow link could never carry a large datagram.
 func (r *rateLimiter) enqueue(now, transmitTime, queueLimit time.Duration) (doneAt time.Duration, ok bool) {
-	if r.busyUntil-now > queueLimit {
+	if r.latestArrival = max(r.latestArrival, now); r.busyUntil-r.latestArrival > queueLimit {
 		return 0, false
 	}
 	r.busyUntil = max(r.busyUntil, now) + transmitTime
