@@ -40,3 +40,19 @@ fleet file of 20,000 takes 23 MB, or 460 GB in all. Does the whole fleet stay wi
 where no real relay has had over 520? And does a relay's machine that loses power at the peak cost an admitted decision?
 
 Memory sets the size: 24 machines of 8 cores and 32 GB hold 833 stations each. Each of the 8 wired relays gets a machine of 4 cores (`--wired-hosts 8`), so that one can lose power alone.
+
+**First attempt,** at 2f5b6f8e with seed 6101, which the simulator runs to 85.04% GO and a mean wait of 10.0 s. One run was void: two machines, from which the hypervisor withheld 30% and 43% of the time, missed
+the start. They and one relay's machine were replaced. The next run had **74.65% GO and 13.6 s**, and `gonogo check` failed with 3 late results and 1 missing `execute`. The machines lost 1% to 50% of their time, 15% at the median.
+The table has the requests that reached GO in the simulator, by the worst machine among their members.
+
+| Time withheld | Requests | GO | `busy` | Mean wait; simulated |
+|---|---|---|---|---|
+| Under 10% | 523 | 98.1% | 0.4% | 11.3 s; 8.6 s |
+| 10% to 20% | 3,783 | 90.8% | 3.8% | 12.6 s; 9.8 s |
+| 20% to 30% | 5,069 | 92.1% | 2.7% | 13.5 s; 10.0 s |
+| 47% and 50% | 1,923 | 64.1% | 18.3% | 17.5 s; 10.1 s |
+
+- A starved machine stalls its proxy too, once for 3.2 s, which is a tower outage that the scenario does not have.
+- The relays' links of 1 Gbit/s dropped 105,000 datagrams as overflow. I suspected bursts from the relays. The link model took the age of a stalled proxy's datagram for a backlog, which is fixed.
+- Every group waited 2.7 s longer, which is 54 ms a level. Each relay used 1.0 core and waited as long for one, beside the proxy and the tunnel on 4 cores. A profile with 60 cells had 19% in predictions of the level time,
+  which each cell with a live decision repeats ten times a second.
