@@ -111,11 +111,11 @@ func (c *Centre) Cancel(ctx context.Context, id decision.ID, note, caller string
 
 // fetchCancelledView asks the members that have confirmed a cancellation, whose reports may still be queued.
 func (c *Centre) fetchCancelledView(ctx context.Context, spec *decision.Spec, result *decision.CancelResult) decision.View {
-	reply, err := c.exchangeCall(ctx, feed.Call{Operation: feed.OperationGet, Decision: spec.ID}, rpc.Call{
+	reply, err := c.caller.exchangeCall(ctx, feed.Call{Operation: feed.OperationGet, Decision: spec.ID}, rpc.Call{
 		Peers: result.ConfirmedBy, Timeout: failoverInterval, Priority: rpc.PriorityUrgent,
 	})
 	if err == nil {
-		_ = c.saveReply(ctx, failoverInterval, reply) // The members' disks hold the cancellation.
+		_ = c.caller.saveReply(ctx, failoverInterval, reply) // The members' disks hold the cancellation.
 	} else {
 		reply.Reply = &feed.Reply{Entry: &feed.Entry{ID: spec.ID, Spec: spec}}
 	}
@@ -131,15 +131,15 @@ func (c *Centre) findSpec(ctx context.Context, id decision.ID) (*decision.Spec, 
 		return summary.Spec, nil
 	}
 	stations, call := c.GetFleet(), feed.Call{Operation: feed.OperationGet, Decision: id}
-	peers := c.listPeers(id, summary)
-	reply, err := c.exchangeCall(ctx, call, rpc.Call{Peers: peers, Timeout: failoverInterval, Priority: rpc.PriorityUrgent})
+	peers := c.caller.listPeers(id, summary)
+	reply, err := c.caller.exchangeCall(ctx, call, rpc.Call{Peers: peers, Timeout: failoverInterval, Priority: rpc.PriorityUrgent})
 	// The initiator saves a decision before it proposes it.
 	if len(peers) == 0 || decision.GetErrorCode(err) == decision.CodeNotFound {
 		return nil, newNotFoundError(id)
 	}
 	if err != nil {
 		peers = append(peers, placement.ListNearestMembers(stations, stations.FindByID(peers[0]), maxSearchedStations)...)
-		reply, err = c.exchangeCall(ctx, call, rpc.Call{Peers: peers, Timeout: searchTimeout, Stagger: searchInterval, Priority: rpc.PriorityUrgent})
+		reply, err = c.caller.exchangeCall(ctx, call, rpc.Call{Peers: peers, Timeout: searchTimeout, Stagger: searchInterval, Priority: rpc.PriorityUrgent})
 	}
 	if err != nil || reply.Entry == nil || reply.Entry.Spec == nil {
 		return nil, decision.NewError(decision.CodeTimeout, "", "no station has reported decision %s, and none of its members answers; nothing was cancelled", id)

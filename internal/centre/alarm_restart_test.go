@@ -16,13 +16,13 @@ import (
 )
 
 func (f *virtualFleet) countOpenAlarms(alarmType alarm.Type) int {
-	_, counts, err := f.centres[0].ListDecisionAlarms(1)
+	_, counts, err := f.centres[0].Alarms.ListDecisionAlarms(1)
 	require.NoError(f.t, err)
 	return counts[alarmType]
 }
 
 func (f *virtualFleet) resolveAllAlarms(id decision.ID) {
-	entries, err := f.centres[0].ListDecisionAlarmHistory(id)
+	entries, err := f.centres[0].Alarms.ListDecisionAlarmHistory(id)
 	require.NoError(f.t, err)
 	var numbers []int
 	for _, entry := range entries {
@@ -114,7 +114,7 @@ func TestResolvedDecisionKeepsItsMarksAfterEveryDiskIsLost(t *testing.T) {
 			view := f.getView(node, id)
 			require.Equal(t, [][]fleet.StationID{{2}, {3}}, [][]fleet.StationID{view.ConflictingResultBy, view.MissedBy}, "conflicting and missed")
 		}
-		_, counts, err := f.centres[2].ListDecisionAlarms(1)
+		_, counts, err := f.centres[2].Alarms.ListDecisionAlarms(1)
 		require.NoError(t, err)
 		require.Zero(t, counts, "open alarms of the refilled centre")
 	})

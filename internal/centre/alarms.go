@@ -2,12 +2,31 @@ package centre
 
 import (
 	"context"
+	"log/slog"
+	"maps"
+	"slices"
+	"sync"
 	"time"
 
 	"github.com/pelham-grid/gonogo/internal/centre/database"
 	"github.com/pelham-grid/gonogo/internal/domain/alarm"
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
 )
+
+// historyScanCount bounds the time for which the search for acknowledged alarms holds the disk.
+const historyScanCount = 1000
+
+// DecisionAlarms lists and acknowledges the alarms about decisions. It is safe for concurrent use.
+type DecisionAlarms struct {
+	db        *database.Database
+	readClock func() time.Time
+	writer    *writer
+
+	mutex sync.Mutex
+	// acknowledgedCounts has the decisions that may have an acknowledged alarm whose incident is unresolved. The count tells a
+	// further acknowledgement from the one that a listing has found settled.
+	acknowledgedCounts map[decision.ID]int
+}
 
 // DecisionAlarm is an alarm about a decision. View has no Members.
 type DecisionAlarm struct {
@@ -17,15 +36,22 @@ type DecisionAlarm struct {
 }
 
 // DescribeAlarm returns the alarm of summary that has the given number.
-func (c *Centre) DescribeAlarm(summary *database.Summary, number int) DecisionAlarm {
-	return DecisionAlarm{Alarm: summary.Alarms[number-1], Number: number, View: summary.BuildGroupView(c.config.ReadClock())}
+func (a *DecisionAlarms) DescribeAlarm(summary *database.Summary, number int) DecisionAlarm {
+	return DecisionAlarm{Alarm: summary.Alarms[number-1], Number: number, View: summary.BuildGroupView(a.readClock())}
+}
+
+// describePresentAlarm is DescribeAlarm with the members that the alarm concerns now.
+func (a *DecisionAlarms) describePresentAlarm(summary *database.Summary, number int) DecisionAlarm {
+	described := a.DescribeAlarm(summary, number)
+	described.Members = summary.FindAlarmCauses()[described.Type]
+	return described
 }
 
 // ListDecisionAlarms returns the newest limit open alarms of each type, most severe type first, and the
 // counts of all. Each names the members that it concerns now.
-func (c *Centre) ListDecisionAlarms(limit int) (alarms []DecisionAlarm, counts alarm.Counts, err error) {
+func (a *DecisionAlarms) ListDecisionAlarms(limit int) (alarms []DecisionAlarm, counts alarm.Counts, err error) {
 	for alarmType := range alarm.DecisionTypeCount {
-		summaries, err := c.db.ListAlarmed(alarmType, database.Span{IsDescending: true, Limit: limit})
+		summaries, err := a.db.ListAlarmed(alarmType, database.Span{IsDescending: true, Limit: limit})
 		if err != nil {
 			return nil, counts, err
 		}
@@ -36,31 +62,17 @@ func (c *Centre) ListDecisionAlarms(limit int) (alarms []DecisionAlarm, counts a
 			}
 			for index, occurrence := range summary.Alarms {
 				if occurrence.Type == alarmType && occurrence.IsOpen() {
-					described := c.DescribeAlarm(summary, index+1)
-					described.Members = summary.FindAlarmCauses()[alarmType]
-					alarms = append(alarms, described)
+					alarms = append(alarms, a.describePresentAlarm(summary, index+1))
 				}
 			}
 		}
 	}
-	return alarms, c.db.GetAlarmCounts(), nil
-}
-
-// CountOpenAlarms returns the number of open alarms by code. The error says why the counts may be out of date.
-func (c *Centre) CountOpenAlarms() (map[string]int, error) {
-	counts := map[string]int{alarm.NotReady.String(): len(c.listOwnAlarms())}
-	for alarmType, count := range c.db.GetAlarmCounts() {
-		counts[alarm.Type(alarmType).String()] = count
-	}
-	for key := range c.db.GetStationAlarms() {
-		counts[string(key.Type)]++
-	}
-	return counts, c.db.GetFault()
+	return alarms, a.db.GetAlarmCounts(), nil
 }
 
 // ListDecisionAlarmHistory returns every alarm that a decision has had, newest first.
-func (c *Centre) ListDecisionAlarmHistory(id decision.ID) (entries []database.HistoryEntry, err error) {
-	summary, err := c.db.FindSummary(id)
+func (a *DecisionAlarms) ListDecisionAlarmHistory(id decision.ID) (entries []database.HistoryEntry, err error) {
+	summary, err := a.db.FindSummary(id)
 	if summary != nil {
 		for number := len(summary.Alarms); number > 0; number-- {
 			entries = append(entries, database.HistoryEntry{Summary: summary, Number: number})
@@ -70,19 +82,80 @@ func (c *Centre) ListDecisionAlarmHistory(id decision.ID) (entries []database.Hi
 }
 
 // ScanAlarmHistory is database.Database.ScanHistory.
-func (c *Centre) ScanAlarmHistory(span database.HistorySpan, visit func(database.HistoryEntry) bool) (cursor []byte, err error) {
-	return c.db.ScanHistory(span, visit)
+func (a *DecisionAlarms) ScanAlarmHistory(span database.HistorySpan, visit func(database.HistoryEntry) bool) (cursor []byte, err error) {
+	return a.db.ScanHistory(span, visit)
 }
 
 // AcknowledgeAlarms is database.Summary.Acknowledge. It has no effect at the other centre or the members.
-func (c *Centre) AcknowledgeAlarms(ctx context.Context, id decision.ID, numbers []int, caller string) (decision.View, error) {
+func (a *DecisionAlarms) AcknowledgeAlarms(ctx context.Context, id decision.ID, numbers []int, caller string) (decision.View, error) {
 	// The write may take effect after ctx has ended.
 	err := runUntilCancelled(ctx, func() error {
-		defer c.acknowledged.addID(id)
-		return c.editSummary(context.WithoutCancel(ctx), id, func(summary *database.Summary, now time.Time) error { return summary.Acknowledge(now, numbers, caller) })
+		defer a.addAcknowledged(id)
+		return a.writer.editSummary(context.WithoutCancel(ctx), id, func(summary *database.Summary, now time.Time) error { return summary.Acknowledge(now, numbers, caller) })
 	})
 	if err != nil {
 		return decision.View{}, err
 	}
-	return c.readView(id)
+	return a.writer.readView(id)
+}
+
+func (a *DecisionAlarms) addAcknowledged(id decision.ID) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	a.acknowledgedCounts[id]++
+}
+
+// isAwaitingResolution reports whether the alarm at index is acknowledged, and the controllers still hold their interlocks for its cause.
+func isAwaitingResolution(summary *database.Summary, index int) bool {
+	occurrence := &summary.Alarms[index]
+	return summary.Spec != nil && summary.Resolution == nil && occurrence.EndedAt.IsZero() && !occurrence.AcknowledgedAt.IsZero()
+}
+
+// findAcknowledgedAlarms reads the alarm history once after a start, newest first, since no index has these.
+func (a *DecisionAlarms) findAcknowledgedAlarms(ctx context.Context, logger *slog.Logger) {
+	var span database.HistorySpan
+	for isDone := false; !isDone && ctx.Err() == nil; {
+		scannedCount := 0
+		cursor, err := a.db.ScanHistory(span, func(entry database.HistoryEntry) bool {
+			if entry.Summary != nil && isAwaitingResolution(entry.Summary, entry.Number-1) {
+				a.addAcknowledged(entry.Summary.ID)
+			}
+			scannedCount++
+			return scannedCount <= historyScanCount
+		})
+		if err != nil {
+			logger.Error("cannot list the acknowledged incidents from before the start; see the alarm history", "error", err)
+		}
+		span.Cursor, isDone = cursor, err != nil || cursor == nil
+	}
+}
+
+// ListAcknowledgedAlarms returns the acknowledged alarms of the newest limit decisions that await a resolution, and whether there are others.
+func (a *DecisionAlarms) ListAcknowledgedAlarms(limit int) (alarms []DecisionAlarm, hasMore bool) {
+	a.mutex.Lock()
+	counts, listedCount := maps.Clone(a.acknowledgedCounts), 0
+	a.mutex.Unlock()
+	for _, id := range slices.Backward(slices.SortedFunc(maps.Keys(counts), decision.CompareIDs)) {
+		// A damaged block must not hide the open alarms. The disk's fault is shown with them.
+		summary, err := a.db.FindSummary(id)
+		earlierCount := len(alarms)
+		for index := 0; summary != nil && index < len(summary.Alarms); index++ {
+			if !isAwaitingResolution(summary, index) {
+				continue
+			} else if listedCount == limit {
+				return alarms, true
+			}
+			alarms = append(alarms, a.describePresentAlarm(summary, index+1))
+		}
+		if len(alarms) > earlierCount {
+			listedCount++
+		} else if err == nil {
+			a.mutex.Lock()
+			if a.acknowledgedCounts[id] == counts[id] {
+				delete(a.acknowledgedCounts, id)
+			}
+			a.mutex.Unlock()
+		}
+	}
+	return alarms, false
 }

@@ -25,6 +25,15 @@ const (
 // errNoAnswer means that a call may or may not have taken effect.
 var errNoAnswer = errors.New("no answer")
 
+// caller sends calls to members, and stores the entries of their replies.
+type caller struct {
+	node      Node
+	db        *database.Database
+	readClock func() time.Time
+	contacts  *contactLog
+	writer    *writer
+}
+
 type receivedReply struct {
 	from fleet.StationID
 	*feed.Reply
@@ -46,15 +55,15 @@ func (q replyQueue) addEvent(event *rpc.Event) {
 }
 
 // startCall sends call with the peers, timeout and options of parameters. The caller must end ctx, which ends the call and leaves the queue open.
-func (c *Centre) startCall(ctx context.Context, call feed.Call, parameters rpc.Call) replyQueue {
-	call.IssuedAt = c.config.ReadClock()
+func (c *caller) startCall(ctx context.Context, call feed.Call, parameters rpc.Call) replyQueue {
+	call.IssuedAt = c.readClock()
 	replies := make(replyQueue, len(parameters.Peers))
 	parameters.RetryInterval = retransmitInterval
 	parameters.Kind, parameters.Body, parameters.IsAtMostOnce, parameters.Owner = rpc.KindCentreCall, call.Encode(), call.Operation.IsWrite(), replies
 	if call.Operation.IsWrite() {
 		parameters.Priority = rpc.PriorityUrgent
 	}
-	c.UseRPC(func(now clock.Now, endpoint *rpc.Endpoint) {
+	c.node.UseRPC(func(now clock.Now, endpoint *rpc.Endpoint) {
 		// A request that has waited for the disk must not open anything after its timeout.
 		if ctx.Err() != nil {
 			return
@@ -64,13 +73,13 @@ func (c *Centre) startCall(ctx context.Context, call feed.Call, parameters rpc.C
 			close(replies)
 			return
 		}
-		context.AfterFunc(ctx, func() { c.UseRPC(func(_ clock.Now, endpoint *rpc.Endpoint) { endpoint.Cancel(id) }) })
+		context.AfterFunc(ctx, func() { c.node.UseRPC(func(_ clock.Now, endpoint *rpc.Endpoint) { endpoint.Cancel(id) }) })
 	})
 	return replies
 }
 
 // exchangeCall returns the first reply that serves call. It returns a refusal only if every peer has refused.
-func (c *Centre) exchangeCall(ctx context.Context, call feed.Call, parameters rpc.Call) (receivedReply, error) {
+func (c *caller) exchangeCall(ctx context.Context, call feed.Call, parameters rpc.Call) (receivedReply, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	parameters.EndsAtFirstOK = true
@@ -96,7 +105,7 @@ func (c *Centre) exchangeCall(ctx context.Context, call feed.Call, parameters rp
 }
 
 // callStations asks the first maxCallPeers of peers in turn until one serves call, and stores the entry of its reply.
-func (c *Centre) callStations(ctx context.Context, timeout time.Duration, call feed.Call, peers ...fleet.StationID) (*feed.Reply, error) {
+func (c *caller) callStations(ctx context.Context, timeout time.Duration, call feed.Call, peers ...fleet.StationID) (*feed.Reply, error) {
 	reply, err := c.exchangeCall(ctx, call, rpc.Call{Peers: peers[:min(len(peers), maxCallPeers)], Timeout: timeout, Stagger: failoverInterval})
 	if err == nil && reply.Entry != nil {
 		err = c.saveReply(ctx, writeTimeout, reply)
@@ -105,21 +114,21 @@ func (c *Centre) callStations(ctx context.Context, timeout time.Duration, call f
 }
 
 // saveReply stores the entry of reply, even if ctx ends.
-func (c *Centre) saveReply(ctx context.Context, timeout time.Duration, reply receivedReply) error {
+func (c *caller) saveReply(ctx context.Context, timeout time.Duration, reply receivedReply) error {
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), timeout)
 	defer cancel()
 	return runUntilCancelled(ctx, func() error {
-		return c.updateInGroup(func(t *database.Transaction) { t.AddEntry(reply.from, reply.Entry) })
+		return c.writer.updateInGroup(func(t *database.Transaction) { t.AddEntry(reply.from, reply.Entry) })
 	})
 }
 
 // listPeers returns the stations to ask about a decision: the initiator first, and silent ones last.
-func (c *Centre) listPeers(id decision.ID, summary *database.Summary) []fleet.StationID {
+func (c *caller) listPeers(id decision.ID, summary *database.Summary) []fleet.StationID {
 	peers := []fleet.StationID{id.Initiator()}
 	if summary != nil {
 		peers = append(peers, slices.DeleteFunc(slices.Clone(summary.Stations), func(member fleet.StationID) bool { return member == id.Initiator() })...)
 	}
-	stations := c.GetFleet()
+	stations := c.node.GetFleet()
 	peers = slices.DeleteFunc(peers, func(peer fleet.StationID) bool {
 		return stations.FindByID(peer) == nil || !stations.FindByID(peer).CanBeMember()
 	})

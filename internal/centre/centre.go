@@ -5,7 +5,6 @@ package centre
 import (
 	"context"
 	"log/slog"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -13,13 +12,12 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/pelham-grid/gonogo/internal/base/clock"
-	"github.com/pelham-grid/gonogo/internal/centre/catalogue"
 	"github.com/pelham-grid/gonogo/internal/centre/database"
+	"github.com/pelham-grid/gonogo/internal/domain/alarm"
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
 	"github.com/pelham-grid/gonogo/internal/domain/fleet"
 	"github.com/pelham-grid/gonogo/internal/overlay/rpc"
 	"github.com/pelham-grid/gonogo/internal/station/engine"
-	"github.com/pelham-grid/gonogo/internal/station/feed"
 )
 
 const (
@@ -64,96 +62,69 @@ type Config struct {
 // Centre is safe for concurrent use.
 type Centre struct {
 	Node
-	config             Config
-	db                 *database.Database
-	alarmReports       chan ReceivedReport
-	otherReports       chan ReceivedReport
-	requests           chan rpc.Event
-	livenessRequests   chan rpc.Event
-	keyedSpecs         chan *decision.Spec
-	contacts           contactLog
-	acknowledged       acknowledgedIDs
-	catalogue          catalogue.Catalogue
-	startedAt          time.Time
-	reportCount        atomic.Uint64
-	droppedReportCount atomic.Uint64
-	ownAlarmRaisedAt   atomic.Pointer[time.Time]
-	observeEvents      atomic.Pointer[func([]decision.Event)]
+	// Stations has the state, the alarms and the equipment of each station.
+	Stations *StationMonitor
+	// Alarms has the alarms about decisions.
+	Alarms *DecisionAlarms
 
-	groupCommit groupCommit
+	config    Config
+	db        *database.Database
+	contacts  *contactLog
+	writer    *writer
+	caller    *caller
+	refresher *refresher
+	collector *collector
+	// keyedSpecs has the first attempts that reviewKeys has yet to see.
+	keyedSpecs    chan *decision.Spec
+	observeEvents atomic.Pointer[func([]decision.Event)]
 
 	namesMutex sync.Mutex
 	// namedFleet is the last fleet whose names are in the database.
 	namedFleet *fleet.Fleet
-
-	mutex     sync.Mutex
-	refreshes map[decision.ID]*refresh
 }
 
 // New returns a Centre, which stores no report until Run is called.
 func New(config Config) *Centre {
-	c := &Centre{
-		Node: config.Node, config: config, db: config.Database, startedAt: config.ReadClock(),
-		alarmReports: make(chan ReceivedReport, maxQueuedReports), otherReports: make(chan ReceivedReport, maxQueuedReports),
-		requests:         make(chan rpc.Event, maxQueuedRequests),
-		livenessRequests: make(chan rpc.Event, maxQueuedRequests),
-		keyedSpecs:       make(chan *decision.Spec, maxQueuedRequests),
-		refreshes:        map[decision.ID]*refresh{},
-	}
+	c := &Centre{Node: config.Node, config: config, db: config.Database, contacts: &contactLog{}, keyedSpecs: make(chan *decision.Spec, maxQueuedRequests)}
 	c.contacts.restoreSilence(c.db.GetStationAlarms())
-	if err := c.db.ScanActions(c.catalogue.RestoreActions); err != nil {
+	c.writer = &writer{db: c.db, readClock: config.ReadClock, publishEvents: c.publishEvents}
+	c.caller = &caller{node: config.Node, db: c.db, readClock: config.ReadClock, contacts: c.contacts, writer: c.writer}
+	c.refresher = &refresher{caller: c.caller, refreshes: map[decision.ID]*refresh{}}
+	c.Alarms = &DecisionAlarms{db: c.db, readClock: config.ReadClock, writer: c.writer, acknowledgedCounts: map[decision.ID]int{}}
+	c.Stations = &StationMonitor{node: config.Node, self: config.Self, db: c.db, readClock: config.ReadClock, contacts: c.contacts}
+	if err := c.db.ScanActions(c.Stations.Catalogue.RestoreActions); err != nil {
 		config.Logger.Error("cannot read the stored actions; the catalogue lacks those of silent stations", "error", err)
 	}
-	c.catalogue.SetRefills(c.GetFleet(), c.db.ListRefills())
+	c.Stations.updateRefills()
+	c.collector = &collector{
+		node: config.Node, db: c.db, readClock: config.ReadClock, stations: c.Stations,
+		alarmReports: make(chan ReceivedReport, maxQueuedReports), otherReports: make(chan ReceivedReport, maxQueuedReports),
+		requests: make(chan rpc.Event, maxQueuedRequests), livenessRequests: make(chan rpc.Event, maxQueuedRequests),
+	}
 	return c
 }
 
 // Run stores reports and maintains the database until ctx ends.
 func (c *Centre) Run(ctx context.Context) {
 	var maintenance sync.WaitGroup
-	maintenance.Go(func() { c.fetchLackingSpecs(ctx) })
-	maintenance.Go(func() { c.repeatTask(ctx, refreshTimeout, "expire refreshes", c.expireRefreshes) })
-	maintenance.Go(func() { c.repeatTask(ctx, pruneInterval, "delete the history that is past retention", c.pruneHistory) })
-	maintenance.Go(func() { c.greetStations(ctx) })
-	maintenance.Go(func() { c.findAcknowledgedAlarms(ctx) })
-	maintenance.Go(func() { c.serveRequests(ctx.Done()) })
-	maintenance.Go(func() { c.serveLiveness(ctx) })
-	maintenance.Go(func() { c.watchOverdue(ctx) })
-	maintenance.Go(func() { c.reviewKeys(ctx) })
-	maintenance.Go(func() { c.watchUnsaved(ctx) })
-	maintenance.Go(func() { c.deliverResolutions(ctx) })
-	maintenance.Go(func() { c.repeatTask(ctx, stationAlarmInterval, "save the stations' alarms", c.saveStationAlarms) })
-	maintenance.Go(func() { c.repeatTask(ctx, diskCheckInterval, "use the disk", c.checkDisk) })
-	maintenance.Go(func() { c.repeatTask(ctx, actionSaveInterval, "save the stations' actions", c.saveActions) })
-	maintenance.Go(func() { c.indexMigratedHistory(ctx) })
-	maintenance.Go(func() {
-		for checks := rate.NewLimiter(rate.Every(pauseCheckInterval), 1); checks.Wait(ctx) == nil; {
-			c.contacts.checkForPause()
-		}
-	})
-	isFailing := false
-	for reports := c.takeReports(ctx); reports != nil; reports = c.takeReports(ctx) {
-		acknowledgements, events, err := SaveReports(c.db, c.config.ReadClock(), reports)
-		if err != nil && !isFailing {
-			c.config.Logger.Error("cannot store reports; stations keep them", "error", err)
-		}
-		if isFailing = err != nil; isFailing {
-			c.droppedReportCount.Add(uint64(len(reports)))
-			continue
-		}
-		c.reportCount.Add(uint64(len(reports)))
-		// Such a report may have shown that the database is a replacement.
-		if slices.ContainsFunc(acknowledgements, func(sent *feed.Acknowledgement) bool { return sent.MustResume }) && !c.catalogue.IsAwaitingGroup() {
-			c.catalogue.SetRefills(c.GetFleet(), c.db.ListRefills())
-		}
-		for index, report := range reports {
-			acknowledgements[index].NeedsEquipment = c.catalogue.ApplyUpdate(report.From, report.Equipment)
-		}
-		c.UseRPC(func(now clock.Now, endpoint *rpc.Endpoint) {
-			SendAcknowledgements(now, endpoint, reports, acknowledgements)
-		})
-		c.PublishEvents(events)
+	for _, run := range []func(context.Context){c.greetStations, c.collector.serveRequests, c.collector.serveLiveness, c.watchOverdue, c.reviewKeys, c.indexMigratedHistory} {
+		maintenance.Go(func() { run(ctx) })
 	}
+	maintenance.Go(func() { c.Alarms.findAcknowledgedAlarms(ctx, c.config.Logger) })
+	repeat := func(interval time.Duration, name string, task func(context.Context) error) {
+		maintenance.Go(func() { c.repeatTask(ctx, interval, name, task) })
+	}
+	listUnsaved := func(span database.Span) ([]*database.Summary, error) { return c.db.ListAlarmed(alarm.Unsaved, span) }
+	repeat(specFetchInterval, "list the decisions with no spec", newSweep(maxSpecFetches, c.db.ListSpecLacking, c.fetchLackingSpec))
+	repeat(unsavedCheckInterval, "check the unsaved alarms", newSweep(maxUnsavedChecks, listUnsaved, c.checkUnsaved))
+	repeat(deliveryInterval, "deliver resolutions", newSweep(maxDeliveredDecisions, c.db.ListUndelivered, c.deliverResolution))
+	repeat(refreshTimeout, "expire refreshes", c.refresher.expireRefreshes)
+	repeat(pruneInterval, "delete the history that is past retention", c.pruneHistory)
+	repeat(stationAlarmInterval, "save the stations' alarms", c.Stations.saveStationAlarms)
+	repeat(diskCheckInterval, "use the disk", c.checkDisk)
+	repeat(actionSaveInterval, "save the stations' actions", c.Stations.saveActions)
+	repeat(pauseCheckInterval, "check for a pause", c.contacts.checkForPause)
+	c.collector.storeReports(ctx, c.config.Logger, c.publishEvents)
 	// A deferred call would keep a panic from ending the process.
 	maintenance.Wait()
 }
@@ -183,30 +154,12 @@ func (c *Centre) repeatTask(ctx context.Context, interval time.Duration, name st
 	}
 }
 
-// takeReports waits for a report and returns those that are queued, alarms first, or nil once ctx has ended.
-func (c *Centre) takeReports(ctx context.Context) (reports []ReceivedReport) {
-	select {
-	case report := <-c.alarmReports:
-		reports = append(reports, report)
-	case report := <-c.otherReports:
-		reports = append(reports, report)
-	case <-ctx.Done():
-		return nil
-	}
-	for _, queue := range []chan ReceivedReport{c.alarmReports, c.otherReports} {
-		for range min(len(queue), maxReportsPerSync-len(reports)) {
-			reports = append(reports, <-queue)
-		}
-	}
-	return reports
-}
-
 // SetEventObserver passes each later event to observe too, which must not block.
 func (c *Centre) SetEventObserver(observe func([]decision.Event)) { c.observeEvents.Store(&observe) }
 
-// PublishEvents is that of the Node, and informs the observer.
-func (c *Centre) PublishEvents(events []decision.Event) {
-	c.Node.PublishEvents(events)
+// publishEvents informs the Node, reviewKeys and the observer.
+func (c *Centre) publishEvents(events []decision.Event) {
+	c.PublishEvents(events)
 	for index := range events {
 		if spec := &events[index].View.Spec; events[index].Type == decision.EventProposed && spec.ID.HasKey() && spec.RetryOf.IsZero() {
 			tryEnqueue(c.keyedSpecs, new(*spec))
@@ -217,24 +170,11 @@ func (c *Centre) PublishEvents(events []decision.Event) {
 	}
 }
 
-// updateDatabase saves a change that no report carries, and publishes its events.
-func (c *Centre) updateDatabase(change func(*database.Transaction)) error {
-	now := c.config.ReadClock()
-	changes, err := c.db.Update(now, change)
-	c.PublishEvents(listEvents(now, changes))
-	return err
-}
-
-// editSummary returns when ctx ends, even if the disk is stalled. edit may then still run.
-func (c *Centre) editSummary(ctx context.Context, id decision.ID, edit func(summary *database.Summary, now time.Time) error) error {
-	return runUntilCancelled(ctx, func() error { return c.updateDatabase(func(t *database.Transaction) { t.EditSummary(id, edit) }) })
-}
-
 // GetStatus returns the node's status with the fleet's alarms. A centre needs no peer to be ready.
 func (c *Centre) GetStatus(ctx context.Context) (engine.Status, error) {
 	status, err := c.Node.GetStatus(ctx)
 	if !status.Draining {
-		status.NotReadyReason = c.findNotReadyReason()
+		status.NotReadyReason = c.Stations.findNotReadyReason()
 		status.Ready = status.NotReadyReason == ""
 	}
 	status.OpenAlarms = c.db.GetAlarmCounts()

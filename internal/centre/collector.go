@@ -1,151 +1,131 @@
 package centre
 
 import (
-	"math/rand/v2"
+	"context"
+	"log/slog"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/pelham-grid/gonogo/internal/base/clock"
 	"github.com/pelham-grid/gonogo/internal/centre/database"
-	"github.com/pelham-grid/gonogo/internal/domain/alarm"
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
-	"github.com/pelham-grid/gonogo/internal/domain/fleet"
-	"github.com/pelham-grid/gonogo/internal/domain/protocol"
 	"github.com/pelham-grid/gonogo/internal/overlay/rpc"
 	"github.com/pelham-grid/gonogo/internal/station/feed"
+	"github.com/pelham-grid/gonogo/internal/station/recovery"
 )
 
-// ReceivedReport is a report and its sender.
-type ReceivedReport struct {
-	From fleet.StationID
-	*feed.Report
-	Request rpc.Request
+// collector queues the stations' reports and requests, and answers each once what it carries is on disk.
+type collector struct {
+	node      Node
+	db        *database.Database
+	readClock func() time.Time
+	stations  *StationMonitor
+
+	alarmReports, otherReports      chan ReceivedReport
+	requests, livenessRequests      chan rpc.Event
+	reportCount, droppedReportCount atomic.Uint64
 }
 
-// DecodeReport reads a request of rpc.KindReport.
-func DecodeReport(event *rpc.Event) (ReceivedReport, error) {
-	report, err := feed.DecodeReport(event.Body)
-	return ReceivedReport{From: event.Peer, Report: report, Request: event.Request}, err
-}
-
-// SendAcknowledgements replies to reports with the result of SaveReports.
-func SendAcknowledgements(now clock.Now, endpoint *rpc.Endpoint, reports []ReceivedReport, acknowledgements []*feed.Acknowledgement) {
-	for index, acknowledgement := range acknowledgements {
-		endpoint.Reply(now, reports[index].Request, acknowledgement.Encode())
+// HandleEvent takes each of engine.Output.CentreEvents. It never blocks, and does not call the Node.
+func (c *Centre) HandleEvent(event rpc.Event) {
+	if replies, isCall := event.Owner.(replyQueue); isCall {
+		replies.addEvent(&event)
+	} else if event.Type == rpc.EventRequest && event.Kind == rpc.KindReport {
+		c.collector.queueReport(&event)
+	} else if event.Type == rpc.EventRequest && event.Kind == rpc.KindLiveness {
+		tryEnqueue(c.collector.livenessRequests, event)
+	} else if event.Type == rpc.EventRequest {
+		tryEnqueue(c.collector.requests, event)
 	}
 }
 
-func (r ReceivedReport) hasAlarm() bool { return slices.ContainsFunc(r.Entries, (*feed.Entry).IsAlarm) }
-
-// SaveReports stores reports with one sync, and returns the acknowledgement of each, and the events that
-// they cause. It is a function of its arguments, so the simulator uses it too.
-func SaveReports(db *database.Database, now time.Time, reports []ReceivedReport) (acknowledgements []*feed.Acknowledgement, events []decision.Event, err error) {
-	changes, err := db.Update(now, func(t *database.Transaction) {
-		for _, report := range reports {
-			for _, entry := range report.Entries {
-				t.AddEntry(report.From, entry)
-			}
-			station := t.GetStation(report.From)
-			t.ObserveRevision(report.From, &station, report.Health.Revision, report.Receipt == 0)
-			station.ObserveName(report.Health.Revision, report.Name)
-			isCurrentSeries := station.LastAcknowledgement.Receipt != 0 && station.Receipt.Covers(report.Receipt)
-			acknowledgement := advanceStation(&station, now, report.Report)
-			// A station that has restarted has no receipt, so it cannot show that a copy is current.
-			if acknowledgement.MustResume && (report.Receipt != 0 || t.IsUnverifiedCopy()) {
-				t.StartRefill(report.From)
-			} else if isCurrentSeries && !report.IsBehind {
-				station.CaughtUpAt = now
-				t.EndRefill(report.From)
-			}
-			acknowledgement.IsThrottling, acknowledgement.NeedsName = db.IsShortOfSpace(), db.HasNames() && station.NeedsName()
-			acknowledgement.AddEarlier(&station.LastAcknowledgement)
-			station.LastAcknowledgement = *acknowledgement
-			t.SetStation(report.From, station)
-			acknowledgements = append(acknowledgements, acknowledgement)
-		}
-	})
+// queueReport drops a report that is malformed, or finds its queue full.
+func (c *collector) queueReport(event *rpc.Event) {
+	report, err := DecodeReport(event)
 	if err != nil {
-		return nil, nil, err
+		return
 	}
-	return acknowledgements, listEvents(now, changes), nil
+	c.stations.contacts.recordContact(report.From)
+	if report.Traffic != nil {
+		c.stations.traffic.Store(report.From, report.Traffic)
+	}
+	queue := c.otherReports
+	if report.hasAlarm() || len(report.Entries) == 0 {
+		queue = c.alarmReports
+	}
+	if !tryEnqueue(queue, report) {
+		c.droppedReportCount.Add(1)
+	}
 }
 
-// advanceStation moves a station's position forward only if the centre holds every report that the
-// station takes for delivered. Otherwise it sends the station back to the stored position.
-func advanceStation(station *database.Station, now time.Time, report *feed.Report) *feed.Acknowledgement {
-	health := report.Health
-	if !report.HasTexts {
-		health.Version, health.NotReadyReason = station.Health.Version, station.Health.NotReadyReason
-	}
-	station.Health, station.LastContact = health, decision.TruncateTime(now)
-	isComplete := station.Receipt.Covers(report.Receipt) || station.PreviousReceipt.Covers(report.Receipt)
-	if station.LastAcknowledgement.Receipt == 0 {
-		// This is the first report since the database was opened. A station's sequence starts at a random value.
-		series := rand.New(rand.NewPCG(uint64(now.UnixNano()), uint64(report.Sequence))).Uint32()
-		station.Receipt, station.PreviousReceipt = feed.StartReceiptSeries(series), station.Receipt
-	} else {
-		station.Receipt = station.Receipt.GetNext()
-	}
-	if !isComplete {
-		// A clock that has been set back creates decisions before the position. So neither a disk that has lost
-		// reports, nor a position in the future, may leave any decision out.
-		if report.Receipt != 0 || station.ResumeFrom.After(now.Add(-feed.ResumeMargin/2)) {
-			station.ResumeFrom = time.Time{}
+// storeReports runs until ctx ends.
+func (c *collector) storeReports(ctx context.Context, logger *slog.Logger, publishEvents func([]decision.Event)) {
+	takeReports := func() []ReceivedReport { return takeBatch(ctx, maxReportsPerSync, c.alarmReports, c.otherReports) }
+	for reports, isFailing := takeReports(), false; reports != nil; reports = takeReports() {
+		acknowledgements, events, err := SaveReports(c.db, c.readClock(), reports)
+		if err != nil && !isFailing {
+			logger.Error("cannot store reports; stations keep them", "error", err)
 		}
-		return &feed.Acknowledgement{Sequence: report.Sequence, Receipt: station.Receipt, MustResume: true, ResumeFrom: station.ResumeFrom, ReportedAt: station.ReportedAt}
+		if isFailing = err != nil; isFailing {
+			c.droppedReportCount.Add(uint64(len(reports)))
+			continue
+		}
+		c.reportCount.Add(uint64(len(reports)))
+		// Such a report may have shown that the database is a replacement.
+		if slices.ContainsFunc(acknowledgements, func(sent *feed.Acknowledgement) bool { return sent.MustResume }) && !c.stations.Catalogue.IsAwaitingGroup() {
+			c.stations.updateRefills()
+		}
+		for index, report := range reports {
+			acknowledgements[index].NeedsEquipment = c.stations.Catalogue.ApplyUpdate(report.From, report.Equipment)
+		}
+		c.node.UseRPC(func(now clock.Now, endpoint *rpc.Endpoint) {
+			SendAcknowledgements(now, endpoint, reports, acknowledgements)
+		})
+		publishEvents(events)
 	}
-	station.ReportedAt = station.LastContact
-	// A station whose clock is far ahead must not skip the decisions up to that time.
-	if station.ResumeFrom = report.ResumeFrom; station.ResumeFrom.After(now) {
-		station.ResumeFrom = station.LastContact.Add(-feed.ResumeMargin)
-	}
-	return &feed.Acknowledgement{Sequence: report.Sequence, Receipt: station.Receipt}
 }
 
-// listEvents returns the events that a member would emit for the same changes, except execute.
-func listEvents(now time.Time, changes []database.Change) (events []decision.Event) {
-	for _, change := range changes {
-		// The members' states change with no event, so an event would hold an arbitrary part of them.
-		before, after := change.Before.BuildGroupView(now), change.After.BuildGroupView(now)
-		addEvent := func(isDue bool, eventType decision.EventType) {
-			if isDue {
-				events = append(events, decision.Event{Type: eventType, View: after})
-			}
-		}
-		opened := change.After.GetOpenAlarms() &^ change.Before.GetOpenAlarms()
-		// These are announced even if the centre knows of their end already.
-		raised := change.After.Raised &^ change.Before.Raised
-		isUnanimous := after.Group == protocol.GroupAllGo || after.Group == protocol.GroupAllNoGo
-		addEvent(change.Before.Spec == nil && after.Status == decision.StatusPending, decision.EventProposed)
-		addEvent(opened.Has(alarm.Unsaved) || raised&feed.RaisedUnsaved != 0, decision.EventUnsaved)
-		addEvent(!before.Status.IsSaved() && after.Status.IsSaved(), decision.EventDecided)
-		addEvent(before.Group == protocol.GroupUncertain && isUnanimous, decision.EventReconciled)
-		addEvent(opened.Has(alarm.Split), decision.EventSplit)
-		for _, member := range after.TimeUnverifiedBy {
-			if !slices.Contains(before.TimeUnverifiedBy, member) {
-				events = append(events, decision.Event{Type: decision.EventTimeUnverified, View: after, Member: member})
-			}
-		}
-		for _, member := range after.MissedBy {
-			if !slices.Contains(before.MissedBy, member) {
-				events = append(events, decision.Event{Type: decision.EventMissed, View: after, Member: member})
-			}
-		}
-		addEvent(raised&feed.RaisedUnconfirmed != 0 && !change.Before.IsOverdue && after.Confirmation == decision.ConfirmationCompleted, decision.EventUnconfirmed)
-		isSettled := after.Confirmation != decision.ConfirmationNone && after.Confirmation != decision.ConfirmationPending
-		addEvent(isSettled && after.Confirmation != before.Confirmation, decision.EventType(after.Confirmation))
-		if before.Confirmation == decision.ConfirmationFailed {
-			added := change.After.FindAlarmCauses()[alarm.Failed] &^ change.Before.FindAlarmCauses()[alarm.Failed]
-			for _, member := range after.Spec.ListMembers(added) {
-				events = append(events, decision.Event{Type: decision.EventFailed, View: after, Member: member})
-			}
-		} else {
-			for _, member := range after.ListRenewedFailures() {
-				events = append(events, decision.Event{Type: decision.EventFailed, View: after, Member: member})
-			}
-		}
-		addEvent(before.Resolution == nil && after.Resolution != nil, decision.EventResolved)
-		events = append(events, listCentreEvents(change, &after)...)
+// takeBatch waits for an element and returns up to limit queued ones, those of urgent first, or nil once ctx has ended. other may be nil.
+func takeBatch[T any](ctx context.Context, limit int, urgent, other <-chan T) (batch []T) {
+	select {
+	case element := <-urgent:
+		batch = append(batch, element)
+	case element := <-other:
+		batch = append(batch, element)
+	case <-ctx.Done():
+		return nil
 	}
-	return events
+	for _, queue := range []<-chan T{urgent, other} {
+		for range min(len(queue), limit-len(batch)) {
+			batch = append(batch, <-queue)
+		}
+	}
+	return batch
+}
+
+// tryEnqueue drops an element that finds the queue full.
+func tryEnqueue[T any](queue chan<- T, element T) (isQueued bool) {
+	select {
+	case queue <- element:
+		return true
+	default:
+		return false
+	}
+}
+
+// serveRequests answers the queued requests until ctx ends.
+func (c *collector) serveRequests(ctx context.Context) {
+	for {
+		select {
+		case event := <-c.requests:
+			if !recovery.IsKind(event.Kind) {
+				c.node.UseRPC(func(now clock.Now, endpoint *rpc.Endpoint) { endpoint.Reject(now, event.Request) })
+			} else if body := AnswerRecoveryRequest(c.db, &event); body != nil {
+				c.node.UseRPC(func(now clock.Now, endpoint *rpc.Endpoint) { endpoint.Reply(now, event.Request, body) })
+			}
+		case <-ctx.Done():
+			return
+		}
+	}
 }

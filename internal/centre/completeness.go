@@ -14,7 +14,7 @@ import (
 const (
 	// maxReportLag is twice the time that the last reports of a storm take. A listing may lack what is newer without saying so.
 	maxReportLag = time.Minute
-	// maxSpecWait lets fetchLackingSpecs pass 100,000 decisions. One that still has no spec then is listed without it.
+	// maxSpecWait lets fetchLackingSpec pass 100,000 decisions. One that still has no spec then is listed without it.
 	maxSpecWait = time.Hour
 )
 
@@ -23,7 +23,7 @@ var ErrRefilling = fmt.Errorf("the refill is in progress: %w", decision.ErrHisto
 
 // StartRefill records that the database lacks reports which the centre once had. It must follow SaveNames.
 func (c *Centre) StartRefill() error {
-	return c.updateDatabase(func(t *database.Transaction) { t.StartRefill(c.config.Self) })
+	return c.writer.updateDatabase(func(t *database.Transaction) { t.StartRefill(c.config.Self) })
 }
 
 // deliveryState sorts the stations that may hold undelivered decisions of a time range.

@@ -1,6 +1,7 @@
 package centre
 
 import (
+	"context"
 	"sync"
 	"time"
 
@@ -18,9 +19,6 @@ const (
 
 // contactLog times silence on the monotonic clock, and never counts the centre's own downtime or pauses.
 type contactLog struct {
-	// traffic has the last *feed.Traffic of each fleet.StationID.
-	traffic sync.Map
-
 	mutex sync.Mutex
 	// runningTime is the time from the start until readAt, less the pauses.
 	runningTime time.Duration
@@ -63,10 +61,11 @@ func (l *contactLog) readRunningTime() time.Duration {
 }
 
 // checkForPause has to run in each pauseCheckInterval.
-func (l *contactLog) checkForPause() {
+func (l *contactLog) checkForPause(context.Context) error {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	l.readRunningTime()
+	return nil
 }
 
 func (l *contactLog) recordContact(station fleet.StationID) {

@@ -13,7 +13,7 @@ const indexInterval = 100 * time.Millisecond
 
 // checkDisk also saves the names of a fleet that was loaded during a fault.
 func (c *Centre) checkDisk(context.Context) error {
-	defer c.listOwnAlarms() // This dates their onset.
+	defer c.Stations.listOwnAlarms() // This dates their onset.
 	if err := c.db.CheckDisk(); err != nil {
 		return err
 	}
@@ -63,35 +63,35 @@ func (c *Centre) indexMigratedHistory(ctx context.Context) {
 func (c *Centre) GetDiskFault() error { return c.db.GetFault() }
 
 // findAlarmLossReason returns why the centre may lack alarms that stations have sent, or the empty string.
-func (c *Centre) findAlarmLossReason() string {
-	if fault := c.db.GetFault(); fault != nil {
+func (m *StationMonitor) findAlarmLossReason() string {
+	if fault := m.db.GetFault(); fault != nil {
 		return fault.Error()
 	}
-	if c.db.IsIncomplete() {
+	if m.db.IsIncomplete() {
 		return "the centre's database is damaged, and may lack alarms; export what is readable, move centre/ away and restart"
 	}
 	return ""
 }
 
-func (c *Centre) findNotReadyReason() string {
-	reason := c.findAlarmLossReason()
-	if reason == "" && c.db.IsShortOfSpace() {
+func (m *StationMonitor) findNotReadyReason() string {
+	reason := m.findAlarmLossReason()
+	if reason == "" && m.db.IsShortOfSpace() {
 		return "the disk is nearly full, so stations send only alarms and keep their other records"
 	}
 	return reason
 }
 
 // listOwnAlarms keeps the list of alarms from being empty while it may be incomplete.
-func (c *Centre) listOwnAlarms() []client.Alarm {
-	reason, name := c.findAlarmLossReason(), c.GetSelf().Name
+func (m *StationMonitor) listOwnAlarms() []client.Alarm {
+	reason, name := m.findAlarmLossReason(), m.node.GetFleet().FindByID(m.self).Name
 	if reason == "" {
-		c.ownAlarmRaisedAt.Store(nil)
+		m.ownAlarmRaisedAt.Store(nil)
 		return nil
 	}
-	raisedAt := c.ownAlarmRaisedAt.Load()
+	raisedAt := m.ownAlarmRaisedAt.Load()
 	if raisedAt == nil {
-		raisedAt = new(c.config.ReadClock().Truncate(time.Millisecond).UTC())
-		c.ownAlarmRaisedAt.Store(raisedAt)
+		raisedAt = new(m.readClock().Truncate(time.Millisecond).UTC())
+		m.ownAlarmRaisedAt.Store(raisedAt)
 	}
 	state := &client.StationState{Name: name, NotReadyReason: reason, Alarms: []client.AlarmType{client.AlarmNotReady}}
 	return []client.Alarm{{Type: client.AlarmNotReady, Stations: []string{name}, Station: state, RaisedAt: *raisedAt, Detail: reason}}

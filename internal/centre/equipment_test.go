@@ -62,7 +62,7 @@ func TestCentresConvergeOnTheEquipmentDespiteLossAndRestarts(t *testing.T) {
 				}
 				f.runFor(4 * feed.HeartbeatInterval)
 				for _, node := range f.nodes[2:] {
-					actual, _ := node.centre.GetCatalogue().GetReport(f.fleet, station.row.ID)
+					actual, _ := node.centre.Stations.Catalogue.GetReport(f.fleet, station.row.ID)
 					require.Equal(t, report, actual, "seed %d", seed)
 				}
 			}
@@ -79,7 +79,7 @@ func TestTextWithTwoGroupsStaysAmbiguousAfterARestartWhileOneIsSilent(t *testing
 			f.startCentreOnDisk(node, disk)
 		}
 		findGroup := func() ([]string, error) {
-			return catalogue.FindGroup("close tie", node.centre.GetCatalogue().ListActions(f.fleet, client.CatalogueRequest{Action: "close tie", Limit: 10}))
+			return catalogue.FindGroup("close tie", node.centre.Stations.Catalogue.ListActions(f.fleet, client.CatalogueRequest{Action: "close tie", Limit: 10}))
 		}
 		restartCentre()
 		groups := [][]string{{"s1", "s2"}, {"s3", "s4"}}
@@ -115,7 +115,7 @@ func TestNewDiskFillsInNoGroupWhileAnotherCanBeSilent(t *testing.T) {
 			}})
 		}
 		findGroup := func(text string) string {
-			return fmt.Sprint(catalogue.FindGroup(text, node.centre.GetCatalogue().ListActions(f.fleet, client.CatalogueRequest{Action: text, Limit: 10})))
+			return fmt.Sprint(catalogue.FindGroup(text, node.centre.Stations.Catalogue.ListActions(f.fleet, client.CatalogueRequest{Action: text, Limit: 10})))
 		}
 		f.runFor(20 * time.Second)
 		f.stations[2].cutLink(2 * time.Minute)
@@ -166,19 +166,19 @@ func TestOnlyChangesOfEquipmentAreSentAndOnlyAFaultAddsAReport(t *testing.T) {
 		report.Devices[3], report.Devices[4] = client.DeviceState{Name: "Q03", Fault: "no response"}, client.DeviceState{Name: "Q04", Fault: "no response"}
 		station.reportEquipment(report)
 		f.runFor(1500 * time.Millisecond)
-		alarms := node.centre.ListStationAlarms()[client.AlarmDeviceUnreadable]
+		alarms := node.centre.Stations.ListStationAlarms()[client.AlarmDeviceUnreadable]
 		require.Len(t, alarms, 1)
 		require.Equal(t, "Q03: no response; also Q04", alarms[0].Detail)
 		station.reportEquipment(newEquipmentReport(30))
 		f.runFor(1500 * time.Millisecond)
-		require.Empty(t, node.centre.ListStationAlarms()[client.AlarmDeviceUnreadable])
+		require.Empty(t, node.centre.Stations.ListStationAlarms()[client.AlarmDeviceUnreadable])
 	})
 }
 
 func (s *scriptedFleet) setEquipment(station fleet.StationID, report client.EquipmentReport) {
 	items, err := catalogue.ConvertReport(s.fleet, report)
 	require.NoError(s.t, err)
-	s.centre.GetCatalogue().ApplyUpdate(station, &feed.EquipmentUpdate{Process: rand.Uint32() | 1, To: 1, IsLast: true, Items: items})
+	s.centre.Stations.Catalogue.ApplyUpdate(station, &feed.EquipmentUpdate{Process: rand.Uint32() | 1, To: 1, IsLast: true, Items: items})
 }
 
 func TestPageFillsTheGroupFromTheCatalogueAndShowsEquipment(t *testing.T) {

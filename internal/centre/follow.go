@@ -36,7 +36,7 @@ func (c *Centre) Get(ctx context.Context, id decision.ID) (decision.View, error)
 		isAwaitingResults := view.Confirmation == decision.ConfirmationPending && now.After(view.ExecuteAt().Add(-view.Spec.GetMaxSkew()))
 		if view.Status == decision.StatusNoGo {
 			// GO implies every vote. After a NO-GO only a member's own entry has it.
-			c.requestReports(summary, lacksOutcome)
+			c.refresher.requestReports(summary, lacksOutcome)
 		}
 		if view.Status.IsSaved() && !isAwaitingResults {
 			return view, nil
@@ -45,14 +45,8 @@ func (c *Centre) Get(ctx context.Context, id decision.ID) (decision.View, error)
 	if fault := c.db.GetFault(); fault != nil {
 		return decision.View{}, decision.NewRetryError(decision.CodeUnavailable, "%v; ask a member or the other centre for the current state of decision %s", fault, id)
 	}
-	c.refreshDecision(ctx, id, summary)
+	last := c.refresher.refreshDecision(ctx, id, summary)
 	summary, err = c.db.FindSummary(id)
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	var last refresh
-	if found := c.refreshes[id]; found != nil {
-		last = *found
-	}
 	switch {
 	case err != nil:
 		return decision.View{}, err
@@ -78,19 +72,9 @@ func addProgress(view decision.View, progress feed.Progress) decision.View {
 	return view
 }
 
-func (c *Centre) readView(id decision.ID) (decision.View, error) {
-	summary, err := c.db.FindSummary(id)
-	if err != nil {
-		return decision.View{}, err
-	} else if summary == nil {
-		return decision.View{}, decision.NewError(decision.CodeNotFound, "id", "no station has reported decision %s", id)
-	}
-	return summary.BuildView(c.config.ReadClock()), nil
-}
-
 // describeReply returns the decision that a call has changed.
 func (c *Centre) describeReply(reply *feed.Reply) (decision.View, error) {
-	view, err := c.readView(reply.Entry.ID)
+	view, err := c.writer.readView(reply.Entry.ID)
 	if err != nil {
 		// A *decision.Error would tell the client that the call had no effect.
 		return view, errors.New("the request took effect, but its decision cannot be read: " + err.Error())
@@ -128,6 +112,6 @@ func (c *Centre) Inspect(ctx context.Context, id decision.ID) (decision.Inspecti
 			Durable: protocol.Durable{Vote: state.Vote, Level: state.Level, Outcome: protocol.Outcome(state.Status)},
 		})
 	}
-	c.requestReports(summary, lacksLevel)
+	c.refresher.requestReports(summary, lacksLevel)
 	return inspection, nil
 }

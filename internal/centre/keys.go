@@ -67,7 +67,7 @@ func (c *Centre) findReportedKeyOwner(key string, tags ...decision.Tag) (*decisi
 // previous is the spec of request.RetryOf, or nil. stored is the binding of the key at this centre, or nil.
 func (c *Centre) findKeyOwner(ctx context.Context, request *decision.Request, previous *decision.Spec) (owner *decision.View, stored *database.Opening, err error) {
 	var id decision.ID
-	if err := c.updateOpening(request.IdempotencyKey, func(found *database.Opening) *database.Opening {
+	if err := c.writer.updateOpening(request.IdempotencyKey, func(found *database.Opening) *database.Opening {
 		if stored = found; found != nil {
 			id = found.ID
 		}
@@ -90,7 +90,7 @@ func (c *Centre) findKeyOwner(ctx context.Context, request *decision.Request, pr
 		return nil, nil, newIndeterminateError(fmt.Sprintf("the key belongs to decision %s, which cannot be read (%v)", id, err))
 	}
 	if view.Reason == decision.ReasonRefused {
-		return nil, stored, c.releaseKey(request.IdempotencyKey, id)
+		return nil, stored, c.writer.releaseKey(request.IdempotencyKey, id)
 	}
 	return &view, stored, nil
 }
@@ -107,12 +107,12 @@ func checkSameRequest(stations *fleet.Fleet, first *decision.Spec, request *deci
 
 // bindKey stores that key stands for the request with digest, and for the decision id unless that is zero. No member could notice
 // that the key returns with a disjoint group. The digest of an invalid request is zero, and matches any.
-func (c *Centre) bindKey(key string, digest uint64, id decision.ID) (isFirstUse bool, err error) {
+func (w *writer) bindKey(key string, digest uint64, id decision.ID) (isFirstUse bool, err error) {
 	var conflict error
-	err = c.updateOpening(key, func(stored *database.Opening) *database.Opening {
+	err = w.updateOpening(key, func(stored *database.Opening) *database.Opening {
 		switch isFirstUse = stored == nil; {
 		case isFirstUse:
-			return &database.Opening{Digest: digest, ID: id, UsedAt: c.config.ReadClock()}
+			return &database.Opening{Digest: digest, ID: id, UsedAt: w.readClock()}
 		case digest != 0 && stored.Digest != 0 && digest != stored.Digest:
 			conflict = &decision.Error{Code: decision.CodeConflict, Field: "idempotency_key", Message: "the key has been used for a different request", Attempt: stored.ID}
 		case !id.IsZero() && id != stored.ID:
@@ -124,8 +124,8 @@ func (c *Centre) bindKey(key string, digest uint64, id decision.ID) (isFirstUse 
 }
 
 // releaseKey frees the key of a refused request, unless a concurrent request has bound it to another decision than id.
-func (c *Centre) releaseKey(key string, id decision.ID) error {
-	return c.updateOpening(key, func(stored *database.Opening) *database.Opening {
+func (w *writer) releaseKey(key string, id decision.ID) error {
+	return w.updateOpening(key, func(stored *database.Opening) *database.Opening {
 		if stored != nil && stored.ID == id {
 			return nil
 		}

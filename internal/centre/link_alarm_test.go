@@ -19,7 +19,7 @@ func TestDeadBackupLinkIsAnAlarm(t *testing.T) {
 			rows[3].Backup = backup
 			f.replaceFleet(rows, f.stations)
 		}
-		listAlarms := func() []client.Alarm { return f.centres[0].ListStationAlarms()[client.AlarmLinkDown] }
+		listAlarms := func() []client.Alarm { return f.centres[0].Stations.ListStationAlarms()[client.AlarmLinkDown] }
 		f.runFor(time.Minute)
 		setBackup(fleet.Uplink{Link: fleet.Link{Rate: fleet.Kbit}})
 		f.runFor(25 * time.Second)

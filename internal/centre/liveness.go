@@ -45,26 +45,20 @@ func SaveLiveness(db *database.Database, stations *fleet.Fleet, now time.Time, r
 
 // serveLiveness answers the queued requests of rpc.KindLiveness until ctx ends. After a failed write it answers none, and the
 // stations send their own heartbeats.
-func (c *Centre) serveLiveness(ctx context.Context) {
+func (c *collector) serveLiveness(ctx context.Context) {
 	for {
-		var requests []rpc.Event
-		select {
-		case request := <-c.livenessRequests:
-			requests = append(requests, request)
-		case <-ctx.Done():
+		requests := takeBatch(ctx, maxQueuedRequests, c.livenessRequests, nil)
+		if requests == nil {
 			return
 		}
-		for range len(c.livenessRequests) {
-			requests = append(requests, <-c.livenessRequests)
-		}
-		replies, heard, err := SaveLiveness(c.db, c.GetFleet(), c.config.ReadClock(), requests)
+		replies, heard, err := SaveLiveness(c.db, c.node.GetFleet(), c.readClock(), requests)
 		if err != nil {
 			continue
 		}
 		for _, station := range heard {
-			c.contacts.recordContact(station)
+			c.stations.contacts.recordContact(station)
 		}
-		c.UseRPC(func(now clock.Now, endpoint *rpc.Endpoint) {
+		c.node.UseRPC(func(now clock.Now, endpoint *rpc.Endpoint) {
 			for index, reply := range replies {
 				endpoint.Reply(now, requests[index].Request, reply)
 			}

@@ -58,7 +58,7 @@ func (l *livenessTest) observeFirstCentre() {
 }
 
 func (l *livenessTest) listAlarmed(alarmType client.AlarmType) (names []string) {
-	for _, alarm := range l.nodes[len(l.stations)].centre.ListStationAlarms()[alarmType] {
+	for _, alarm := range l.nodes[len(l.stations)].centre.Stations.ListStationAlarms()[alarmType] {
 		names = append(names, slices.DeleteFunc(slices.Clone(alarm.Stations), func(name string) bool { return name == "s7" || name == "s8" })...)
 	}
 	return names
@@ -80,7 +80,7 @@ func TestWiredRelayReportsLivenessInPlaceOfHeartbeats(t *testing.T) {
 		"idle members": func(l *livenessTest) {
 			require.LessOrEqual(l.t, l.requireNoSilence(7*time.Minute), 2*wiredMemberCount, "heartbeats")
 			require.NoError(l.t, l.centres[0].CheckHistory(decision.ID{}, decision.ID{}))
-			require.WithinDuration(l.t, time.Now(), l.centres[0].DescribeFleet().Stations[0].LastContact, 15*time.Second)
+			require.WithinDuration(l.t, time.Now(), l.centres[0].Stations.DescribeFleet().Stations[0].LastContact, 15*time.Second)
 		},
 		"a device moves": func(l *livenessTest) {
 			report := newEquipmentReport(1)

@@ -26,7 +26,7 @@ func TestCentreReturnsAnOldOpenAlarmToAReplacedDisk(t *testing.T) {
 				partner.stopProcess()
 				for _, centre := range f.centres {
 					if test.isAcknowledged {
-						_, err := centre.AcknowledgeAlarms(f.t.Context(), id, nil, "operator")
+						_, err := centre.Alarms.AcknowledgeAlarms(f.t.Context(), id, nil, "operator")
 						require.NoError(t, err)
 					}
 				}

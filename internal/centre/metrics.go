@@ -36,7 +36,7 @@ func (c *Centre) Collect(out chan<- prometheus.Metric) {
 	sendGauge := func(description *prometheus.Desc, value float64, labels ...string) {
 		out <- prometheus.MustNewConstMetric(description, prometheus.GaugeValue, value, labels...)
 	}
-	stations := c.DescribeFleet().Stations
+	stations := c.Stations.DescribeFleet().Stations
 	silentTowers := map[string]float64{}
 	for _, station := range stations {
 		if station.TowerSilent {
@@ -76,6 +76,6 @@ func (c *Centre) Collect(out chan<- prometheus.Metric) {
 		sendGauge(decisionAlarmsMetric, float64(count), alarm.Type(alarmType).String())
 	}
 	sendGauge(diskMetric, float64(c.db.GetDiskBytes()))
-	out <- prometheus.MustNewConstMetric(reportsMetric, prometheus.CounterValue, float64(c.reportCount.Load()))
-	out <- prometheus.MustNewConstMetric(droppedReportsMetric, prometheus.CounterValue, float64(c.droppedReportCount.Load()))
+	out <- prometheus.MustNewConstMetric(reportsMetric, prometheus.CounterValue, float64(c.collector.reportCount.Load()))
+	out <- prometheus.MustNewConstMetric(droppedReportsMetric, prometheus.CounterValue, float64(c.collector.droppedReportCount.Load()))
 }

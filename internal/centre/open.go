@@ -70,12 +70,12 @@ func (c *Centre) Plan(ctx context.Context, request decision.Request) (decision.P
 	if err != nil {
 		return decision.PlanTable{}, err
 	}
-	pings := c.startPingRound(ctx, stations, &call)
+	pings := c.caller.startPingRound(ctx, stations, &call)
 	initiator, err := pings.waitForInitiator()
 	if err != nil {
 		return decision.PlanTable{}, err
 	}
-	reply, err := c.callStations(ctx, planTimeout, call, initiator.ID)
+	reply, err := c.caller.callStations(ctx, planTimeout, call, initiator.ID)
 	switch {
 	case errors.Is(err, errNoAnswer) || err == nil && reply.Plans == nil:
 		return decision.PlanTable{}, decision.NewError(decision.CodeUnavailable, "", "member %q was asked for a plan, and did not answer within %v", initiator.Name, planTimeout)
@@ -160,7 +160,7 @@ func (o *opening) run(ctx context.Context) error {
 	if err := o.checkSwitchEvidence(); err != nil {
 		return err
 	}
-	isFirstUse, err := o.bindKey(o.request.IdempotencyKey, o.digest, decision.ID{})
+	isFirstUse, err := o.writer.bindKey(o.request.IdempotencyKey, o.digest, decision.ID{})
 	if err != nil {
 		return err
 	}
@@ -169,8 +169,8 @@ func (o *opening) run(ctx context.Context) error {
 		return o.returnReply(reply)
 	}
 	code := decision.GetErrorCode(err)
-	if isFirstUse && code != "" && code != codeTimeout {
-		if err := o.releaseKey(o.request.IdempotencyKey, decision.ID{}); err != nil {
+	if isFirstUse && code != "" && code != decision.CodeTimeout {
+		if err := o.writer.releaseKey(o.request.IdempotencyKey, decision.ID{}); err != nil {
 			o.config.Logger.Error("cannot free the idempotency key of a refused request", "error", err)
 		}
 	}
@@ -185,11 +185,11 @@ func (o *opening) run(ctx context.Context) error {
 func (o *opening) compareAtMember(ctx context.Context) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	holder := o.startPingRound(ctx, o.stations, &o.call).findKeyHolder()
+	holder := o.caller.startPingRound(ctx, o.stations, &o.call).findKeyHolder()
 	if holder == 0 {
 		return nil
 	}
-	_, err := o.exchangeCall(ctx, o.call, rpc.Call{Peers: []fleet.StationID{holder}, Timeout: unreachableTimeout})
+	_, err := o.caller.exchangeCall(ctx, o.call, rpc.Call{Peers: []fleet.StationID{holder}, Timeout: unreachableTimeout})
 	if refusal, isRefusal := errors.AsType[*decision.Error](err); isRefusal && refusal.Code == decision.CodeConflict && refusal.Field == "idempotency_key" {
 		return refusal
 	}
@@ -216,15 +216,18 @@ func (o *opening) checkSwitchEvidence() error {
 func (o *opening) sendOpenCall(ctx context.Context) (*feed.Reply, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	pings := o.startPingRound(ctx, o.stations, &o.call)
+	pings := o.caller.startPingRound(ctx, o.stations, &o.call)
 	initiator, err := pings.waitForInitiator()
 	if err != nil {
 		return nil, err
 	}
 	if o.basis != nil {
-		initiator, o.call.ActionVersion = o.stations.FindByID(o.basis.Member), o.basis.Version
+		// The fleet file may have changed since the member's answer.
+		if initiator, o.call.ActionVersion = o.stations.FindByID(o.basis.Member), o.basis.Version; initiator == nil {
+			return nil, decision.NewError(decision.CodeConflict, feed.ActionVersionField, "station %d has left the fleet", o.basis.Member)
+		}
 	}
-	switch reply, err := o.callStations(ctx, writeTimeout, o.call, initiator.ID); {
+	switch reply, err := o.caller.callStations(ctx, writeTimeout, o.call, initiator.ID); {
 	case errors.Is(err, errNoAnswer) || err == nil && reply.Entry == nil:
 		return nil, newIndeterminateError(fmt.Sprintf("member %q was asked to open the decision, and has not answered", initiator.Name))
 	case reply == nil:
@@ -240,7 +243,7 @@ func (o *opening) sendOpenCall(ctx context.Context) (*feed.Reply, error) {
 }
 
 func (o *opening) returnReply(reply *feed.Reply) (err error) {
-	if _, err = o.bindKey(o.request.IdempotencyKey, o.digest, reply.Entry.ID); err != nil {
+	if _, err = o.writer.bindKey(o.request.IdempotencyKey, o.digest, reply.Entry.ID); err != nil {
 		return newIndeterminateError(fmt.Sprintf("the centre cannot store the key of decision %s (%v)", reply.Entry.ID, err))
 	}
 	o.isRepeat = reply.IsRepeat
@@ -259,7 +262,7 @@ func (o *opening) returnRepeat(ctx context.Context, owner *decision.View, stored
 		err = o.compareAtMember(ctx)
 	}
 	if err == nil {
-		_, err = o.bindKey(o.request.IdempotencyKey, o.digest, owner.Spec.ID)
+		_, err = o.writer.bindKey(o.request.IdempotencyKey, o.digest, owner.Spec.ID)
 	}
 	return err
 }
@@ -286,5 +289,5 @@ func (o *opening) confirmRefusal(ctx context.Context, refusal error) error {
 }
 
 func newIndeterminateError(cause string) error {
-	return decision.NewError(codeTimeout, "", "%s; the decision may be open, so repeat the request only with the same idempotency key", cause)
+	return decision.NewError(decision.CodeTimeout, "", "%s; the decision may be open, so repeat the request only with the same idempotency key", cause)
 }

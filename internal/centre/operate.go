@@ -19,8 +19,6 @@ const (
 // codeForbidden is a code of the API that a station's engine never needs.
 const codeForbidden decision.ErrorCode = "forbidden"
 
-const codeTimeout = decision.CodeTimeout
-
 var errNotMember = decision.NewError(decision.CodeInvalid, "", "a control centre is never a member; votes and results go to a member's own API")
 
 // Vote always fails.

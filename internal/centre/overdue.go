@@ -41,7 +41,7 @@ func (c *Centre) watchOverdue(ctx context.Context) {
 
 func (w *overdueWatcher) checkTimers(ctx context.Context) error {
 	limit := w.config.ReadClock().Add(-w.config.Settings.ConfirmTimeout)
-	err := w.updateDatabase(func(t *database.Transaction) {
+	err := w.writer.updateDatabase(func(t *database.Transaction) {
 		for range len(w.checked) {
 			id := <-w.checked
 			delete(w.checking, id)
@@ -66,7 +66,7 @@ func (w *overdueWatcher) askMembers(ctx context.Context, id decision.ID) {
 	for isLive, isClockAhead := true, false; isLive; {
 		summary, _ := w.db.FindSummary(id) // Without it only the initiator is asked.
 		attemptCtx, cancel := context.WithTimeout(ctx, overdueCheckTime)
-		reply, _ := w.callStations(attemptCtx, overdueCheckTime, feed.Call{Operation: feed.OperationGet, Decision: id}, w.listPeers(id, summary)...)
+		reply, _ := w.caller.callStations(attemptCtx, overdueCheckTime, feed.Call{Operation: feed.OperationGet, Decision: id}, w.caller.listPeers(id, summary)...)
 		isAwaitingResults := reply != nil && reply.Entry != nil && reply.Entry.Confirmation == decision.ConfirmationPending
 		isClockAhead = reply != nil && reply.IsLive || isAwaitingResults && (isClockAhead || reply.Entry.Own.Execution == decision.ExecutionNone)
 		isLive = isClockAhead && ctx.Err() == nil

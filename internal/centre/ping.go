@@ -35,7 +35,7 @@ type pingRound struct {
 }
 
 // startPingRound pings the members of a plan or open call until ctx ends, and asks them for the decision of its key.
-func (c *Centre) startPingRound(ctx context.Context, stations *fleet.Fleet, call *feed.Call) *pingRound {
+func (c *caller) startPingRound(ctx context.Context, stations *fleet.Fleet, call *feed.Call) *pingRound {
 	ping := feed.Call{Operation: feed.OperationPing}
 	if call.Request.IdempotencyKey != "" && call.Request.KeyUse != decision.KeyUseFirst {
 		ping.KeyTags = listKeyTags(&call.Request)
@@ -56,7 +56,7 @@ func (c *Centre) startPingRound(ctx context.Context, stations *fleet.Fleet, call
 	return round
 }
 
-func (c *Centre) sendPing(ctx context.Context, stations *fleet.Fleet, members []fleet.StationID, ping feed.Call, priority rpc.Priority) *pingRound {
+func (c *caller) sendPing(ctx context.Context, stations *fleet.Fleet, members []fleet.StationID, ping feed.Call, priority rpc.Priority) *pingRound {
 	return &pingRound{
 		stations: stations, startedAt: time.Now(), members: members, answers: map[fleet.StationID]*feed.Reply{},
 		replies: c.startCall(ctx, ping, rpc.Call{Peers: members, Timeout: pingTimeout, Priority: priority}),
@@ -74,7 +74,7 @@ type MemberActionState struct {
 func (c *Centre) FetchActionStates(ctx context.Context, members []fleet.StationID, text string) (states []MemberActionState) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	round := c.sendPing(ctx, c.GetFleet(), members, feed.Call{Operation: feed.OperationPing, Action: text}, rpc.PriorityUrgent)
+	round := c.caller.sendPing(ctx, c.GetFleet(), members, feed.Call{Operation: feed.OperationPing, Action: text}, rpc.PriorityUrgent)
 	isOutOfPosition := func(member fleet.StationID) bool {
 		return round.hasAnswered(member) && round.answers[member].ActionState != nil && !round.answers[member].ActionState.IsInPosition
 	}
@@ -89,7 +89,7 @@ func (c *Centre) FetchActionStates(ctx context.Context, members []fleet.StationI
 
 // rankInitiators orders the members by ID, so that simultaneous repeats at two centres meet at one member.
 // For a retry, those that know the previous attempt come first.
-func (c *Centre) rankInitiators(call *feed.Call) []fleet.StationID {
+func (c *caller) rankInitiators(call *feed.Call) []fleet.StationID {
 	previous := call.Request.RetryOf
 	if previous.IsZero() {
 		return call.Members

@@ -1,6 +1,7 @@
 package centre
 
 import (
+	"cmp"
 	"context"
 	"maps"
 	"sync"
@@ -21,12 +22,14 @@ const (
 	refreshTimeout = 1500 * time.Millisecond
 	// maxRefreshes bounds the decisions that are followed at once. Others still change by reports.
 	maxRefreshes = 4096
-	// specTimeout is how long the initiator's report may take before another member is asked for the spec.
-	specTimeout = feed.HeartbeatInterval + 5*time.Second
-	// maxSpecFetches are made in each specFetchInterval.
-	maxSpecFetches    = 64
-	specFetchInterval = 2 * time.Second
 )
+
+// refresher asks members about the decisions that clients follow, at a bounded rate. It is safe for concurrent use.
+type refresher struct {
+	caller    *caller
+	mutex     sync.Mutex
+	refreshes map[decision.ID]*refresh
+}
 
 // refresh is the last question to a member about a decision, and the parts of the answer that are not stored.
 type refresh struct {
@@ -36,13 +39,13 @@ type refresh struct {
 }
 
 // beginRefresh reports whether it is time to ask about the decision again.
-func (c *Centre) beginRefresh(id decision.ID) bool {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	last := c.refreshes[id]
+func (r *refresher) beginRefresh(id decision.ID) bool {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	last := r.refreshes[id]
 	switch {
-	case last == nil && len(c.refreshes) < maxRefreshes:
-		c.refreshes[id] = &refresh{askedAt: time.Now()}
+	case last == nil && len(r.refreshes) < maxRefreshes:
+		r.refreshes[id] = &refresh{askedAt: time.Now()}
 	case last != nil && time.Since(last.askedAt) >= refreshInterval:
 		last.askedAt = time.Now()
 	default:
@@ -51,63 +54,47 @@ func (c *Centre) beginRefresh(id decision.ID) bool {
 	return true
 }
 
-func (c *Centre) expireRefreshes(context.Context) error {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	maps.DeleteFunc(c.refreshes, func(_ decision.ID, last *refresh) bool { return time.Since(last.askedAt) > 2*refreshTimeout })
+func (r *refresher) expireRefreshes(context.Context) error {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	maps.DeleteFunc(r.refreshes, func(_ decision.ID, last *refresh) bool { return time.Since(last.askedAt) > 2*refreshTimeout })
 	return nil
 }
 
-// refreshDecision asks a member, which is faster than its next report.
-func (c *Centre) refreshDecision(ctx context.Context, id decision.ID, summary *database.Summary) {
-	if !c.beginRefresh(id) {
-		return
+// refreshDecision asks a member, which is faster than its next report, unless a recent answer is still current.
+func (r *refresher) refreshDecision(ctx context.Context, id decision.ID, summary *database.Summary) refresh {
+	isAsked, peers := r.beginRefresh(id), r.caller.listPeers(id, summary)
+	var reply *feed.Reply
+	var err error
+	if isAsked {
+		reply, err = r.caller.callStations(ctx, refreshTimeout, feed.Call{Operation: feed.OperationGet, Decision: id}, peers...)
 	}
-	peers := c.listPeers(id, summary)
-	reply, err := c.callStations(ctx, refreshTimeout, feed.Call{Operation: feed.OperationGet, Decision: id}, peers...)
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	if last := c.refreshes[id]; last != nil {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	last := cmp.Or(r.refreshes[id], &refresh{})
+	if isAsked {
 		if last.isUnknown = len(peers) == 0 || decision.GetErrorCode(err) == decision.CodeNotFound; reply != nil {
 			last.progress = reply.Progress
 		}
 	}
+	return *last
 }
 
 // requestReports asks the members whose state isMissing to send their queued entries now. It does not wait for them.
-func (c *Centre) requestReports(summary *database.Summary, isMissing func(decision.MemberState) bool) {
+func (r *refresher) requestReports(summary *database.Summary, isMissing func(decision.MemberState) bool) {
 	var members []fleet.StationID
 	for index, state := range summary.States {
 		if isMissing(state) {
 			members = append(members, summary.Stations[index])
 		}
 	}
-	if len(members) == 0 || !c.beginRefresh(summary.ID) {
+	if len(members) == 0 || !r.beginRefresh(summary.ID) {
 		return
 	}
 	body := (&feed.Call{Operation: feed.OperationGet, Decision: summary.ID}).Encode()
-	c.UseRPC(func(now clock.Now, endpoint *rpc.Endpoint) {
+	r.caller.node.UseRPC(func(now clock.Now, endpoint *rpc.Endpoint) {
 		for _, member := range members {
 			endpoint.Notify(now, member, rpc.KindCentreCall, body, rpc.PriorityNormal)
 		}
-	})
-}
-
-// fetchLackingSpecs asks members for the specs that initiators have not reported, as when one has lost its disk.
-func (c *Centre) fetchLackingSpecs(ctx context.Context) {
-	span := database.Span{IsDescending: true, Limit: maxSpecFetches}
-	c.repeatTask(ctx, specFetchInterval, "list the decisions with no spec", func(ctx context.Context) error {
-		summaries, err := c.db.ListSpecLacking(span)
-		span.AdvanceCyclically(summaries)
-		var fetches sync.WaitGroup
-		for _, summary := range summaries {
-			initiator := summary.ID.Initiator()
-			cannotReport := c.GetFleet().FindByID(initiator) == nil || c.contacts.isSilent(initiator)
-			if cannotReport || c.config.ReadClock().Sub(summary.ChangedAt).Abs() > specTimeout {
-				fetches.Go(func() { c.refreshDecision(ctx, summary.ID, summary) })
-			}
-		}
-		fetches.Wait()
-		return err
 	})
 }

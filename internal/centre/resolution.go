@@ -2,7 +2,6 @@ package centre
 
 import (
 	"context"
-	"errors"
 	"slices"
 	"strings"
 	"time"
@@ -35,7 +34,7 @@ func (c *Centre) Resolve(ctx context.Context, id decision.ID, resolution decisio
 		return view, decision.NewError(decision.CodeInvalid, "note", "it has %d bytes; say in at most %d what was checked or done", len(resolution.Note), decision.MaxNoteBytes)
 	}
 	var resolved *database.Summary
-	err = c.editSummary(ctx, id, func(summary *database.Summary, now time.Time) error {
+	err = c.writer.editSummary(ctx, id, func(summary *database.Summary, now time.Time) error {
 		resolved, resolution.At = summary, now
 		if err := summary.CheckNotSwitched(unreported); err != nil {
 			return err
@@ -48,35 +47,21 @@ func (c *Centre) Resolve(ctx context.Context, id decision.ID, resolution decisio
 	if err := c.deliverResolution(ctx, resolved); err != nil {
 		return view, err
 	}
-	return c.readView(id)
-}
-
-// deliverResolutions serves the members that were down or cut off when a decision was resolved.
-func (c *Centre) deliverResolutions(ctx context.Context) {
-	span := database.Span{IsDescending: true, Limit: maxDeliveredDecisions}
-	c.repeatTask(ctx, deliveryInterval, "deliver resolutions", func(ctx context.Context) error {
-		if !c.GetSelf().CanOperate {
-			return nil
-		}
-		summaries, err := c.db.ListUndelivered(span)
-		span.AdvanceCyclically(summaries)
-		var deliveries errgroup.Group
-		for _, summary := range summaries {
-			deliveries.Go(func() error { return c.deliverResolution(ctx, summary) })
-		}
-		return errors.Join(err, deliveries.Wait())
-	})
+	return c.writer.readView(id)
 }
 
 // deliverResolution makes one attempt for each member that lacks the resolution. One that has no record to add it to counts as served.
 func (c *Centre) deliverResolution(ctx context.Context, summary *database.Summary) error {
+	if !c.GetSelf().CanOperate {
+		return nil
+	}
 	var calls errgroup.Group
 	for _, member := range summary.ListUndelivered() {
 		calls.Go(func() error {
 			if !c.sendResolution(ctx, summary, member) {
 				return nil
 			}
-			return c.editSummary(ctx, summary.ID, func(stored *database.Summary, _ time.Time) error {
+			return c.writer.editSummary(ctx, summary.ID, func(stored *database.Summary, _ time.Time) error {
 				stored.States[slices.Index(stored.Stations, member)].HasResolution = true
 				return nil
 			})
@@ -93,6 +78,6 @@ func (c *Centre) sendResolution(ctx context.Context, summary *database.Summary, 
 	if c.contacts.isSilent(member) {
 		return false
 	}
-	_, err := c.callStations(ctx, deliveryTimeout, feed.Call{Operation: feed.OperationResolve, Decision: summary.ID, Resolution: summary.Resolution}, member)
+	_, err := c.caller.callStations(ctx, deliveryTimeout, feed.Call{Operation: feed.OperationResolve, Decision: summary.ID, Resolution: summary.Resolution}, member)
 	return decision.GetErrorCode(err) == decision.CodeNotFound
 }

@@ -6,11 +6,14 @@ import (
 	"iter"
 	"maps"
 	"slices"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/pelham-grid/gonogo/client"
 	"github.com/pelham-grid/gonogo/internal/centre/catalogue"
 	"github.com/pelham-grid/gonogo/internal/centre/database"
+	"github.com/pelham-grid/gonogo/internal/domain/alarm"
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
 	"github.com/pelham-grid/gonogo/internal/domain/fleet"
 	"github.com/pelham-grid/gonogo/internal/station/feed"
@@ -27,30 +30,46 @@ const (
 	spreadTimeout = time.Minute
 )
 
-// GetCatalogue returns what the controllers have reported of their equipment.
-func (c *Centre) GetCatalogue() *catalogue.Catalogue { return &c.catalogue }
+// StationMonitor derives the state and the alarms of each station, and the centre's own, from their reports. It is safe for concurrent use.
+type StationMonitor struct {
+	// Catalogue has what the controllers have reported of their equipment.
+	Catalogue catalogue.Catalogue
 
-func (c *Centre) saveActions(context.Context) error {
-	c.catalogue.SetRefills(c.GetFleet(), c.db.ListRefills())
-	return c.catalogue.SaveActions(c.db.SaveActions)
+	node      Node
+	self      fleet.StationID
+	db        *database.Database
+	readClock func() time.Time
+	contacts  *contactLog
+	// traffic has the last *feed.Traffic of each fleet.StationID.
+	traffic          sync.Map
+	ownAlarmRaisedAt atomic.Pointer[time.Time]
+}
+
+func (m *StationMonitor) updateRefills() {
+	m.Catalogue.SetRefills(m.node.GetFleet(), m.db.ListRefills())
+}
+
+func (m *StationMonitor) saveActions(context.Context) error {
+	m.updateRefills()
+	return m.Catalogue.SaveActions(m.db.SaveActions)
 }
 
 // HasController reports whether a current report of station shows a controller.
-func (c *Centre) HasController(station fleet.StationID) bool {
-	return c.contacts.hasRecentContact(station) && c.db.ListStations()[station].Health.HasController
+func (m *StationMonitor) HasController(station fleet.StationID) bool {
+	return m.contacts.hasRecentContact(station) && m.db.ListStations()[station].Health.HasController
 }
 
 // DescribeFleet returns the state of every station and wired relay, in order of ID.
-func (c *Centre) DescribeFleet() client.Fleet { return c.describeFleet(c.GetFleet()) }
+func (m *StationMonitor) DescribeFleet() client.Fleet { return m.describeFleet(m.node.GetFleet()) }
 
-func (c *Centre) describeFleet(stations *fleet.Fleet) client.Fleet {
-	self, stored, isFaulty := c.GetSelf(), c.db.ListStations(), c.db.GetFault() != nil
+func (m *StationMonitor) describeFleet(stations *fleet.Fleet) client.Fleet {
+	self, stored, isFaulty := stations.FindByID(m.self), m.db.ListStations(), m.db.GetFault() != nil
 	result := client.Fleet{
 		Centre: self.Name, CanOperate: self.CanOperate, FleetRevision: stations.GetRevision().String(),
-		Time: decision.TruncateTime(c.config.ReadClock()), Stations: make([]client.StationState, 0, len(stations.Stations())),
+		Time: decision.TruncateTime(m.readClock()), Stations: make([]client.StationState, 0, len(stations.Stations())),
 	}
-	month, isSpreading, savedAlarms := feed.GetMonth(result.Time), c.isSpreading(stations), c.db.GetStationAlarms()
-	isOnSilentTower := c.findStationsOfSilentTowers(stations)
+	month, isSpreading, savedAlarms := feed.GetMonth(result.Time), m.isSpreading(stations), m.db.GetStationAlarms()
+	isOnSilentTower := m.findStationsOfSilentTowers(stations)
 	for index := range stations.Stations() {
 		station := &stations.Stations()[index]
 		if station.IsCentre {
@@ -60,7 +79,7 @@ func (c *Centre) describeFleet(stations *fleet.Fleet) client.Fleet {
 		if station.HasLocation {
 			state.Location = &client.Location{X: station.Location.X, Y: station.Location.Y}
 		}
-		state.MonthBytes = c.describeTraffic(station.ID, month)
+		state.MonthBytes = m.describeTraffic(station.ID, month)
 		last, hasReported := stored[station.ID]
 		if health := &last.Health; hasReported {
 			state.LastContact, state.Version, state.FleetRevision = last.LastContact, health.Version, health.Revision.String()
@@ -70,16 +89,16 @@ func (c *Centre) describeFleet(stations *fleet.Fleet) client.Fleet {
 			}
 		}
 		// What a silent station last said may no longer hold.
-		if c.contacts.isSilent(station.ID) {
+		if m.contacts.isSilent(station.ID) {
 			state.Alarms = []client.AlarmType{client.AlarmSilent}
 		} else if hasReported {
 			if state.Controller {
-				state.DeviceFault = c.catalogue.DescribeFaults(station.ID)
+				state.DeviceFault = m.Catalogue.DescribeFaults(station.ID)
 			}
 			_, hasMismatchAlarm := savedAlarms[database.StationAlarmKey{Station: station.ID, Type: client.AlarmFleetMismatch}]
 			state.Alarms = listHealthAlarms(&state, state.FleetRevision != result.FleetRevision && (hasMismatchAlarm || !isSpreading))
 		}
-		if state.Stale = isFaulty || state.TowerSilent || !c.contacts.hasRecentContact(station.ID); state.Stale {
+		if state.Stale = isFaulty || state.TowerSilent || !m.contacts.hasRecentContact(station.ID); state.Stale {
 			state.Ready, state.Controller = false, false
 		}
 		result.Stations = append(result.Stations, state)
@@ -87,11 +106,11 @@ func (c *Centre) describeFleet(stations *fleet.Fleet) client.Fleet {
 	return result
 }
 
-type firstSeenKey struct{ centre *Centre }
+type firstSeenKey struct{ monitor *StationMonitor }
 
 // isSpreading reports whether stations is signed, and has been the centre's for less than spreadTimeout.
-func (c *Centre) isSpreading(stations *fleet.Fleet) bool {
-	firstSeenAt := stations.Memoize(firstSeenKey{c}, func() any { return time.Now() }).(time.Time)
+func (m *StationMonitor) isSpreading(stations *fleet.Fleet) bool {
+	firstSeenAt := stations.Memoize(firstSeenKey{m}, func() any { return time.Now() }).(time.Time)
 	return stations.GetSignedFile() != nil && time.Since(firstSeenAt) < spreadTimeout
 }
 
@@ -115,9 +134,9 @@ func listHealthAlarms(state *client.StationState, hasFleetMismatch bool) (alarms
 }
 
 // findStationAlarms iterates over the alarms whose cause holds now.
-func (c *Centre) findStationAlarms() iter.Seq2[database.StationAlarmKey, client.Alarm] {
-	stations, saved := c.GetFleet(), c.db.GetStationAlarms()
-	described := c.describeFleet(stations)
+func (m *StationMonitor) findStationAlarms() iter.Seq2[database.StationAlarmKey, client.Alarm] {
+	stations, saved := m.node.GetFleet(), m.db.GetStationAlarms()
+	described := m.describeFleet(stations)
 	return func(yield func(database.StationAlarmKey, client.Alarm) bool) {
 		namesByTower := map[string][]string{}
 		for index := range described.Stations {
@@ -167,21 +186,42 @@ func describeCause(alarm client.AlarmType, station *client.StationState) string 
 
 // ListStationAlarms returns the open alarms of each type: the centre's own, and then in order of the stations' IDs.
 // Those that a silent tower explains come last, so that a limit drops them first.
-func (c *Centre) ListStationAlarms() map[client.AlarmType][]client.Alarm {
-	byType := map[client.AlarmType][]client.Alarm{client.AlarmNotReady: c.listOwnAlarms()}
-	for _, alarm := range c.findStationAlarms() {
+func (m *StationMonitor) ListStationAlarms() map[client.AlarmType][]client.Alarm {
+	byType := map[client.AlarmType][]client.Alarm{client.AlarmNotReady: m.listOwnAlarms()}
+	for _, alarm := range m.findStationAlarms() {
 		byType[alarm.Type] = append(byType[alarm.Type], alarm)
 	}
 	slices.SortStableFunc(byType[client.AlarmSilent], func(a, b client.Alarm) int { return cmp.Compare(a.Tower, b.Tower) })
 	return byType
 }
 
-func (c *Centre) saveStationAlarms(context.Context) error {
+func (m *StationMonitor) saveStationAlarms(context.Context) error {
 	details := map[database.StationAlarmKey]string{}
-	for key, alarm := range c.findStationAlarms() {
+	for key, alarm := range m.findStationAlarms() {
 		if details[key] = alarm.Detail; key.Type == client.AlarmTowerSilent {
 			details[key] = alarm.Tower
 		}
 	}
-	return c.db.SetStationAlarms(c.config.ReadClock(), details)
+	return m.db.SetStationAlarms(m.readClock(), details)
+}
+
+// describeTraffic returns nil unless station has reported a count of month since the centre's start.
+func (m *StationMonitor) describeTraffic(station fleet.StationID, month feed.Month) *client.LinkBytes {
+	if stored, _ := m.traffic.Load(station); stored != nil && stored.(*feed.Traffic).Month == month {
+		counts := stored.(*feed.Traffic).Bytes
+		return &client.LinkBytes{Primary: counts[fleet.Primary], Backup: counts[fleet.Backup]}
+	}
+	return nil
+}
+
+// CountOpenAlarms returns the number of open alarms by code. The error says why the counts may be out of date.
+func (m *StationMonitor) CountOpenAlarms() (map[string]int, error) {
+	counts := map[string]int{alarm.NotReady.String(): len(m.listOwnAlarms())}
+	for alarmType, count := range m.db.GetAlarmCounts() {
+		counts[alarm.Type(alarmType).String()] = count
+	}
+	for key := range m.db.GetStationAlarms() {
+		counts[string(key.Type)]++
+	}
+	return counts, m.db.GetFault()
 }

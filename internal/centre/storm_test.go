@@ -31,7 +31,7 @@ func TestOneAlarmNamesADarkTowerWithin30Seconds(t *testing.T) {
 		rows[3].Backup.Link = rows[3].Link
 		f.replaceFleet(rows, nil)
 		listAlarms := func(alarmType client.AlarmType) (listed []string) {
-			for _, open := range f.centres[0].ListStationAlarms()[alarmType] {
+			for _, open := range f.centres[0].Stations.ListStationAlarms()[alarmType] {
 				listed = append(listed, fmt.Sprint(open.Stations, open.Tower))
 			}
 			return listed
@@ -50,7 +50,7 @@ func TestOneAlarmNamesADarkTowerWithin30Seconds(t *testing.T) {
 		f.runFor(40 * time.Second)
 		require.Empty(t, listAlarms(client.AlarmTowerSilent))
 		var history []string
-		_, err := f.centres[0].ScanAlarmHistory(database.HistorySpan{}, func(entry database.HistoryEntry) bool {
+		_, err := f.centres[0].Alarms.ScanAlarmHistory(database.HistorySpan{}, func(entry database.HistoryEntry) bool {
 			if past := entry.StationAlarm; past.Type == client.AlarmTowerSilent && !past.EndedAt.IsZero() {
 				history = append(history, past.Detail)
 			}
@@ -74,16 +74,16 @@ func TestAcknowledgedIncidentStaysListedAtBothCentresUntilItIsResolved(t *testin
 			t.Helper()
 			var actual []int
 			for _, node := range f.nodes[len(f.stations):] {
-				_, counts, err := node.centre.ListDecisionAlarms(1)
+				_, counts, err := node.centre.Alarms.ListDecisionAlarms(1)
 				require.NoError(t, err)
-				acknowledged, _ := node.centre.ListAcknowledgedAlarms(1)
+				acknowledged, _ := node.centre.Alarms.ListAcknowledgedAlarms(1)
 				actual = append(actual, counts[alarm.Failed], len(acknowledged))
 			}
 			require.Equal(t, expected, actual)
 		}
 		requireListed(1, 0, 1, 0)
 		f.runCall(func(ctx context.Context) {
-			_, err := node.centre.AcknowledgeAlarms(ctx, id, nil, "alice")
+			_, err := node.centre.Alarms.AcknowledgeAlarms(ctx, id, nil, "alice")
 			require.NoError(t, err)
 		})
 		requireListed(1, 0, 0, 1)

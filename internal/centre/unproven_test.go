@@ -63,10 +63,10 @@ func TestStoredHealthIsNotShownAsCurrent(t *testing.T) {
 	s := startScriptedFleet(t)
 	// This bypasses the running centre, as a report from before its start does.
 	s.saveReports(s.newReport(1))
-	state := s.centre.DescribeFleet().Stations[0]
+	state := s.centre.Stations.DescribeFleet().Stations[0]
 	require.Equal(t, []bool{false, false}, []bool{state.Ready, state.Controller}, "ready and controller")
 	s.centre.HandleEvent(newReportEvent(s.newReport(1)))
-	require.True(t, s.centre.DescribeFleet().Stations[0].Ready, "ready after a report")
+	require.True(t, s.centre.Stations.DescribeFleet().Stations[0].Ready, "ready after a report")
 }
 
 func TestCentreWhoseClockIsAheadWaitsForTheMembersResults(t *testing.T) {

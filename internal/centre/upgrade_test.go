@@ -15,7 +15,7 @@ import (
 // formatOpenAlarms returns the type and the set of members of each open alarm.
 func formatOpenAlarms(t *testing.T, node *centre.Centre) (text string) {
 	t.Helper()
-	alarms, _, err := node.ListDecisionAlarms(10)
+	alarms, _, err := node.Alarms.ListDecisionAlarms(10)
 	require.NoError(t, err)
 	for _, alarm := range alarms {
 		text += fmt.Sprintf("%v %03b;", alarm.Type, uint64(alarm.Members))

@@ -55,7 +55,7 @@ type group struct {
 // findGroup refuses an action that no controller of the group has.
 func (p *actionPoint) findGroup() (*group, error) {
 	stations := p.server.centre.GetFleet()
-	listed := p.server.centre.GetCatalogue().ListActions(stations, client.CatalogueRequest{Action: p.Action.Action, Limit: len(stations.Stations())})
+	listed := p.server.centre.Stations.Catalogue.ListActions(stations, client.CatalogueRequest{Action: p.Action.Action, Limit: len(stations.Stations())})
 	names := p.Members
 	if names == nil {
 		var err error

@@ -170,7 +170,7 @@ func (s *Server) observeEvents(events []decision.Event) {
 
 func (s *Server) followAlarms(ctx context.Context) {
 	for {
-		counts, err := s.centre.CountOpenAlarms()
+		counts, err := s.centre.Stations.CountOpenAlarms()
 		for code, address := range s.config.Alarms {
 			s.setValue(asdu.IOA(address), pointValue{isAlarm: true, isValid: err == nil, number: int16(min(counts[code], 1))})
 		}

@@ -47,7 +47,7 @@ func (s *server) convertDecisionAlarm(occurrence centre.DecisionAlarm) client.Al
 
 func (s *server) convertHistoryEntry(entry database.HistoryEntry) client.Alarm {
 	if entry.Summary != nil {
-		return s.convertDecisionAlarm(s.findCentre().DescribeAlarm(entry.Summary, entry.Number))
+		return s.convertDecisionAlarm(s.findCentre().Alarms.DescribeAlarm(entry.Summary, entry.Number))
 	}
 	occurrence := &entry.StationAlarm
 	if occurrence.Type == client.AlarmTowerSilent {
@@ -58,7 +58,7 @@ func (s *server) convertHistoryEntry(entry database.HistoryEntry) client.Alarm {
 }
 
 func (s *server) listAlarms(_ context.Context, input *alarmsInput) (*response[client.AlarmList], error) {
-	alarms, counts, err := s.findCentre().ListDecisionAlarms(input.Limit)
+	alarms, counts, err := s.findCentre().Alarms.ListDecisionAlarms(input.Limit)
 	if err != nil {
 		return nil, err
 	}
@@ -69,12 +69,12 @@ func (s *server) listAlarms(_ context.Context, input *alarmsInput) (*response[cl
 	for _, occurrence := range alarms {
 		list.Alarms = append(list.Alarms, s.convertDecisionAlarm(occurrence))
 	}
-	byType := s.findCentre().ListStationAlarms()
+	byType := s.findCentre().Stations.ListStationAlarms()
 	for _, alarmType := range append([]client.AlarmType{client.AlarmTowerSilent}, client.StationAlarmTypes...) {
 		open := byType[alarmType]
 		list.Counts[alarmType], list.Alarms = len(open), append(list.Alarms, open[:min(len(open), input.Limit)]...)
 	}
-	alarms, list.MoreAcknowledged = s.findCentre().ListAcknowledgedAlarms(input.Limit)
+	alarms, list.MoreAcknowledged = s.findCentre().Alarms.ListAcknowledgedAlarms(input.Limit)
 	for _, occurrence := range alarms {
 		list.Acknowledged = append(list.Acknowledged, s.convertDecisionAlarm(occurrence))
 	}
@@ -86,7 +86,7 @@ func (s *server) listDecisionAlarms(_ context.Context, input *decisionAlarmsInpu
 	if err != nil {
 		return nil, err
 	}
-	entries, err := s.findCentre().ListDecisionAlarmHistory(id)
+	entries, err := s.findCentre().Alarms.ListDecisionAlarmHistory(id)
 	page := client.AlarmPage{Alarms: []client.Alarm{}}
 	for _, entry := range entries {
 		page.Alarms = append(page.Alarms, s.convertHistoryEntry(entry))
@@ -124,7 +124,7 @@ func (s *server) listAlarmHistory(_ context.Context, input *alarmHistoryInput) (
 	if err := s.findCentre().CheckHistory(decision.ID{}, decision.ID{}); err != nil {
 		page.Incomplete = err.Error()
 	}
-	cursor, err := s.findCentre().ScanAlarmHistory(span, func(entry database.HistoryEntry) bool {
+	cursor, err := s.findCentre().Alarms.ScanAlarmHistory(span, func(entry database.HistoryEntry) bool {
 		if scannedCount++; len(page.Alarms) == input.Limit || scannedCount > maxScannedPerPage {
 			return false
 		}
@@ -140,6 +140,6 @@ func (s *server) listAlarmHistory(_ context.Context, input *alarmHistoryInput) (
 func (s *server) acknowledgeAlarms(ctx context.Context, input *acknowledgeInput) (*response[client.Decision], error) {
 	body := cmp.Or(input.Body, &client.AcknowledgeRequest{})
 	return s.respondWithView(s.updateDecision(ctx, input.ID, func(ctx context.Context, id decision.ID) (decision.View, error) {
-		return s.findCentre().AcknowledgeAlarms(ctx, id, body.Alarms, getCallerName(ctx))
+		return s.findCentre().Alarms.AcknowledgeAlarms(ctx, id, body.Alarms, getCallerName(ctx))
 	}))
 }

@@ -72,7 +72,7 @@ func registerAtCentre[I, O any](s *server, router huma.API, handler func(context
 }
 
 func (s *server) listStations(context.Context, *struct{}) (*response[client.Fleet], error) {
-	return &response[client.Fleet]{s.findCentre().DescribeFleet()}, nil
+	return &response[client.Fleet]{s.findCentre().Stations.DescribeFleet()}, nil
 }
 
 type keyInput struct {

@@ -63,7 +63,7 @@ func (s *server) reportEquipment(_ context.Context, input *equipmentReportInput)
 
 func (s *server) loadCatalogue() (*catalogue.Catalogue, error) {
 	if found := s.findCentre(); found != nil {
-		return found.GetCatalogue(), nil
+		return &found.Stations.Catalogue, nil
 	}
 	holder, isStation := s.Backend.(EquipmentHolder)
 	self := s.Backend.GetFleet().FindByName(s.Station)
@@ -90,7 +90,7 @@ func (s *server) getEquipment(_ context.Context, input *equipmentInput) (*respon
 	}
 	hasController := s.Hub.GetControllerState().IsConnected
 	if found := s.findCentre(); found != nil {
-		hasController = found.HasController(station.ID)
+		hasController = found.Stations.HasController(station.ID)
 	}
 	return &response[client.StationEquipment]{client.StationEquipment{Station: station.Name, Stale: !hasController, EquipmentReport: report}}, nil
 }
@@ -110,7 +110,7 @@ func (s *server) addFailureCauses(converted client.Decision, view *decision.View
 		return converted
 	}
 	for index, member := range view.FailedBy {
-		if cause := found.GetCatalogue().FindFailureCause(member, &view.Spec); cause != "" {
+		if cause := found.Stations.Catalogue.FindFailureCause(member, &view.Spec); cause != "" {
 			converted.FailureCauses = append(converted.FailureCauses, client.FailureCause{Station: converted.FailedBy[index], Cause: cause})
 		}
 	}
