@@ -255,6 +255,8 @@ type virtualDisk struct {
 	keys       map[string]decision.ID
 	lostBefore time.Time
 	diskOrigin decision.DiskOrigin
+	// historyGap starts the history check, unless it is nil.
+	historyGap *decision.HistoryGap
 }
 
 func newVirtualDisk() *virtualDisk {
@@ -272,7 +274,7 @@ func (d *virtualDisk) selectIDs(isSelected func(decision.Record) bool) []decisio
 }
 
 func (d *virtualDisk) recoverState() decision.Recovered {
-	recovered := decision.Recovered{DiskLost: d.lostBefore.IsZero(), LostBefore: d.lostBefore, DiskOrigin: d.diskOrigin}
+	recovered := decision.Recovered{DiskLost: d.lostBefore.IsZero(), LostBefore: d.lostBefore, DiskOrigin: d.diskOrigin, HistoryGap: d.historyGap}
 	for _, id := range d.selectIDs(func(record decision.Record) bool { return !record.Finished }) {
 		recovered.Unfinished = append(recovered.Unfinished, d.records[id])
 	}

@@ -408,7 +408,7 @@ func (r *Reconciler) CheckHistory(now clock.Now, from, before decision.ID, canWa
 	isAwaited := r.isLostSinceStart && r.catchUp.hasFoundAny && !r.hasCentreListing()
 	isRefreshing, needsEveryNode := canWait && now.Mono < h.refreshUntil, r.isSweepFast() || !r.hasCentreListing()
 	if canWait {
-		isAwaited = isRefreshing && needsEveryNode
+		isAwaited = isRefreshing // A centre lacks the decisions that have yet to be reported.
 	}
 	var cause error
 	switch {

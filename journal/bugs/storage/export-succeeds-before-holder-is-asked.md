@@ -21,3 +21,11 @@ Waiting would hold the first export of every new station until the whole fleet h
 **Fix to try.** An index by member in the archive, so that the first page has the oldest shared decisions.
 
 **Tests.** `TestExportWaitsUntilEachNodeIsAsked`, `TestExportWaitsForASweepBeyondTheCheckTimeout`, `TestNewStationAmongManySilentOnesListsAndExports`, `TestExportOfANewStationSucceedsIfPacingStallsTheSweep`, and for the rest `TestKnownIssueExportSucceedsBeforeTheHolderHasListedItsArchive`.
+
+## After a centre's listing
+
+An export once succeeded without saved decisions after a disk loss 17 s after a fleet's first boot. The case above explains that, although the run was not kept: the neighbors were as new
+as the disk, and a centre lacks a decision until it is reported. The export now waits up to 4 s for the nearest 80 nodes whatever a centre has listed. It already sent those requests.
+`TestExportInANewFleetWaitsForTheHolderDespiteACentresListing` failed before. Without new disks at the neighbors, 24 runs on the virtual clock did not show it.
+
+It still does not sweep the whole fleet then, which would cost the first export of each new station up to 52 s and 2,000 requests. A holder beyond those 80 counts only if the centre has its report.
