@@ -50,7 +50,7 @@ func (g generator) drawOffer() *Offer {
 		Pace: Pace{
 			IsLossy: g.drawBool(), LevelTime: drawTime(), FixedTime: drawTime(), Interval: drawTime(), Period: drawTime(),
 			AreaInterval: drawTime(), RelayFactor: 4 * g.Float64(), RoundTrip: drawTime(), OfferTime: drawTime(), Reserve: drawTime(), WaitTime: drawTime(),
-			IsUrgent: g.drawBool(),
+			IsUrgent: g.drawBool(), HasRoot: g.drawBool(),
 		},
 		Route: g.drawRoute(len(members)), Seals: make([]Seal, len(members)), Sealed: g.drawSet() & protocol.AllMembers(len(members)),
 	}

@@ -23,6 +23,8 @@ type Pace struct {
 	// The fields below reach relays only.
 
 	IsUrgent bool
+	// HasRoot means that the relays exchange their reports through that of the initiator.
+	HasRoot bool
 	// AreaInterval is the interval that the relays reserve for the slowest members, and RelayFactor
 	// multiplies it between relays. They lengthen it toward Interval if level 1 comes early.
 	AreaInterval time.Duration
@@ -78,6 +80,7 @@ func (p *Pace) write(w *bitWriter, isForRelay bool) {
 	}
 	if isForRelay {
 		w.writeBool(p.IsUrgent)
+		w.writeBool(p.HasRoot)
 		w.writeBytes([]byte{compressPositive(p.AreaInterval), max(compressScalar(p.RelayFactor), scalarCodeOfOne), compress(p.RoundTrip), compress(p.Reserve), compressPositive(p.WaitTime)})
 		writeSpan(w, min(p.OfferTime, decision.MaxDeadline).Truncate(time.Millisecond))
 	}
@@ -96,7 +99,7 @@ func readPace(r *bitReader, isForRelay bool) Pace {
 		p.Period = read()
 	}
 	if isForRelay {
-		p.IsUrgent = r.readBool()
+		p.IsUrgent, p.HasRoot = r.readBool(), r.readBool()
 		p.AreaInterval, p.RelayFactor = readPositive(), expandScalar(max(r.readByte(), scalarCodeOfOne))
 		p.RoundTrip, p.Reserve, p.WaitTime, p.OfferTime = read(), read(), readPositive(), readSpan(r)
 	}

@@ -24,6 +24,8 @@ import (
 type failover struct {
 	// missing is as of the last reviewCoverage, and unreachable is the part of it that no relay forwards.
 	missing, unreachable protocol.MemberSet
+	// root is nil unless the route has one; see root.go.
+	root *peerEdge
 	// probedAt is when the relay last probed the stations that a level was waiting for.
 	probedAt time.Duration
 }
@@ -72,7 +74,7 @@ func (r *relay) reviewCoverage(now clock.Now) {
 	var covered, forwarded protocol.MemberSet
 	hasLostPeer := false
 	for index := range r.peers {
-		if e := &r.peers[index]; r.isIdleSecondary() && !e.isPartner() {
+		if e := &r.peers[index]; e.isBehindRoot || r.isIdleSecondary() && !e.isPartner() {
 			covered |= e.getAssigned()
 		} else if e.isUsable() {
 			covered, forwarded = covered|e.received.Served, forwarded|e.received.Forwarded
@@ -106,6 +108,8 @@ func (r *relay) handleOrphans(now clock.Now, owner *peerEdge, orphans protocol.M
 	isAreaAlive := owner.isSelf() || owner.isUsable() || r.getAwaited()&owner.getAssigned() != orphans
 	helpers := r.listHelpers(owner, isAreaAlive || r.getAssigned() == 0)
 	switch {
+	case r.isRoot() && owner.isUsable():
+		requestMembers(helpers, attempt, orphans)
 	case !owner.isSelf() && !hasLostPeer && (owner.partner == nil || r.getAssigned() != 0 || owner.isPartner()):
 		// With every relay in reach, the helpers see for themselves whom the owner has given up. A secondary relay then
 		// reports to the relays that have assigned members, so any other must ask it.
@@ -138,7 +142,7 @@ func (r *relay) restartAttempts(now clock.Now) {
 func (r *relay) checkSilence(now clock.Now) {
 	for index := range r.peers {
 		switch e := &r.peers[index]; {
-		case e.isHeard || e.isSelf() || e.getAssigned() == 0:
+		case e.isHeard || e.isSelf() || e.isBehindRoot || e.getAssigned() == 0:
 			e.silentAt = clock.Never
 		case !e.link.IsReachable() || r.node.IsCongested(now, e.link):
 			// The offer is waiting behind others, and a takeover would only add to them.
@@ -149,14 +153,20 @@ func (r *relay) checkSilence(now clock.Now) {
 	}
 }
 
-// compareHelpers orders the helpers for the members of owner: relays by their IDs, starting
+// compareHelpers orders the helpers for the members of owner: the root, relays by their IDs, starting
 // after owner's, and then the standbys. Most decisions thus choose the same one, and share its links.
 func (r *relay) compareHelpers(owner, a, b *peerEdge) int {
 	getPosition := func(e *peerEdge) uint64 {
-		if e.getAssigned() == 0 {
-			return uint64(fleet.MaxNodeID) + 1 + uint64(e.index)
+		switch {
+		case e.getAssigned() == 0:
+			return uint64(fleet.MaxNodeID) + 2 + uint64(e.index)
+		case e == owner:
+			return 0
+		case e == r.root:
+			return 1
+		default:
+			return 1 + uint64((e.getRelay()-owner.getRelay())&fleet.MaxNodeID)
 		}
-		return uint64((e.getRelay() - owner.getRelay()) & fleet.MaxNodeID)
 	}
 	return cmp.Compare(getPosition(a), getPosition(b))
 }

@@ -71,6 +71,7 @@ func (r *relay) setOffer(now clock.Now, offer *wire.Offer, route wire.Route) boo
 		r.peers[index].reset()
 	}
 	r.pairSecondaries()
+	r.root = r.findRoot()
 	return true
 }
 

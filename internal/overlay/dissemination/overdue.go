@@ -29,7 +29,7 @@ func (r *relay) probeOverdue(now clock.Now) {
 		r.members[index].link.Probe(now)
 	}
 	for index := range r.peers {
-		if e := &r.peers[index]; e.isUsable() && !r.state.Seen.Covers(getScope(e.received)) {
+		if e := &r.peers[index]; e.isUsable() && !e.isBehindRoot && !r.state.Seen.Covers(getScope(e.received)) {
 			e.link.Probe(now)
 		}
 	}

@@ -35,6 +35,8 @@ type peerEdge struct {
 	silentAt          time.Duration
 	// mustOpen means that the peer will not open a channel by itself.
 	mustOpen bool
+	// isBehindRoot means that this relay relies on the root for the peer's members.
+	isBehindRoot bool
 	// awaitsAnswer means that the peer has brought an offer.
 	awaitsAnswer bool
 	isRefused    bool
@@ -204,6 +206,9 @@ func (r *relay) getCoverage(now clock.Now, e *peerEdge) wire.Coverage {
 	if r.getAwaited() == 0 || r.node.isolation.isRecovering(now) {
 		return e.sent
 	}
+	if r.isRoot() && e.getAssigned() != 0 {
+		return r.getRootCoverage(e)
+	}
 	coverage := wire.Coverage{Served: r.getCover(), Requested: e.requested & r.missing}
 	for index := 0; e.isPartner() && index < len(r.peers); index++ {
 		// A relay reports no levels to its secondary relay until that needs them, here to forward them.
@@ -261,13 +266,13 @@ func (r *relay) getDueSeals(e *peerEdge) protocol.MemberSet {
 // maintainChannel opens a channel if the peer lacks the offer, a seal or this relay's coverage.
 func (r *relay) maintainChannel(now clock.Now, e *peerEdge) {
 	needsOffer, hasChannel := r.needsOffer(now, e), e.getChannel() != nil
-	if !needsOffer && !hasChannel && (e.getAssigned() == 0 && !e.mustOpen || r.getAwaited() == 0) {
+	if !needsOffer && !hasChannel && (e.getAssigned() == 0 && !e.mustOpen || r.getAwaited() == 0 || e.isBehindRoot) {
 		return
 	}
 	coverage := r.getCoverage(now, e)
 	isCoverageNew := coverage.Served != e.sent.Served || coverage.Forwarded != e.sent.Forwarded || !e.sent.Requested.Covers(coverage.Requested)
 	// Forwarding adds a hop to every level, so a request for it is withdrawn once the members are no longer missing.
-	isCoverageNew = isCoverageNew || e.received.Forwarded&e.sent.Requested&^coverage.Requested != 0
+	isCoverageNew = isCoverageNew || e != r.root && e.received.Forwarded&e.sent.Requested&^coverage.Requested != 0
 	switch {
 	case !needsOffer && !isCoverageNew && (hasChannel || !e.mustOpen) && e.sentSeals.Covers(r.getDueSeals(e)):
 	case !needsOffer && !e.isUsable(), !e.link.IsReachable():

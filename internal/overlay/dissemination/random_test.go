@@ -46,6 +46,8 @@ func (c *cluster) openRandom() *trial {
 		p.hub = 5
 	case kind == 2:
 		p.period = 200 * time.Millisecond
+	case kind == 3:
+		p.hasRoot = len(p.route) > 2 && p.route[2].Members != 0 && c.secondaries[1] == 0
 	}
 	return c.open(p)
 }

@@ -187,6 +187,7 @@ func (r *relay) update(now clock.Now) {
 		}
 	}
 	r.isVotingOver = now.Mono > r.pacer.voteBy+silenceAttempts*r.pacer.getAttemptTimeout()
+	r.reviewRoot(now)
 	r.probeOverdue(now)
 	r.reviewCoverage(now)
 	r.answerInitiator(now)

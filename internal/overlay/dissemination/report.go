@@ -96,6 +96,9 @@ func (r *relay) getPeerValue(now clock.Now, e *peerEdge) wire.Value {
 		return wire.Value{Kind: wire.KindAllGo}
 	case !e.isServing() && e.received.Forwarded|e.sent.Requested == 0 && !e.isPartner():
 		return wire.Value{} // An idle standby needs no levels.
+	case r.isRoot() && !r.doesRouteShareTime(now):
+		// A leaf has no samples of the other leaves' clocks, and would create level 1.
+		return r.getVoteReport(now, scope)
 	}
 	return cmp.Or(r.getLevelReport(e, r.needsFullState(now)), r.getVoteReport(now, scope))
 }

@@ -105,7 +105,8 @@ func ListLinkCosts(offer *wire.Offer, relayIndex int, terms Terms) []LinkCost {
 	}
 	for index, assignment := range offer.Route {
 		peer := terms.Fleet.FindByID(assignment.Relay)
-		if index == relayIndex || assignment.Members == 0 || peer == nil {
+		isBetweenLeaves := pace.HasRoot && relayIndex != distributorIndex && index != distributorIndex
+		if index == relayIndex || assignment.Members == 0 || peer == nil || isBetweenLeaves {
 			continue
 		}
 		link := LinkCost{Peer: peer, FrameRate: 1 / (reserved * pace.RelayFactor), EntryRate: getEntryRate(pace, memberRoundTrip, relay.Link.GetHopTime(peer.Link, scheduler.FrameBytes)), Deferred: Bytes{repeats * valueBytes, repeats * valueBytes}}

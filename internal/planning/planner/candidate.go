@@ -24,6 +24,8 @@ type candidate struct {
 	isWired, hasSecondaryRelays bool
 	// hasWiredRelay means that it has at least one wired relay.
 	hasWiredRelay bool
+	// hasRoot is wire.Pace.HasRoot.
+	hasRoot bool
 
 	// roundTrip and hop bound the slowest member's and the slowest relay's. burst is what a level may wait on a full link.
 	roundTrip, hop, burst float64

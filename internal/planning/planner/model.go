@@ -42,7 +42,7 @@ func (c *candidate) getAvailableInterval(relayIndex int) float64 {
 
 // buildModel returns the stations that the levels pass, each relay with the interval that getInterval gives it.
 func (c *candidate) buildModel(getCrossing func(*fleet.Station) prediction.Crossing, getInterval func(relayIndex int) float64) *prediction.Group {
-	model := &prediction.Group{Relays: make([]prediction.Relay, len(c.relays)), Members: make([]prediction.Member, len(c.memberIDs)), Sharing: c.conditions.Sharing}
+	model := &prediction.Group{Relays: make([]prediction.Relay, len(c.relays)), Members: make([]prediction.Member, len(c.memberIDs)), Sharing: c.conditions.Sharing, HasRoot: c.hasRoot}
 	for relayIndex, assignment := range c.relays {
 		relay, interval := c.planner.fleet.FindByID(assignment.Relay), getInterval(relayIndex)
 		model.Relays[relayIndex] = prediction.Relay{Crossing: getCrossing(relay), Interval: interval, PeerInterval: interval * c.relayFactor, PathDelay: c.getRelayPathDelay(relay, c.relays)}
@@ -54,6 +54,9 @@ func (c *candidate) buildModel(getCrossing func(*fleet.Station) prediction.Cross
 			model.Members[index] = prediction.Member{Crossing: getCrossing(station), Relay: relayIndex, IsRelay: station.ID == relay.ID}
 			model.Members[index].Delay += c.getPathDelay(relay, station)
 			model.Members[index].Slack = c.getSlack(relay, station)
+			if station.ID == c.initiator {
+				model.Root = relayIndex
+			}
 		}
 	}
 	return model
@@ -132,7 +135,7 @@ func (p *Planner) PredictLevelTime(offer *wire.Offer, conditions *prediction.Con
 	g := p.newGroup(request, conditions)
 	g.route, g.initiator = offer.Route, offer.Spec.ID.Initiator()
 	c := g.newCandidate()
-	c.roundTrip = offer.Pace.RoundTrip.Seconds()
+	c.hasRoot, c.roundTrip = offer.Pace.HasRoot, offer.Pace.RoundTrip.Seconds()
 	c.sampleExpected()
 	return c.getExpected(offer.Pace.Interval.Seconds())
 }

@@ -19,7 +19,7 @@ func (s *schedule) buildOffer() wire.Offer {
 	offer := wire.Offer{
 		Spec: decision.Spec{Members: s.memberIDs, Rounds: s.rounds, Action: s.request.Action}, Route: s.route,
 		Pace: wire.Pace{
-			IsUrgent: s.request.IsUrgent, IsLossy: s.isLossCertain(),
+			IsUrgent: s.request.IsUrgent, HasRoot: s.hasRoot, IsLossy: s.isLossCertain(),
 			LevelTime: clock.FromSeconds(s.getLevelTime()), FixedTime: clock.FromSeconds(expected.Mean - expected.Waiting),
 			Interval: clock.FromSeconds(max(s.interval, min(s.getFastInterval(), maxRelaxation*s.interval))), WaitTime: clock.FromSeconds(waitConvexity * s.getPromised().Waiting),
 			AreaInterval: clock.FromSeconds(s.interval), RelayFactor: s.relayFactor,

@@ -169,8 +169,15 @@ func (p *Planner) chooseLongestSchedule(request Request, conditions *prediction.
 }
 
 func (p *Planner) solveSchedule(request Request, conditions *prediction.Conditions) schedule {
-	s := p.newGroup(request, conditions).newCandidate().solve()
-	if !s.isFeasible && request.Rounds > 0 && request.Deadline > 0 {
+	c := p.newGroup(request, conditions).newCandidate()
+	if request.Rounds == 0 || request.Deadline == 0 {
+		return c.solve()
+	}
+	if rooted, isBetter := c.solveWithRoot(); isBetter {
+		return rooted
+	}
+	s := c.solve()
+	if !s.isFeasible {
 		return s.solveStar()
 	}
 	return s

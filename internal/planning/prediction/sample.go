@@ -61,6 +61,9 @@ type Group struct {
 	Members []Member
 	// Sharing is the number of other decisions on a link.
 	Sharing float64
+	// With HasRoot the relays exchange their reports through the one with the index Root.
+	HasRoot bool
+	Root    int
 }
 
 // instant is a time, and how much of the chain of events that led to it was waiting for frames.
@@ -244,12 +247,41 @@ func (g *Group) drawReport(s *sampler, links []sampledLink, ready instant, sende
 
 // exchangeReports sets when each relay creates the next level, from when each has collected the last.
 func (g *Group) exchangeReports(s *sampler, links []sampledLink, collected, created []instant) {
+	if g.HasRoot {
+		g.exchangeThroughRoot(s, links, collected, created)
+		return
+	}
 	for receiver := range g.Relays {
 		created[receiver] = collected[receiver]
 		for sender := range g.Relays {
 			if sender != receiver {
 				created[receiver] = getLater(created[receiver], g.drawReport(s, links, collected[sender], sender, receiver))
 			}
+		}
+	}
+}
+
+// exchangeThroughRoot is exchangeReports for a group with a root, which tells each relay when all others have reported.
+func (g *Group) exchangeThroughRoot(s *sampler, links []sampledLink, collected, created []instant) {
+	last, secondLast, lastSender := collected[g.Root], collected[g.Root], g.Root
+	for sender := range g.Relays {
+		if sender == g.Root {
+			continue
+		}
+		if at := g.drawReport(s, links, collected[sender], sender, g.Root); at.at > last.at {
+			last, secondLast, lastSender = at, last, sender
+		} else {
+			secondLast = getLater(secondLast, at)
+		}
+	}
+	for receiver := range g.Relays {
+		switch receiver {
+		case g.Root:
+			created[receiver] = last
+		case lastSender:
+			created[receiver] = getLater(collected[receiver], g.drawReport(s, links, secondLast, g.Root, receiver))
+		default:
+			created[receiver] = g.drawReport(s, links, last, g.Root, receiver)
 		}
 	}
 }
@@ -348,6 +380,9 @@ func (g *Group) sample(loss scheduler.Loss, minWait float64) LevelTime {
 		}
 	}
 	reportCount := relayCount * (relayCount - 1)
+	if g.HasRoot {
+		reportCount = 2 * (relayCount - 1)
+	}
 	levelCount := min(max(budget/(2*len(g.Members)+reportCount), minSampleLevels), maxSampleLevels)
 	created, collected := make([]instant, relayCount), make([]instant, relayCount)
 	var previous, start instant
