@@ -119,6 +119,8 @@ func (*station) RecordRefusal(clock.Now, *wire.Offer, int) {}
 
 func (s *station) Release(*wire.Offer, *admission.Reservation) { s.reservationCount-- }
 
+func (*station) RecordVoteTime(clock.Now, time.Duration) {}
+
 func (*station) RecordLevelTime(clock.Now, *wire.Offer, time.Duration, time.Duration, bool) {}
 func (*station) Relax(*admission.Reservation, float64)                                      {}
 

@@ -26,6 +26,8 @@ type Member struct {
 	pacer       pacer
 	attachments []*attachment
 	claim       wire.Value
+	// invitedAt is when the proposal came, or zero once all have voted.
+	invitedAt time.Duration
 	// isGuaranteed means that the member counts in Node.guaranteedCount.
 	isGuaranteed bool
 	// timer closes a member that the station never joins.
@@ -113,6 +115,7 @@ func (m *Member) attach(now clock.Now, c *transport.Channel, opening *wire.Openi
 	if m.Owner != nil {
 		m.publish(now)
 	} else if invitation.Spec != nil {
+		m.invitedAt = now.Mono
 		a.reportInvitation(now, invitation, now.Mono)
 	}
 	return true
@@ -212,8 +215,12 @@ func (a *attachment) detach() {
 	a.member.attachments = slices.DeleteFunc(a.member.attachments, func(other *attachment) bool { return other == a })
 }
 
-func (a *attachment) receiveValue(_ clock.Now, c *transport.Channel) {
+func (a *attachment) receiveValue(now clock.Now, c *transport.Channel) {
 	m, value := a.member, c.GetReceived()
+	if value.Kind == wire.KindVoted && m.invitedAt != 0 {
+		m.node.host.RecordVoteTime(now, now.Mono-m.invitedAt-m.pacer.FixedTime)
+		m.invitedAt = 0
+	}
 	switch {
 	case m.Owner == nil:
 	case value.Kind == wire.KindReleased:

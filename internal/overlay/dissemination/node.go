@@ -44,6 +44,8 @@ type Host interface {
 	// RecordLevelTime takes the time of a level that waited for no period, and the mean of the last such levels. With
 	// isCatchingUp the level had shorter intervals.
 	RecordLevelTime(now clock.Now, offer *wire.Offer, last, mean time.Duration, isCatchingUp bool)
+	// RecordVoteTime takes the time from this member's invitation to the last vote of its group.
+	RecordVoteTime(now clock.Now, voteTime time.Duration)
 	// IsQueueing reports whether invitations wait for dispatch at this relay or at one that it hears.
 	IsQueueing() bool
 	// ListHelpers returns the stations that are likely to take this member of spec over from its relay, in order.

@@ -14,7 +14,7 @@ import (
 
 // Plan returns the best plan for request, without reserving anything.
 func (n *Network) Plan(now clock.Now, request planner.Request) (planner.Plan, error) {
-	request.MayNeedWakeup = n.linkState.MayNeedWakeup(now.Mono)
+	request.MayNeedWakeup, request.UnusedVoteTime = n.linkState.MayNeedWakeup(now.Mono), n.voteTimes.GetUnusedTime(now.Mono)
 	return n.planner.PlanOrAwaitLinks(request, n.linkState.GetConditions())
 }
 
@@ -129,6 +129,10 @@ func (n *Network) dispatchInvitations(now clock.Now) {
 func (h *host) IsQueueing() bool { return h.linkState.GetConditions().IsQueueing }
 
 func (h *host) GetSyncTime(l *transport.Link) time.Duration { return h.linkState.GetSyncTime(l) }
+
+func (h *host) RecordVoteTime(now clock.Now, voteTime time.Duration) {
+	h.voteTimes.Add(now.Mono, voteTime)
+}
 
 func (h *host) RecordLevelTime(now clock.Now, offer *wire.Offer, last, mean time.Duration, isCatchingUp bool) {
 	h.linkState.RecordLevelTime(now.Mono, last, mean, func() prediction.LevelTime {

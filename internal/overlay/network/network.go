@@ -53,6 +53,7 @@ type Network struct {
 	transport *transport.Transport
 	node      *dissemination.Node
 	planner   *planner.Planner
+	voteTimes planner.VoteTimes
 	gate      *admission.Gate
 	linkState *linkstate.Monitor
 	rpc       *rpc.Endpoint

@@ -31,6 +31,8 @@ type Request struct {
 	IsEarliest, IsUrgent bool
 	// MayNeedWakeup means that modems may be idle, so that a plan which chooses its length leaves them time.
 	MayNeedWakeup bool
+	// UnusedVoteTime is the part of the default vote_time that controllers have lately left unused.
+	UnusedVoteTime time.Duration
 	// replacesDeadline means that the caller gave a deadline, and this search is for the nearest one.
 	replacesDeadline bool
 }

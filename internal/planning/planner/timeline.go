@@ -90,10 +90,10 @@ func (s *schedule) boundStartAt() float64 {
 	return s.getStartAt(s.boundProposalTime()+s.request.VoteTime.Seconds(), s.boundExchange()) + s.getFirstLevelExtra() - s.lastHop
 }
 
-// predictStartAt returns when the levels are expected to start. It allows for all of vote_time.
+// predictStartAt returns when the levels are expected to start.
 func (s *schedule) predictStartAt() float64 {
 	proposalTime := s.getExpected(s.interval).Mean + offerStageCount*s.offerSendTime
-	return s.predictStartAfter(proposalTime + max(s.request.VoteTime.Seconds(), s.predictRepeatTime()))
+	return s.predictStartAfter(proposalTime + max(s.request.predictVoteTime(), s.predictRepeatTime()))
 }
 
 // getMinCommitAt returns the earliest commit_at that the request allows.
