@@ -1,6 +1,6 @@
 # When relays report through a root
 
-This design was deleted: see [one-route.md](one-route.md).
+This design was deleted and then restored for field relays: see [one-route.md](one-route.md).
 
 All figures are simulated, on tuning seeds.
 

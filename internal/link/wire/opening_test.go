@@ -69,7 +69,7 @@ func (g generator) drawOffer() *Offer {
 		spec.KeyScope = decision.KeyScopeCentres
 	}
 	if g.drawBool() {
-		o.Pace.Hub = members[g.IntN(len(members))]
+		o.Pace.Hub, o.Pace.HubLevel, o.Pace.HubInterval = members[g.IntN(len(members))], protocol.Level(1+g.IntN(spec.Rounds)), drawTime()
 	}
 	o.Pace.Quantize()
 	for index := range o.Sealed.Indexes() {
@@ -91,7 +91,7 @@ func (g generator) drawOpening() Opening {
 		i := &o.Invitation
 		i.Pace = Pace{IsLossy: pace.IsLossy, LevelTime: pace.LevelTime, FixedTime: pace.FixedTime, Interval: pace.Interval}
 		if pace.Hub != 0 {
-			i.Pace.Hub, i.Pace.Period = pace.Hub, pace.Period
+			i.Pace.Hub, i.Pace.HubLevel, i.Pace.HubInterval, i.Pace.Period = pace.Hub, pace.HubLevel, pace.HubInterval, pace.Period
 		}
 		i.Slack = expandDuration(byte(g.Uint32()))
 		if g.drawBool() {

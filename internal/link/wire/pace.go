@@ -5,6 +5,7 @@ import (
 
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
 	"github.com/pelham-grid/gonogo/internal/domain/fleet"
+	"github.com/pelham-grid/gonogo/internal/domain/protocol"
 )
 
 // Pace is the part of a plan that affects speed only.
@@ -14,8 +15,10 @@ type Pace struct {
 	// A level is planned to take LevelTime when the slowest members get a frame every Interval, and
 	// FixedTime at any frame rate.
 	LevelTime, FixedTime, Interval time.Duration
-	// Hub, unless zero, is the member that exchanges the levels after the first with all the others. The times above are then its own.
-	Hub fleet.StationID
+	// Hub, unless zero, is the member to which the others send their claims from HubLevel on, with a frame every HubInterval.
+	Hub         fleet.StationID
+	HubLevel    protocol.Level
+	HubInterval time.Duration
 	// Period, unless zero, is the spacing of the times at which relays release levels together. With a hub it is the
 	// least mean time per level, which bounds the traffic, and only then does it reach the members.
 	Period time.Duration
@@ -53,6 +56,14 @@ const paceUnit = 4
 // levelTimeUnit is the step to which Pace.LevelTime is rounded up. It is multiplied by the rounds, so a scalar is too coarse.
 const levelTimeUnit = 250 * time.Microsecond
 
+// GetHubShare returns the share of the levels up to rounds that the hub creates.
+func (p *Pace) GetHubShare(rounds int) float64 {
+	if p.Hub == 0 {
+		return 0
+	}
+	return float64(max(rounds+1-int(p.HubLevel), 1)) / float64(max(rounds, 1))
+}
+
 // Quantize rounds the pace as its encoding does, so that all stations use the same values.
 func (p *Pace) Quantize() {
 	var writer bitWriter
@@ -74,6 +85,8 @@ func (p *Pace) write(w *bitWriter, isForRelay bool) {
 	w.writeBool(p.Hub != 0)
 	if p.Hub != 0 {
 		writeStation(w, p.Hub-1)
+		w.writeSized(uint64(p.HubLevel - 1))
+		w.writeBytes([]byte{compressPositive(p.HubInterval)})
 	}
 	if isForRelay || p.Hub != 0 {
 		w.writeBytes([]byte{compress(p.Period)})
@@ -93,7 +106,7 @@ func readPace(r *bitReader, isForRelay bool) Pace {
 	p.LevelTime = levelTimeUnit * time.Duration(1+min(r.readSized(), uint64(decision.MaxDeadline/levelTimeUnit)))
 	p.FixedTime, p.Interval = read(), readPositive()
 	if r.readBool() {
-		p.Hub = readStation(r) + 1
+		p.Hub, p.HubLevel, p.HubInterval = readStation(r)+1, protocol.Level(1+min(r.readSized(), protocol.MaxRounds)), readPositive()
 	}
 	if isForRelay || p.Hub != 0 {
 		p.Period = read()

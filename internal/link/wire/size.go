@@ -27,7 +27,8 @@ func (o *Offer) GetInvitationBytes() int {
 	writeText(&w, o.Spec.Action)
 	if o.Pace.Hub != 0 {
 		writeStation(&w, o.Pace.Hub)
-		w.writeBytes([]byte{0}) // The period.
+		w.writeSized(uint64(o.Pace.HubLevel))
+		w.writeBytes([]byte{0, 0}) // HubInterval and Period.
 	}
 	size := fixedInvitationBytes + len(w.finish()) + len(o.Spec.Extensions) + sealBytes
 	if !o.Spec.RetryOf.IsZero() || !o.Spec.Lineage.IsZero() {

@@ -219,6 +219,7 @@ type parameters struct {
 	initiator fleet.StationID
 	members   []fleet.StationID
 	hub       fleet.StationID
+	hubLevel  protocol.Level
 	hasRoot   bool
 	route     wire.Route
 	threshold protocol.Level
@@ -234,7 +235,7 @@ func (c *cluster) open(p parameters) *trial {
 			VoteBy: testDeadline / 2, CommitAt: p.commitAt, SettleAt: testDeadline - 2*time.Second, CloseAt: testDeadline, Deadline: testDeadline,
 		},
 		Pace: wire.Pace{
-			Hub: p.hub, HasRoot: p.hasRoot, LevelTime: 8 * hopTime, FixedTime: 3 * hopTime, Interval: hopTime, AreaInterval: hopTime,
+			Hub: p.hub, HubLevel: max(p.hubLevel, 1), HubInterval: hopTime, HasRoot: p.hasRoot, LevelTime: 8 * hopTime, FixedTime: 3 * hopTime, Interval: hopTime, AreaInterval: hopTime,
 			RelayFactor: 1, RoundTrip: 2 * hopTime, OfferTime: 500 * time.Millisecond, Period: p.period,
 		},
 		Route: p.route, Seals: make([]wire.Seal, len(p.members)), Sealed: protocol.AllMembers(len(p.members)),

@@ -145,6 +145,7 @@ func (m *Member) SetClaim(now clock.Now, claim wire.Value) {
 	if claim != m.claim {
 		m.claim = claim
 		m.pacer.learnFirstCutoff(claim.FirstCutoff)
+		m.startHub(now)
 		m.publish(now)
 		m.restartWatch(now)
 	}

@@ -108,10 +108,11 @@ func (r *relay) publishToMembers(now clock.Now, value wire.Value) (isNew bool) {
 			r.isExecutingEarly && !r.informed.Has(index):
 			// The member's claim is the acknowledgement.
 			demand = r.pacer.getLevelDemand(1, e.slack)
+			interval := r.pacer.Interval
 			if r.isHub() {
-				demand = r.pacer.getHubDemand(e.slack)
+				demand, interval = r.pacer.getHubDemand(e.slack), r.pacer.HubInterval
 			}
-			demand.AckDelay = r.pacer.Interval + e.slack + r.node.host.GetSyncTime(e.link)
+			demand.AckDelay = interval + e.slack + r.node.host.GetSyncTime(e.link)
 		case value.Kind == wire.KindVoted:
 			demand = r.pacer.getVoteDemand(now.Mono, 1, e.slack)
 		case value.Kind == wire.KindVeto && e.link.IsReachable():

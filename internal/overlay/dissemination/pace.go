@@ -96,7 +96,7 @@ func (p *pacer) getLevelDemand(factor float64, slack time.Duration) scheduler.De
 	demand := scheduler.Demand{Interval: clock.Scale(cmp.Or(p.AreaInterval, p.Interval), factor), Slack: slack, AckDelay: p.getPeriod(), Assurance: p.assurance, HasSpareTime: p.isAhead}
 	switch {
 	case p.Hub != 0:
-		if p.level <= 1 {
+		if p.HubLevel == 1 && p.level <= 1 {
 			// Only these levels take the route, so their timeouts do not add up.
 			demand.Assurance = min(demand.Assurance, relaxedAssurance)
 		}

@@ -43,7 +43,7 @@ func (c *cluster) openRandom() *trial {
 	p.initiator = p.members[c.random.IntN(len(p.members))]
 	switch kind := c.random.IntN(6); {
 	case kind < 2 && p.initiator != 5:
-		p.hub = 5
+		p.hub, p.hubLevel = 5, protocol.Level(1+7*kind)
 	case kind == 2:
 		p.period = 200 * time.Millisecond
 	case kind == 3:

@@ -9,13 +9,13 @@ import (
 	"github.com/pelham-grid/gonogo/internal/link/wire"
 )
 
-// A plan that field relays are too slow for names a hub: a member that exchanges the levels with all the others, in two hops.
-// The hub is a relay with no peers and no failover. The route still carries the offer, the votes, level 1 and the results,
+// A plan that field relays are too slow for names a hub: a member that exchanges the last levels with all the others, in two hops.
+// The hub is a relay with no peers and no failover. The route still carries the offer, the votes, the earlier levels and the results,
 // and holds the reservation. A member that waits too long for a level also claims there, so a lost hub costs time only.
 
 const (
-	// hubLead is how long before the levels a hub makes contact.
-	hubLead = 3 * time.Second
+	// A hub makes contact hubLead before the levels start, and no earlier than hubLeadLevels before its first.
+	hubLead, hubLeadLevels = 3 * time.Second, 5
 	// hubBurstLevels is how many levels a star may run ahead of its reserved rate.
 	hubBurstLevels = 3
 	// hubSlackShare of the time by which a member answers sooner than the slowest is added to its frame interval.
@@ -26,13 +26,16 @@ const (
 func (r *relay) isHub() bool { return r.pacer.Hub == r.node.self }
 
 // areLevelsAtHub reports whether a hub moves the levels in place of this relay, with no member stalled so far.
-func (r *relay) areLevelsAtHub() bool { return r.pacer.Hub != 0 && r.state == protocol.State{Level: 1} }
+func (r *relay) areLevelsAtHub() bool {
+	return r.pacer.Hub != 0 && r.state == protocol.State{Level: r.pacer.HubLevel}
+}
 
-// startHub makes the station the hub, once it has both joined and learned the pace.
+// startHub makes the station the hub, once it has joined, knows the pace, and holds a level near the first of the hub.
 func (m *Member) startHub(now clock.Now) {
-	if m.Owner == nil || m.pacer.Hub != m.node.self {
+	if m.Owner == nil || m.pacer.Hub != m.node.self || m.hub.isStarted || m.claim.Level+hubLeadLevels < m.pacer.HubLevel {
 		return
 	}
+	m.hub.isStarted = true
 	offer := &wire.Offer{Spec: *m.spec, Pace: m.pacer.Pace, Route: wire.Route{{Relay: m.node.self, Members: protocol.AllMembers(len(m.spec.Members))}}}
 	if r := m.node.ensureRelay(now, m.id); r != nil && r.phase == phaseUnknown && r.setOffer(now, offer, offer.Route) {
 		r.pacer.learnFirstCutoff(m.pacer.schedule.First)
@@ -49,7 +52,7 @@ func (r *relay) updateHub(now clock.Now) {
 		r.prepareHubLinks(now)
 		r.serveMembers(now, r.all)
 	}
-	value := r.getLevelValue(r.isSettling)
+	value := r.getLevelValue(r.isSettling && r.state.Level > 0)
 	if r.phase >= phaseAllGo {
 		value = wire.Value{Kind: wire.KindAllGo}
 	}
@@ -76,7 +79,7 @@ func (r *relay) prepareHubLinks(now clock.Now) {
 // getHubDemand returns the demand of a level between the hub and a member. No scheduler on that link sees the
 // tower, so its reserved interval is also its shortest.
 func (p *pacer) getHubDemand(slack time.Duration) scheduler.Demand {
-	return scheduler.Demand{Slack: p.Interval + slack, AckDelay: p.getPeriod(), Assurance: p.assurance, HasSpareTime: p.isAhead}
+	return scheduler.Demand{Slack: p.HubInterval + slack, AckDelay: p.getPeriod(), Assurance: p.assurance, HasSpareTime: p.isAhead}
 }
 
 // takeHubReleaseTime keeps the levels of a star to one in a period. After a stall they may catch up by a few only.
@@ -89,6 +92,8 @@ func (p *pacer) takeHubReleaseTime(now time.Duration) time.Duration {
 type hubEdge struct {
 	// attachment is nil until the hub's invitation.
 	attachment *attachment
+	// isStarted means that this member is the hub, and has begun.
+	isStarted bool
 	// isStalled means that the hub has been too slow once, so levels go to the relays too.
 	isStalled  bool
 	stallTimer clock.Timer
@@ -98,7 +103,7 @@ type hubEdge struct {
 // always comes from them, since they check the clocks and the reservation.
 func (m *Member) publishToHub(now clock.Now) (isEnough bool) {
 	e, p := &m.hub, &m.pacer
-	isLevel := m.claim.Kind == wire.KindLevel && m.claim.Level > 0
+	isLevel := m.claim.Kind == wire.KindLevel && m.claim.Level >= p.HubLevel
 	if a := e.attachment; a != nil && isLevel {
 		demand := p.getHubDemand(a.slack)
 		demand.IsReply = true

@@ -27,7 +27,7 @@ var shouldRewrite = flag.Bool("rewrite", false, "replace the output in testdata 
 // line is the expected output of the command above it, and the commands are:
 //
 //	open 2 route=1:12,3:34,5: ...  station 2 opens a decision; relay 1 has members 1 and 2, and 5 is a standby.
-//	                               Options: threshold, hub, root, period and commit_at.
+//	                               Options: threshold, hub, hub_level, root, period and commit_at.
 //	run 1s [relays|openings]       prints who told whom what; optionally only between relays, or only openings
 //	skip 1s                        runs without output
 //	status                         prints the route's answer and each member's state
@@ -132,6 +132,8 @@ func (s *script) parseParameters(arguments []string) parameters {
 			p.route, p.members = parseRoute(value)
 		case "threshold":
 			p.threshold = s.parseLevel(value)
+		case "hub_level":
+			p.hubLevel = protocol.Level(value[0] - '0')
 		case "root":
 			p.hasRoot = true
 		case "hub":

@@ -58,11 +58,14 @@ func CountStarLinks(member, hub fleet.StationID, memberCount int) float64 {
 // addStarCost adds what the star of offer needs of the link's member.
 func (l *LinkCost) addStarCost(offer *wire.Offer, loss scheduler.Loss) {
 	pace := &offer.Pace
-	linkCount, interval, period := CountStarLinks(l.Peer.ID, pace.Hub, len(offer.Spec.Members)), pace.Interval.Seconds(), pace.Period.Seconds()
-	bytes := linkCount * (starChannelBytes + HandshakeBytes)
+	linkCount, interval, period := CountStarLinks(l.Peer.ID, pace.Hub, len(offer.Spec.Members)), pace.HubInterval.Seconds(), pace.Period.Seconds()
+	// The threshold is uniform, so the hub starts with the probability share, and then runs for that share of the time.
+	share := pace.GetHubShare(offer.Spec.Rounds)
+	bytes := share * linkCount * (starChannelBytes + HandshakeBytes)
 	l.Deferred = l.Deferred.add(Bytes{bytes, bytes})
 	l.StarMeanRate = linkCount * min(GetMeanCopyCount(loss)/max(period, interval), 1/interval)
 	l.StarRate = max(linkCount/max(interval, period/starHeadroom), l.StarMeanRate/starHeadroom)
+	l.StarRate, l.StarMeanRate = share*l.StarRate, share*share*l.StarMeanRate
 }
 
 // getEntryRate returns LinkCost.EntryRate between two relays. A report is a bit only if the one before it is
@@ -124,7 +127,7 @@ func ListLinkCosts(offer *wire.Offer, relayIndex int, terms Terms) []LinkCost {
 	}
 	levelRate := 1 / max(pace.FixedTime, pace.Interval).Seconds()
 	if pace.Hub != 0 {
-		levelRate *= min(extraFrameCount/float64(max(offer.Spec.Rounds, 1)), 1)
+		levelRate *= min(extraFrameCount/float64(max(offer.Spec.Rounds, 1))+1-pace.GetHubShare(offer.Spec.Rounds), 1)
 	}
 	for index := range links {
 		links[index].LevelRate = levelRate

@@ -32,6 +32,9 @@ func (s *schedule) solveCutoffs() (cutoffs prediction.Cutoffs, lossFreeSlack flo
 	cutoffs.Step = max(cutoffs.Step, s.period, min((promised.BoundSum(rounds)-cutoffs.Slack/2)/rounds, promised.BoundMean()))
 	lossFreeSlack = promised.GetBoundSlack(s.rounds, cutoffs.Step) + s.offerCreditTime
 	cutoffs.Slack = max(cutoffs.Slack, lossFreeSlack+s.backlogTime)
+	if s.star != nil {
+		cutoffs.Slack += s.getStarLag(float64(s.star.firstLevel))
+	}
 	// A plan that barely reaches min_go by its deadline can afford no earlier cutoff.
 	cutoffs.Last = s.getSettleAt() - s.predictStartAt()
 	for cutoffs.Slack < cutoffs.Last && decision.RoundProbability(s.predictGo(cutoffs)) < s.request.MinGo {

@@ -28,7 +28,7 @@ func (s *schedule) buildOffer() wire.Offer {
 	}
 	if star := s.star; star != nil {
 		pace := &offer.Pace
-		pace.Hub, pace.Interval, pace.Period = star.hub.ID, clock.FromSeconds(star.interval), clock.FromSeconds(max(star.minLevelTime, starPeriodRatio*expected.Mean))
+		pace.Hub, pace.HubLevel, pace.HubInterval, pace.Period = star.hub.ID, protocol.Level(star.firstLevel), clock.FromSeconds(star.interval), clock.FromSeconds(max(star.minLevelTime, starPeriodRatio*star.levelTime))
 	}
 	return offer
 }

@@ -302,6 +302,20 @@ func TestStarServesOnlyARequestThatFieldRelaysWouldRefuse(t *testing.T) {
 	}
 }
 
+func TestLossyStarTakesOverFewerLevelsWithALongerDeadline(t *testing.T) {
+	p := newTestPlanner(t, 0, func(int) fleet.Link { return fleet.Link{Rate: fleet.Mbit, Delay: radioLink.Delay} })
+	request, conditions := makeRequest(p, 9, 100, 0), makeConditions(p, 0.2, 0)
+	request.MinGo = decision.DefaultMinGo
+	request.Deadline = findShortestDeadline(p, request, conditions)
+	var previous protocol.Level
+	for range 4 {
+		plan := requirePlan(t, p, request, conditions)
+		require.Greater(t, plan.Pace.HubLevel, previous, "HubLevel with a deadline of %v", request.Deadline)
+		require.GreaterOrEqual(t, plan.Spec.PredictedGo, request.MinGo)
+		previous, request.Deadline = plan.Pace.HubLevel, request.Deadline+request.Deadline/20
+	}
+}
+
 // A starved host also delays datagrams before their timestamps, and its own anomaly may not fit the advert.
 func TestBusyHostMayExplainAnyMeasuredDelay(t *testing.T) {
 	p := newTestPlanner(t, 0, getRadioLink)

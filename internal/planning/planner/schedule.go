@@ -266,7 +266,9 @@ func (s *schedule) predictGo(cutoffs prediction.Cutoffs) float64 {
 		return 1
 	}
 	expected := s.getExpectedLevel()
-	cutoffs.GetGain = func(threshold float64) float64 { return s.getCatchUpGain(threshold, expected) }
+	cutoffs.GetGain = func(threshold float64) float64 {
+		return s.getCatchUpGain(threshold, expected) - s.getStarLag(threshold)
+	}
 	return expected.PredictGo(s.rounds, cutoffs)
 }
 

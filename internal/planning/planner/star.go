@@ -1,6 +1,7 @@
 package planner
 
 import (
+	"math"
 	"slices"
 
 	"github.com/pelham-grid/gonogo/internal/domain/fleet"
@@ -24,15 +25,24 @@ const (
 	starPeriodRatio, periodRounding = 0.85, 1.025
 	// starQueueSlackShare is queueSlackShare for a star, whose invitations come with handshakes.
 	starQueueSlackShare = 0.6
+	// A lossy star takes over the fewest levels that give a predicted GO probability of lateStarGo. More would leave other requests no room.
+	lateStarGo = 0.95
+	// It also takes those that cost cheapStarShare of what a star may, since the time that they gain lets a burst of invitations wait.
+	cheapStarShare = 0.02
+	// From surgeMessageShare on, the offers of a queueing relay are those of a surge.
+	surgeMessageShare = 2 * stormMessageShare
 	// handshakeTrips is the round trips that a first contact adds.
 	handshakeTrips = 1.5
 )
 
-// star is the levels of a group through one of its members, in two hops where field relays take three. It shares no
+// star is the last levels of a group through one of its members, in two hops where field relays take three. It shares no
 // frame with another decision, so it serves only a request that would otherwise be refused. Times are in seconds.
 type star struct {
 	hub *fleet.Station
-	// expected and lossFree are those of a candidate, at interval.
+	// firstLevel is wire.Pace.HubLevel, and levelTime the expected time of the levels that follow it.
+	firstLevel int
+	levelTime  float64
+	// expected and lossFree are those of a candidate, at interval. They are the means over the levels of the route and of the hub.
 	expected, lossFree prediction.LevelTime
 	interval           float64
 	// minLevelTime keeps it within its share of the towers, and burst is what a level may wait in one.
@@ -44,21 +54,56 @@ type star struct {
 // solveStar returns the schedule s with a star for its levels, or s itself if that is not feasible either.
 func (s schedule) solveStar() schedule {
 	// Under loss the relays' shared frames take all that a surge leaves, so links of its own would slow every other decision.
-	if s.capacityShare < 1 || s.conditions.IsQueueing && s.isLossCertain() || s.hasWiredRelay {
+	if s.capacityShare < 1 || s.conditions.IsQueueing && s.conditions.MessageShare >= surgeMessageShare && s.isLossCertain() || s.hasWiredRelay {
 		return s
 	}
-	trial := schedule{candidate: s.candidate, rounds: s.rounds, deadline: s.deadline, interval: s.getFastInterval(), star: s.newStar()}
-	if trial.star == nil {
+	whole := s.newStar()
+	if whole == nil {
 		return s
 	}
+	trial := s.applyStar(whole)
+	if !trial.isFeasible {
+		return s
+	}
+	if !s.isLossCertain() {
+		return trial
+	}
+	// The threshold is uniform, so a star for the last share x of the levels gains x of the time for x squared of the bytes.
+	route := schedule{candidate: s.candidate, interval: trial.interval}
+	applyFrom := func(firstLevel float64) schedule {
+		late, share := *whole, (float64(s.rounds)-math.Floor(firstLevel))/float64(max(s.rounds-1, 1))
+		late.firstLevel, late.expected, late.lossFree = int(firstLevel), route.getExpectedLevel().Mix(whole.expected, share), route.getPromised().Mix(whole.lossFree, share)
+		return s.applyStar(&late)
+	}
+	cheapShare := math.Sqrt(whole.levelTime / whole.minLevelTime * cheapStarShare)
+	firstLevel := findLargest(1, max(float64(s.rounds-1)*(1-cheapShare), 1), func(firstLevel float64) bool {
+		late := applyFrom(firstLevel)
+		return late.isFeasible && late.predictedGo >= lateStarGo
+	})
+	if firstLevel < 2 {
+		return trial
+	}
+	return applyFrom(firstLevel)
+}
+
+// applyStar returns the schedule of the same request with star.
+func (s schedule) applyStar(star *star) schedule {
+	trial := schedule{candidate: s.candidate, rounds: s.rounds, deadline: s.deadline, interval: s.getFastInterval(), star: star}
 	trial.measureOffers()
 	trial.offerTime = trial.leastOfferTime
 	trial.offerTime += starQueueSlackShare * max(trial.getBoundSpareTime(), 0)
 	trial.predictedGo = trial.predictGo(trial.getLastCutoff())
-	if trial.isFeasible = trial.fitsWithoutLoss() && trial.meetsMinGo(); trial.isFeasible {
-		return trial
+	trial.isFeasible = trial.fitsWithoutLoss() && trial.meetsMinGo()
+	return trial
+}
+
+// getStarLag returns by how much the levels up to threshold exceed their mean time, since the slower ones of the route come first.
+func (s *schedule) getStarLag(threshold float64) float64 {
+	if s.star == nil || s.star.firstLevel == 1 {
+		return 0
 	}
-	return s
+	first := float64(s.star.firstLevel)
+	return (s.star.expected.Mean - s.star.levelTime) * (float64(s.rounds) - max(threshold, first)) * min(threshold/first, 1)
 }
 
 // newStar returns nil if the group has no hub, or its links cannot carry a star.
@@ -69,7 +114,7 @@ func (c *candidate) newStar() *star {
 	}
 	route := wire.Route{{Relay: hub.ID, Members: protocol.AllMembers(len(members))}}
 	roundTrip, _ := c.boundPaths(route)
-	s, towerShare := &star{hub: hub, interval: max(minFrameInterval, roundTrip/framesPerRoundTrip)}, guaranteedStarTowerShare
+	s, towerShare := &star{hub: hub, firstLevel: 1, interval: max(minFrameInterval, roundTrip/framesPerRoundTrip)}, guaranteedStarTowerShare
 	if isLossy {
 		towerShare = starTowerShare
 	}
@@ -136,4 +181,5 @@ func (c *candidate) sampleStar(s *star) {
 	s.expected, s.lossFree = buildModel(c.conditions.GetCrossing).Sample(c.conditions.GetLoss()), bound.SampleLossFree()
 	s.overlap = max(bound.GetPathTime()-s.lossFree.Mean, 0)
 	s.expected.Mean, s.lossFree.Mean = max(s.expected.Mean+s.burst/2, s.minLevelTime), max(s.lossFree.Mean+s.burst, s.minLevelTime*periodRounding)
+	s.levelTime = s.expected.Mean
 }

@@ -36,6 +36,14 @@ func (l LevelTime) Scale(factor float64) LevelTime {
 	return l
 }
 
+// Mix returns the mean level time of a run in which share of the levels take other, and the rest l.
+func (l LevelTime) Mix(other LevelTime, share float64) LevelTime {
+	mix := func(a, b float64) float64 { return a + share*(b-a) }
+	l.Mean, l.Waiting, l.Error = mix(l.Mean, other.Mean), mix(l.Waiting, other.Waiting), mix(l.Error, other.Error)
+	l.Deviation, l.Stall = math.Sqrt(mix(l.Deviation*l.Deviation, other.Deviation*other.Deviation)), max(l.Stall, other.Stall)
+	return l
+}
+
 // BoundMean returns an upper bound on the true mean.
 func (l LevelTime) BoundMean() float64 { return l.Mean + errorDeviations*l.Error }
 

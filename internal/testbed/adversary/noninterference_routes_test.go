@@ -12,10 +12,10 @@ import (
 
 // newWideLayout returns a target with two members under each of five towers. loadRate decisions a
 // second stay under the initiator's tower, so only the target causes traffic between relays.
-func newWideLayout(t *testing.T, timing decision.Timing) layout {
-	const duration, loadRate = 6 * time.Second, 60
-	l := layout{members: []int{0}, deadline: 25 * time.Second, timing: timing, buildWorld: func(t *testing.T) *scenario.World {
-		world := parseWorld(t, fmt.Sprintf("duration: %v\nfleet: {stations: 30, towers: 5, centres: 1, tower_rate: 500kbit}\nnetwork: {loss: 0.2}\nload: {rate: 0}", duration))
+func newWideLayout(t *testing.T, towerRate string, loadRate int, deadline time.Duration, timing decision.Timing) layout {
+	const duration = 6 * time.Second
+	l := layout{members: []int{0}, deadline: deadline, timing: timing, buildWorld: func(t *testing.T) *scenario.World {
+		world := parseWorld(t, fmt.Sprintf("duration: %v\nfleet: {stations: 30, towers: 5, centres: 1, tower_rate: %s}\nnetwork: {loss: 0.2}\nload: {rate: 0}", duration, towerRate))
 		local := world.Towers[world.Stations[0].Tower].Stations
 		for index := range loadRate * int(duration/time.Second) {
 			world.AddDecision(time.Duration(index)*time.Second/time.Duration(loadRate), local[index%len(local)], local, scenario.Terms{Rounds: 10, Deadline: time.Minute})
@@ -30,15 +30,47 @@ func newWideLayout(t *testing.T, timing decision.Timing) layout {
 	return l
 }
 
-func TestRules2And14ThresholdDoesNotShowOnALongBusyRoute(t *testing.T) {
+// recordRoutes returns a trace whose datagram counts show the target's route.
+func recordRoutes(t *testing.T, l layout) *trace {
+	l.skipsActionCalls = true
+	return recordTrace(t, l, &disturbances[0], traceRounds, newProductionEngine, 0)
+}
+
+// hasRoot reports whether one relay sent the others over twice as much as any of them did. Without a root all send alike.
+func (tr *trace) hasRoot() bool {
+	sentCounts := make([]int, len(tr.relays))
+	for index, from := range tr.relays {
+		for _, to := range tr.relays {
+			sentCounts[index] += tr.datagramCounts[[2]int{from, to}]
+		}
+	}
+	slices.Sort(sentCounts)
+	return sentCounts[len(sentCounts)-1] > 2*sentCounts[len(sentCounts)-2]
+}
+
+// findRootLayout raises the load until the planner chooses a root.
+func findRootLayout(t *testing.T, timing decision.Timing) layout {
+	for loadRate := 60; loadRate <= 200; loadRate += 20 {
+		l := newWideLayout(t, "500kbit", loadRate, 25*time.Second, timing)
+		if recordRoutes(t, l).hasRoot() {
+			return l
+		}
+	}
+	t.Fatal("the planner chose a root at no load")
+	return layout{}
+}
+
+// The star of listLayouts takes over the last levels only. That of the shortest deadline takes over all but the first.
+func TestRules2And14ThresholdDoesNotShowThroughRootOrWholeStar(t *testing.T) {
 	for _, timing := range timings {
 		t.Run(string(timing), func(t *testing.T) {
 			t.Parallel()
-			l := newWideLayout(t, timing)
-			// The second disturbance restarts the initiator.
-			for _, d := range disturbances[:2] {
-				if leak := findLeak(t, l, &d, newProductionEngine); leak != "" {
-					t.Errorf("%s: %s", d.name, leak)
+			for name, l := range map[string]layout{"root": findRootLayout(t, timing), "whole star": findStarLayout(t, timing, 3*time.Second, 100*time.Millisecond)} {
+				// The second disturbance restarts the initiator, which is also the root.
+				for _, d := range disturbances[:2] {
+					if leak := findLeak(t, l, &d, newProductionEngine); leak != "" {
+						t.Errorf("%s, %s: %s", name, d.name, leak)
+					}
 				}
 			}
 		})

@@ -36,6 +36,8 @@ type layout struct {
 	deadline time.Duration
 	timing   decision.Timing
 	maxSkew  time.Duration
+	// skipsActionCalls leaves only the target's traffic between the relays.
+	skipsActionCalls bool
 }
 
 // newLayout returns a small fleet whose background load shares the target's links and batches.
@@ -72,14 +74,14 @@ func (l layout) startRun(t *testing.T, threshold protocol.Level, newEngine engin
 func listLayouts(t *testing.T, timing decision.Timing) map[string]layout {
 	return map[string]layout{
 		"field relays":  newLayout(0, 10, 20*time.Second, timing),
-		"star":          findStarLayout(t, timing),
+		"star":          findStarLayout(t, timing, 9*time.Second, -250*time.Millisecond),
 		"a wired relay": newLayout(1, 5, 0, timing),
 	}
 }
 
-// findStarLayout shortens the deadline until only a star meets it, so that retuning the planner loses no coverage.
-func findStarLayout(t *testing.T, timing decision.Timing) layout {
-	for deadline := 9 * time.Second; deadline >= 3*time.Second; deadline -= 250 * time.Millisecond {
+// findStarLayout changes the deadline by step until only a star meets it, so that retuning the planner loses no coverage.
+func findStarLayout(t *testing.T, timing decision.Timing, deadline, step time.Duration) layout {
+	for ; deadline >= 3*time.Second && deadline <= 9*time.Second; deadline += step {
 		l, isStar := newLayout(0, 6, deadline, timing), false
 		r, request := l.startRun(t, traceRounds, nil)
 		r.callEngine(r.target.Initiator, func(now clock.Now, e sim.Engine) {
@@ -171,8 +173,10 @@ type trace struct {
 	closeAt time.Duration
 	// reportCount is the number of entries about the target that have reached the centre.
 	reportCount int
-	relays      []int
-	seals       []wire.Seal
+	// datagramCounts is indexed by sender and receiver.
+	datagramCounts map[[2]int]int
+	relays         []int
+	seals          []wire.Seal
 }
 
 // tracedEngine adds the timers and the centre's input to a trace.
@@ -217,6 +221,7 @@ func (tr *trace) addLine(at time.Duration, format string, args ...any) {
 func (tr *trace) attachHooks(r *run) {
 	r.hooks.OnSend = func(now time.Duration, datagram sim.Datagram) sim.Verdict {
 		tr.addLine(now, "datagram %d to %d, %d bytes", datagram.From, datagram.To, len(datagram.Payload))
+		tr.datagramCounts[[2]int{datagram.From, datagram.To}]++
 		// A bundle between wired relays can split a seal, which differsOnlyInSeals rejects. Only its time and size are compared.
 		if stations := r.GetFleet().Stations(); !stations[datagram.From].RelayOnly || !stations[datagram.To].RelayOnly {
 			tr.lines[len(tr.lines)-1].payload = string(datagram.Payload)
@@ -255,7 +260,7 @@ func (tr *trace) startActionCall(r *run, station int, now clock.Now, e fullEngin
 }
 
 // pollStations records the API's answers at every station, members or not.
-func (tr *trace) pollStations(r *run, request decision.Request) {
+func (tr *trace) pollStations(r *run, request decision.Request, skipsActionCalls bool) {
 	for station := range r.GetFleet().Stations() {
 		r.Call(r.Now(), station, func(now clock.Now, e sim.Engine) {
 			if e == nil {
@@ -270,7 +275,7 @@ func (tr *trace) pollStations(r *run, request decision.Request) {
 				tr.addLine(r.Now(), "list at %d: %v %v", station, listed, err)
 			}
 			// Until a member closes these calls are refused, and the refusal must not show the threshold.
-			if record, _ := r.ReadRecord(station, r.spec.ID); record.Level > 0 && r.Now() < tr.closeAt {
+			if record, _ := r.ReadRecord(station, r.spec.ID); record.Level > 0 && r.Now() < tr.closeAt && !skipsActionCalls {
 				tr.startActionCall(r, station, now, e.(fullEngine), request)
 				tr.addLine(r.Now(), "result at %d: %v", station, e.ReportResult(now, r.spec.ID, decision.ResultSwitched))
 			}
@@ -285,7 +290,7 @@ func (tr *trace) pollStations(r *run, request decision.Request) {
 // recordTrace runs until the time end, or if that is zero until just after the members close.
 func recordTrace(t *testing.T, l layout, d *disturbance, threshold protocol.Level, newEngine engineFactory, end time.Duration) *trace {
 	var r *run
-	tr := &trace{allSavedAt: map[protocol.Level]time.Duration{}}
+	tr := &trace{allSavedAt: map[protocol.Level]time.Duration{}, datagramCounts: map[[2]int]int{}}
 	r, request := l.startRun(t, threshold, func(station int, now clock.Now, config engine.Config) (sim.Engine, error) {
 		inner, err := newEngine(station, now, config)
 		return tracedEngine{inner.(fullEngine), func(output *engine.Output) {
@@ -319,7 +324,7 @@ func recordTrace(t *testing.T, l layout, d *disturbance, threshold protocol.Leve
 	r.waitUntil("the initiator has saved the target", func() bool { return r.spec.Rounds > 0 })
 	tr.seals = r.computeSeals(threshold)
 	for r.Now() < cmp.Or(end, tr.closeAt+pollInterval) {
-		tr.pollStations(r, request)
+		tr.pollStations(r, request, l.skipsActionCalls)
 		r.advanceTo(r.Now() + pollInterval)
 	}
 	return tr

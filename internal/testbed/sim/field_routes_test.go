@@ -4,7 +4,8 @@ import (
 	"fmt"
 	"testing"
 
-	"github.com/pelham-grid/gonogo/internal/base/testutil"
+	"github.com/stretchr/testify/require"
+
 	"github.com/pelham-grid/gonogo/internal/testbed/report"
 )
 
@@ -12,8 +13,8 @@ import (
 const longRoutesScenario = `{duration: 10s, fleet: {stations: 200, towers: 20, wired_relays: %d, links: [{class: cellular, share: 1, delay: 20ms, jitter: 10ms, rate: 400kbit}]},
 	load: {rate: 45, group_size: {min: 15, max: 25}, spread: 0, rounds: 20, deadline: 12s}}`
 
-// The routes that reached these rates are in journal/decisions/one-route.md.
-func TestKnownIssueFieldRelaysRefuseLongRoutesAndLargeTightGroups(t *testing.T) {
+// The first needs a root, and the second a star for its last levels.
+func TestFieldRelaysCarryLongRoutesAndLargeTightGroups(t *testing.T) {
 	for name, test := range map[string]struct {
 		scenario  string
 		minGoRate float64
@@ -24,11 +25,8 @@ func TestKnownIssueFieldRelaysRefuseLongRoutesAndLargeTightGroups(t *testing.T) 
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			var violation error
-			if r := report.New(checkRun(t, Config{World: expandScenario(t, test.scenario)})); *r.GoRate < test.minGoRate {
-				violation = fmt.Errorf("the GO rate is %.3f, expected at least %g", *r.GoRate, test.minGoRate)
-			}
-			testutil.RequireKnownIssue(t, violation)
+			r := report.New(checkRun(t, Config{World: expandScenario(t, test.scenario)}))
+			require.GreaterOrEqual(t, *r.GoRate, test.minGoRate)
 		})
 	}
 }
