@@ -78,3 +78,31 @@ That was the cause, and the star only exposed it: a relay counted a lossy plan's
 clock, 5 to 7 of 11 admitted requests failed. The longer wait now needs a frame that the relay has lost within two round trips of the creation, or an empty queue, so nothing changes while the loss lasts.
 Of that burst 3 are now admitted, and 14 to 16 of 30 with a deadline that is 0.6 s longer (`TestBurstAfterLossHasEndedLeavesAllOfVoteTime`). I did not try the strict time for all lossy plans, since it would refuse each offer
 that loss has delayed.
+
+## What came back
+
+Two points of GO on the families was too coarse a rule: it let through refusals that users of the last release would have met. One seed each, without wired relays.
+
+| Change | Scenario | 4e98aa9 | Without | With |
+|---|---|---|---|---|
+| The [root](root.md), as it was, on routes of field relays | 200 stations on 20 towers, groups from the whole fleet | 100% | 56% | 100% |
+| A lossy star takes over only its last levels | Groups of 25 to 30, 50 rounds in 13.5 s | 33.5% | 10.5% | 43.5% |
+| The prediction uses the measured time of the votes | `storm-16s`, 40 s, skew 2 s, seed 7101 | | 98.46% | 99.11% |
+| The star for the last levels, on top of that | The same | | 99.11% | 99.38% |
+
+**The votes.** Each member times its invitation to the news that all have voted, so no advert carries it. In that storm the prediction went from 98.3% to 99.4%, for 99.5% observed. Only requests with both rounds and
+deadline use it, and only up to the default `vote_time`.
+
+**The star** replaces the backup hub. The plan names its first level, so the hub decides nothing, and the ledger reserves the square of its share of the levels. A goal of 95% gave 46% GO in the second row,
+98% gave 30%, and `min_go` alone 44%. The fewest possible levels left a burst's invitations no time (3 of 30 admitted in place of 14), so a star also takes the levels that cost its towers next to nothing.
+
+**What did not help the storm.** On 800 stations, where 98.4% to 98.9% reached GO:
+
+| Attempt | GO |
+|---|---|
+| A star for every plan under 97%; under 99% | 95.7%; 91.1% |
+| The same with almost no reservation | 94.5%; 75.5% |
+| Late decisions shorten their interval to a quarter, gradually or at once; to 0.7 | 97.4%, 97.3%; 98.2%, against 98.4% at a half |
+| An earlier catch-up, half or twice the weight of members against relays, copies of all invitations, less slack for fast members, slower replies | Each within 0.2 points of the 98.7% without it |
+
+The relays' links are full, and a mean frame has 64 bytes, 48 of them headers and tag. What one decision gains there, the others lose.
