@@ -82,12 +82,12 @@ func (s *State) FindObstacle(candidate Attempt) Obstacle {
 
 // isFirstOfAnotherGroup reports whether candidate repeats, with another group, the first request of an action that has had an attempt.
 // That attempt's initiator, which closes its number, may be no member of candidate, and neither may the quorum that holds its retries.
-// So neither of two such first attempts may displace the other, and a member that holds both votes no in both if it can.
+// So one that has ended as a duplicate counts too, and a member that holds two such attempts ends both. An open one may yet prove refused.
 func (s *State) isFirstOfAnotherGroup(candidate *Attempt) bool {
 	isOtherGroup := func(members []fleet.StationID) bool { return !slices.Equal(members, candidate.Members) }
 	return candidate.Number == 1 && slices.ContainsFunc(s.Attempts, func(other Attempt) bool {
 		isCompeting := other.Number == 1 && len(candidate.Members) > 0 && isOtherGroup(other.Members) && other.Endings&EndedAsRefused == 0
-		return other.ID != candidate.ID && (isCompeting || other.Status.PermitsOthers() && !other.Endings.IsWithdrawn())
+		return other.ID != candidate.ID && other.Status.PermitsOthers() && (isCompeting || !other.Endings.IsWithdrawn())
 	}) && slices.ContainsFunc(s.FirstGroups, func(group decision.FirstGroup) bool { return isOtherGroup(group.Members) })
 }
 
