@@ -21,6 +21,8 @@ gives the same observation; it does not prove that the run took that path.
 | A write of the controller's `state.json` that hung 1.3 s before `commit_at` was missed | [A bug](bugs/controller/hanging-state-write-is-missed.md) |
 | From reading: a restart before the verification loses the further requests for the age, and earlier pauses of the process are subtracted from an answer | [Two bugs](bugs/clocks/second-cut-hides-late-switch.md) |
 | The reason `draining` for another member's veto | [A bug](bugs/centre/drain-hides-veto-at-centre.md) |
+| A centre with an unreadable sector stayed ready and stored no report | [A bug](bugs/storage/unreadable-sector.md) |
+| An export succeeded without saved decisions just after a disk loss | In a new fleet, [a bug](bugs/storage/export-succeeds-before-holder-is-asked.md#after-a-centres-listing). Among partitions, probably the [stated limit](decisions/undetectable-faults.md#disks) of a silent holder |
 | `repeated` was absent after a concurrent request at another node | [A bug](bugs/actions/repeat-is-not-marked.md) |
 | `--attempts` exits with 4 at a restarted member, while another node retries | Dismissed. An abstention's reason can hide a cancellation, so the command stops there, as documented. The code 4 has the same proof about the whole action as 3, and a retry that the other command opens later is a stated limit |
 | From reading: a centre finds a key by its 47-bit digest | Dismissed. The initiator then compares 64 more bits, unless it is silent or the centre's fleet file lacks the group. A false repeat also needs the same text and group, so its chance is about n/2^47 after n such requests. It switches nothing. A stated limit, since reports would have to carry the longer digest |
@@ -38,7 +40,6 @@ gives the same observation; it does not prove that the run took that path.
   One run had 11 NO-GO in 560 decisions, where 0.7 were predicted.
 - In loads of 12,440 decisions on 74edac2, a stale clock sample of another tower gave `clock_offset` for about 20 s; three attempts did not reproduce it. In a burst on 64 kbit/s links, one `busy` took 3.3 s.
 - After a station's restore, one vote read `yes` where it had been `no`, with the same outcome.
-- A centre with one unreadable sector stayed ready while it logged that it could not store reports. The next alarm still arrived.
 - In a fleet mixed with 74edac2, 2 of 313 actions switched after exit code 3. All members of both retries ran that older build.
 - On a host with a load near 110, some orders 0.45 s or less apart had GO and did not complete.
 - Simulated: a delay stays in the plans after it has ended, if both the relay and the deputy of its tower are dead.
@@ -60,10 +61,7 @@ gives the same observation; it does not prove that the run took that path.
 
 Wrong answers, seen in records of real processes and not reduced to a test:
 
-- An export at a station succeeded without decisions that the station had saved, 1 to 19 s after a restart with an empty disk. Once the disk was lost 17 s after the fleet's first boot (59f9756),
-  and 7 exports at 3 stations were among many partitions (c5fe0a7). The guess is that the station heard from no peer that knew its earlier disk, and took the start for a first boot, which is a [stated limit](../docs/operating/recovery.md#what-cannot-be-detected).
 - From reading: a repeat is answered after 1 s on a faulty disk, before its key is synced. If that write is lost, the station accepts the key with another action text.
-- From reading: a centre's snapshot that is rolled back in place goes undetected if every reachable station has restarted, and its export can then succeed without silent members' decisions.
 
 Refusals and costs:
 
