@@ -60,3 +60,22 @@ an outage comes. `commit_at` already fixes how much slack there is, so it is the
 
 A storm at a fifth of its size (simulated; 400 stations, 60 decisions a second, 20% loss) confirmed all 6,863 executed decisions,
 after 0.7 s at the 99th percentile, with no false alarm.
+
+## Lower bounds
+
+Y(j) is the loss pattern in which rounds 1..j are delivered and the rest are lost, as in the [proof](../../docs/internals/proof.md#no-protocol-does-better).
+
+**No protocol with bound 1/R has a mean wait below (R+1)/2 rounds**, however late its deadline. Through round j, a run with no loss
+equals the run under Y(j), in which a member decides GO with probability at most j/R. An execution cannot be undone, so a member has
+executed by round j with at most that probability. The mean wait is at least the sum of 1 − j/R over j from 0 to R−1, which is (R+1)/2. ∎
+
+**With a fixed execution time, no protocol with bound 1/R has an exposure below (R−1)/2 rounds.** Take any number of rounds, all votes YES, and two
+members A and B. Let a(j) be the probability that A decides GO if it hears nothing in the last j rounds, and b(j) the
+probability that B does if nothing from A arrives in the last j rounds. Nothing else is lost, so a(0) = b(0) = 1.
+
+- b(j) ≥ a(j−1) − 1/R. Drop A's messages in the last j rounds, and those to A in the last j−1. B sees the run of b(j). A sees
+  the run of a(j−1), because the first loss can show only in messages of the following round.
+- a(j) ≥ b(j−1) − 1/R, by dropping the messages to A in the last j rounds and those from A in the last j−1.
+
+So b(j) ≥ 1 − j/R. B cannot tell a silent A from a dead one, so a crash j rounds before the deadline leaves B at GO with
+at least that probability. The sum over j is (R−1)/2. ∎

@@ -12,6 +12,22 @@ unusable, and there was no tutorial and no page on upgrading.
 
 The architecture page links to the files that it names, so the link test fails when one moves. `git show ab612971:docs` has the earlier pages.
 
+## A first reading
+
+A model that had not seen the code followed the tutorial and the operator's and integrator's pages on loopback. Every command worked. It did not run the
+steps that need systemd, users or a second network interface. It stumbled at these points, which are fixed:
+
+| Where | Stumble |
+|---|---|
+| Commissioning | `propose` waits for 2 minutes, the page did not say so, and it asked for a vote that `--test` casts by itself |
+| Fleet file | No page gave the command that starts a node. The template's `control-room` was a wired relay, and `fleet check` warned about the template |
+| Adding a station | `node check` failed without `relay_address`, which the runbook did not ask for |
+| Undefined terms | Signer, idempotency key, ride-through, `LOST_SIGNER`, and peers such as `w00/t01` |
+| Messages | A build from a backup warned of the column `id`, `actions --warnings` said "no actions", and a report showed 10% loss observed of 20% injected |
+
+Two details left the page on retries. A node resends its latest 256 cancellations for an hour, unless it restarts. A station with a new disk counts towards a
+quorum if the whole group answers, or if the action began later with a key that was declared new.
+
 ## Upgrade from 0.4.0
 
 The upgrade page was run on real processes over loopback, with six stations on two towers and two centres, once without and once with two wired relays.
