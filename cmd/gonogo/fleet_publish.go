@@ -110,7 +110,9 @@ func publishFleetFile(ctx context.Context, centre *stationSession, input io.Read
 
 // printPublication prints all changes.
 func printPublication(output io.Writer, current, next *fleet.Fleet) (changes keyChanges) {
-	fmt.Fprintf(output, "from serial %d to serial %d:\n", current.GetSerial(), next.GetSerial())
+	if !current.Equal(next) {
+		fmt.Fprintf(output, "from serial %d to serial %d:\n", current.GetSerial(), next.GetSerial())
+	}
 	printFleetChanges(output, current, next)
 	changes.removalCount = printSignerChanges(output, current, next) + len(current.ListAbsentFrom(next))
 	for _, station := range next.Stations() {

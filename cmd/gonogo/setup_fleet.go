@@ -34,7 +34,7 @@ func newFleetBuildCommand() *cobra.Command {
 
 Required columns: name, address, public_key.
 Optional columns: tower, tower_rate, latitude and longitude (or x and y), link_class,
-link_rate, link_delay, metered, relay_only, centre.
+link_rate, link_delay, metered, relay_only, centre, and the backup_ columns of a second link.
 
 Always build over the current fleet file: stations then keep their IDs, and nodes accept
 the result. The replaced file is kept in FLEET.backups. To undo a build, build again from the

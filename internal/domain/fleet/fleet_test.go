@@ -265,3 +265,10 @@ func BenchmarkParse(b *testing.B) {
 		})
 	}
 }
+
+func TestBuildFromAFleetFileIgnoresNoColumn(t *testing.T) {
+	_, ignoredColumns, err := Build(strings.NewReader(formatFleet(t, mustBuild(t, sampleList, nil))), nil)
+	if err != nil || len(ignoredColumns) > 0 {
+		t.Errorf("Build returned the error %v and the ignored columns %q, expected neither", err, ignoredColumns)
+	}
+}

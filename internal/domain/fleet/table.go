@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"regexp"
+	"slices"
 	"strings"
 
 	"golang.org/x/text/encoding/unicode"
@@ -78,7 +79,12 @@ func readTable(input io.Reader) (*table, error) {
 		reader.Comma, reader.FieldsPerRecord, reader.TrimLeadingSpace = delimiter, -1, delimiter != '\t'
 		if header := findHeader(reader); header != nil {
 			t := &table{delimiter: delimiter}
-			return t, t.readRows(reader, header)
+			err := t.readRows(reader, header)
+			if bytes.HasPrefix(text, []byte(fileMagic)) {
+				// A fleet file, such as a backup, always has this column.
+				t.ignoredColumns = slices.DeleteFunc(t.ignoredColumns, func(name string) bool { return name == columnNames[columnID] })
+			}
+			return t, err
 		}
 	}
 	return nil, fmt.Errorf("no header in the first %d rows: expected the columns name, address and public_key, separated by commas, semicolons or tabs", maxTitleRows)

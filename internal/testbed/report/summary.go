@@ -128,7 +128,7 @@ func (r *Report) listRows() []row {
 		add("Busy", "answered in %.1f ms p99", r.BusyP99Ms)
 	}
 	add("Members", "%s", formatCounts(r.Outcomes))
-	add("Network", "%.1f kB per decision; loss %.1f%% observed, %.1f%% injected", r.WireBytesPerDecision/1000, 100*r.ObservedLoss, 100*r.InjectedLoss)
+	add("Network", "%.1f kB per decision; %.1f%% of datagrams dropped, at %.1f%% loss from station to station", r.WireBytesPerDecision/1000, 100*r.ObservedLoss, 100*r.InjectedLoss)
 	if r.BackupByteShare > 0 {
 		add("", "%.2f%% of the bytes used a backup link", 100*r.BackupByteShare)
 	}

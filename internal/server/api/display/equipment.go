@@ -10,7 +10,7 @@ import (
 // FormatCatalogue returns one action per row.
 func FormatCatalogue(actions []client.CatalogueEntry) string {
 	if len(actions) == 0 {
-		return "no actions\n"
+		return "no matching actions\n"
 	}
 	rows := table{{"ACTION", "MEMBERS", "WARNINGS"}}
 	for _, entry := range actions {
