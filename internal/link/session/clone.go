@@ -108,8 +108,8 @@ func (m *Manager) recordHolder(now time.Duration, p *peerState, from netip.AddrP
 			m.watchAddress(now, p, from)
 		}
 	}
-	if fleetAddress := m.keys.fleet.FindByID(p.id).Address; isNew && from != fleetAddress {
-		m.watchAddress(now, p, fleetAddress)
+	if station := m.keys.fleet.FindByID(p.id); isNew && from != station.Address && from != station.Backup.Address {
+		m.watchAddress(now, p, station.Address)
 	}
 	if !m.IsCloned(now, p.id) {
 		return h, nil

@@ -54,7 +54,7 @@ type probeTarget struct {
 	watchedSequence uint64
 }
 
-// probeSchedule is empty except around a conflict, or a handshake from outside a peer's fleet address.
+// probeSchedule is empty except around a conflict, or a handshake from outside a peer's fleet addresses.
 type probeSchedule struct {
 	targets []*probeTarget
 	// No target is due before wakeAt.

@@ -71,6 +71,10 @@ const (
 	// An unconfirmed path is probed every minPathProbeSpacing. Once it is down, that grows to silence/pathBackoffDivisor, up to
 	// busyPathProbeSpacing for the primary path of a link with decisions, and otherwise up to backupKeepalive.
 	minPathProbeSpacing, busyPathProbeSpacing, pathBackoffDivisor = 400 * time.Millisecond, 2 * time.Second, 4
+	// searchSpacingRatio times Role.ProbeSpacing keeps the search for a working path to about a tenth of a relay's capacity.
+	searchSpacingRatio = 4
+	// A new path counts as up for outageTime and firstTestRoundTrips, which allows for two lost probes.
+	firstTestRoundTrips = 8
 	// backupKeepalive is below the 30 s after which common NATs forget a path. One keepalive in each backupProofInterval
 	// asks for an answer. Together they take about 6.5 MB a month.
 	backupKeepalive, backupProofInterval = 25 * time.Second, 100 * time.Second

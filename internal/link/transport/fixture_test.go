@@ -119,6 +119,8 @@ type pair struct {
 	// handleEvent, unless nil, takes the events of both sides.
 	handleEvent    func(side int, event Event)
 	longestPayload int
+	// observe, unless nil, takes the datagrams of each call of Transmit.
+	observe func(side int, datagrams []Datagram)
 }
 
 func makeKey(side int) fleet.PrivateKey { return fleet.PrivateKey{1: byte(side + 1)} }
@@ -180,6 +182,9 @@ func (p *pair) takeEvents(side int) {
 func (p *pair) transmit(side int) (wakeAt time.Duration) {
 	e := p.ends[side]
 	datagrams, wakeAt := e.Transmit(p.now)
+	if p.observe != nil {
+		p.observe(side, datagrams)
+	}
 	for _, datagram := range datagrams {
 		p.longestPayload = max(p.longestPayload, len(datagram.Payload))
 		if p.longestPayload > maxPayloadBytes {

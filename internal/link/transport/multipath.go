@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"cmp"
 	"net/netip"
 	"time"
 
@@ -23,18 +24,16 @@ func (t *Transport) queueOnPaths(now time.Duration, l *Link, arena []byte, needs
 	}
 	s, payload := &l.paths, t.takePayload(arena)
 	wireBytes = len(payload) + HeaderBytes
-	isPeerSilent := (l.liveness.isSuspected || !l.HasSession()) && l.GetSilence(now) > probeLifetime
+	isPeerSilent := l.isSilent() && l.GetSilence(now) > probeLifetime
 	send := func(uplink fleet.UplinkID, address netip.AddrPort) {
 		datagram := Datagram{Peer: l.peer.ID, Address: address, Source: t.getSource(uplink, s.source.current), Payload: payload, IsPeerSilent: isPeerSilent}
-		t.queueDatagram(now, datagram, l.isInCell(), uplink == s.active.id.GetLocal())
+		t.queueDatagram(now, datagram, l.isInCell(), t.sharesCapacity(uplink, s.active))
 	}
-	needsReplyCopy := s.hasBackup() && s.needsReplyCopy()
-	if needsReplyCopy && s.newest.path == unknownPath {
+	if s.needsReplyCopy() && s.newest.path == unknownPath {
 		send(s.newest.uplink, s.newest.from)
 	}
-	for _, p := range s.all {
-		isCopyNeeded := needsReplyCopy && p.id == s.newest.path || p != s.active && t.mayBypassFault(now, l, p)
-		if p != s.active && (!isCopyNeeded || !p.address.IsValid() || !t.reserveCopy(now, p, wireBytes)) {
+	for _, p := range [...]*Path{s.active, t.chooseCopyPath(now, l, wireBytes)} {
+		if p == nil {
 			continue
 		}
 		send(p.id.GetLocal(), p.chooseAddress(t.random, l.liveness.isSuspected))
@@ -47,15 +46,44 @@ func (t *Transport) queueOnPaths(now time.Duration, l *Link, arena []byte, needs
 	return wireBytes, used
 }
 
+// sharesCapacity reports whether a local link is that of the active path, which the scheduler paces, or on the same tower.
+func (t *Transport) sharesCapacity(uplink fleet.UplinkID, active *Path) bool {
+	tower := t.self.GetUplink(uplink).Tower.Name
+	return uplink == active.id.GetLocal() || tower != "" && tower == t.self.GetUplink(active.id.GetLocal()).Tower.Name
+}
+
+// chooseCopyPath returns the one further path of a datagram, or nil, and reserves its room there. A copy on each path would triple
+// the load of the towers that are left in an outage. So the paths that may help take turns, as far as their rates allow.
+func (t *Transport) chooseCopyPath(now time.Duration, l *Link, wireBytes int) (chosen *Path) {
+	s := &l.paths
+	for _, p := range s.all {
+		if p != s.active && p.address.IsValid() && max(p.busyUntil, t.uplinks[p.id.GetLocal()].busyUntil) <= now+maxCopyBacklog &&
+			(s.needsReplyCopy() && p.id == s.newest.path || t.mayBypassFault(now, l, p)) && (chosen == nil || p.getTurnAt(now) < chosen.getTurnAt(now)) {
+			chosen = p
+		}
+	}
+	if chosen != nil {
+		if l.isSilent() {
+			*l.getSearchedAt() = now
+		}
+		chosen.busyUntil = max(chosen.busyUntil, now) + chosen.getSendTime(wireBytes)
+		uplink := &t.uplinks[chosen.id.GetLocal()]
+		uplink.busyUntil = max(uplink.busyUntil, now) + clock.FromSeconds(float64(wireBytes)/scheduler.GetPacedRate(chosen.local.Rate))
+	}
+	return chosen
+}
+
 // mayBypassFault reports whether p may avoid a fault of the link's active path. The station's other links show whether that is at
 // this end. If they are heard on the active local link, the other one gets copies only after a further timeout. If they are heard only
 // on the other one, it gets them without any timeout.
 func (t *Transport) mayBypassFault(now time.Duration, l *Link, p *Path) bool {
 	active, isOverdue := l.paths.active, now+earlySend >= l.liveness.overdueAt && now-l.liveness.silentSince >= minCopySilence
+	isOverdue = isOverdue || l.paths.missedCount > 0
 	if loss := l.pacer.redundancy; loss.Fade == 0 && loss.Probability >= rareLoss {
 		// Independent loss explains a few unanswered frames, and a repeat on the same path does as well as a copy.
-		isOverdue = isOverdue && max(active.unconfirmedCount, l.liveness.unansweredCount) > countUnlikelyLosses(loss.Probability)
+		isOverdue = isOverdue && max(active.unconfirmedCount, l.liveness.unansweredCount, l.paths.missedCount) > countUnlikelyLosses(loss.Probability)
 	}
+	isOverdue = isOverdue && (!l.isSilent() || now+earlySend >= *l.getSearchedAt()+l.getSearchSpacing())
 	heardAt := t.uplinks[active.id.GetLocal()].heardAt
 	switch {
 	case p.id.GetLocal() == active.id.GetLocal():
@@ -67,15 +95,31 @@ func (t *Transport) mayBypassFault(now time.Duration, l *Link, p *Path) bool {
 	}
 }
 
-// reserveCopy reports whether the path and the station's own link have room for a copy. The scheduler paces only the active path.
-func (t *Transport) reserveCopy(now time.Duration, p *Path, wireBytes int) bool {
-	uplink := &t.uplinks[p.id.GetLocal()]
-	if max(p.busyUntil, uplink.busyUntil) > now+maxCopyBacklog {
-		return false
+// countMissedFrames returns the number of frames that a peer which asks for an acknowledgement should have had by now.
+// A frame with only an acknowledgement has no timeout, so nothing else shows that the active path delivers one way only.
+func (l *Link) countMissedFrames(now time.Duration) (count int) {
+	next := l.transport.sessions.GetNextCounter(l.peer.ID)
+	for counter := max(l.ackedEnd, next-min(next, sentFrameCount)); counter < next; counter++ {
+		if frame := l.getSentFrame(counter); !frame.isPathProbe && now-frame.sentAt > l.paths.active.getSilenceLimit()+l.paths.active.getReorderTime() {
+			count++
+		}
 	}
-	p.busyUntil = max(p.busyUntil, now) + p.getSendTime(wireBytes)
-	uplink.busyUntil = max(uplink.busyUntil, now) + clock.FromSeconds(float64(wireBytes)/scheduler.GetPacedRate(p.local.Rate))
-	return true
+	return count
+}
+
+func (l *Link) isSilent() bool { return l.liveness.isSuspected || !l.HasSession() }
+
+// getSearchSpacing returns the least time between path probes and copies to a silent peer. Neither has a reservation, and in an
+// outage most links need them at once. So the links of a cell share a part of their relay, and all others count as one of them.
+func (l *Link) getSearchSpacing() time.Duration {
+	return searchSpacingRatio * cmp.Or(l.role.ProbeSpacing, l.transport.pacing.probeSpacing)
+}
+
+func (l *Link) getSearchedAt() *time.Duration {
+	if l.role.HasAdvert || l.role.KeepsBackupOpen {
+		return &l.paths.searchedAt
+	}
+	return &l.transport.searchedAt
 }
 
 // updatePaths follows each sign of the peer's life, and each unanswered path probe.
@@ -85,8 +129,11 @@ func (l *Link) updatePaths(now time.Duration) {
 	}
 	redundancy := l.pacer.redundancy
 	downTime := min(max(minPathDownTime, pathDownFades*redundancy.Fade), outageTime)
-	wasInOutage := l.paths.isPrimaryInOutage
+	previous, wasInOutage := l.paths.active, l.paths.isPrimaryInOutage
 	l.paths.updateActive(now, downTime, countUnlikelyLosses(redundancy.Probability))
+	if l.paths.active != previous {
+		l.transport.emit(Event{Kind: EventUplinks, Link: l})
+	}
 	if l.paths.isPrimaryInOutage != wasInOutage {
 		l.fateCounter, l.hasFate = l.transport.sessions.GetNextCounter(l.peer.ID), false // The frames of an outage have no fate.
 	}
@@ -95,12 +142,13 @@ func (l *Link) updatePaths(now time.Duration) {
 	}
 }
 
-// findPathProbe returns nothing while the peer is silent, since every frame is then copied onto every path.
+// findPathProbe returns nothing while the peer is silent, since the copies of its frames then test every path.
 func (l *Link) findPathProbe(now time.Duration) (p *Path, kind wire.PathProbeKind, dueAt time.Duration) {
 	if !l.paths.hasBackup() || !l.HasSession() || now >= l.liveness.overdueAt {
 		return nil, wire.NoPathProbe, clock.Never
 	}
-	return l.paths.findNextProbe(now, l.ackedSentAt, l.role.KeepsBackupOpen, l.openCount > 0)
+	p, kind, dueAt = l.paths.findNextProbe(now, l.ackedSentAt, l.role.KeepsBackupOpen, l.openCount > 0)
+	return p, kind, max(dueAt, *l.getSearchedAt()+l.getSearchSpacing())
 }
 
 // sendPathProbe sends a frame with a fresh counter on p alone.
@@ -120,7 +168,7 @@ func (l *Link) sendPathProbe(now time.Duration, p *Path, kind wire.PathProbeKind
 			Peer: l.peer.ID, Address: p.chooseAddress(t.random, p.isDown && kind == wire.PathRequest && p.heardAt < p.unconfirmedSince),
 			Source: t.getSource(p.id.GetLocal(), l.paths.source.selected), Payload: t.takePayload(arena),
 		}
-		t.queueDatagram(now, datagram, l.isInCell(), p.id.GetLocal() == l.paths.active.id.GetLocal())
+		t.queueDatagram(now, datagram, l.isInCell(), t.sharesCapacity(p.id.GetLocal(), l.paths.active))
 		*l.getSentFrame(counter) = sentFrame{sentAt: now, isPathProbe: true}
 	}
 }
@@ -181,4 +229,12 @@ func (l *Link) TryAddress(address netip.AddrPort) {
 	if !l.pacer.isRemoved && (l.liveness.isSuspected || !l.HasSession()) {
 		l.paths.all[0].address = address
 	}
+}
+
+// GetUplinks returns the link at each end that carries the frames. Both are the primary ones for a nil link.
+func (l *Link) GetUplinks() (local, remote fleet.UplinkID) {
+	if l == nil {
+		return fleet.Primary, fleet.Primary
+	}
+	return l.paths.active.id.GetLocal(), l.paths.active.id.GetRemote()
 }

@@ -133,6 +133,59 @@ func TestPrimaryLinkThatOnlySendsIsDown(t *testing.T) {
 	}
 }
 
+func TestOppositeOneWayLinksCarryLevels(t *testing.T) {
+	for _, layout := range []backupLayout{backupLayouts[0], backupLayouts[1], backupLayouts[4]} {
+		for sending, source := range [...]Source{SourceBackup, SourceFleet} {
+			t.Run(fmt.Sprint(layout.name, sending), func(t *testing.T) {
+				p := newBackedUpPair(t, 1, layout)
+				opened, accepted := p.openChannel()
+				p.advance(time.Minute)
+				p.handleEvent = func(side int, event Event) {
+					require.NotEqual(t, EventReachability, event.Kind, "side %d suspects its peer", side)
+				}
+				p.uplinks[0][sending].dropsInbound, p.ends[0].isSourceDropped[source] = true, true
+				require.Less(t, p.runLevels(opened, accepted, 10*time.Second), 1500*time.Millisecond)
+				require.Less(t, p.runLevels(opened, accepted, 20*time.Second), 300*time.Millisecond)
+			})
+		}
+	}
+}
+
+func TestOutageAddsLittleTraffic(t *testing.T) {
+	const cloneProbeType, probeSpacing = 0x54, 200 * time.Millisecond
+	p := newBackedUpPair(t, 1, backupLayouts[4])
+	p.uplinks[0][fleet.Primary].isDown, p.uplinks[1][fleet.Primary].isDown = true, true
+	backupCount := 0
+	p.observe = func(side int, datagrams []Datagram) {
+		copyCounts := map[string]int{}
+		for _, datagram := range datagrams {
+			copyCounts[string(datagram.Payload)]++
+			require.LessOrEqual(t, copyCounts[string(datagram.Payload)], 2, "the paths of one datagram")
+			require.NotEqual(t, byte(cloneProbeType), datagram.Payload[0], "a backup address of the fleet file is no sign of a clone")
+			if side == 0 && (datagram.Source == SourceBackup || datagram.Address != p.uplinks[1][fleet.Primary].address) {
+				backupCount++
+			}
+		}
+	}
+	opened, accepted := p.openChannel()
+	p.runLevels(opened, accepted, 5*time.Second)
+	p.uplinks[0][fleet.Primary].isDown, p.uplinks[1][fleet.Primary].isDown = false, false
+	p.runLevels(opened, accepted, 10*time.Second)
+	p.ends[0].isCut = true
+	p.ends[0].SetProbeSpacing(probeSpacing)
+	opened.Set(p.now, makeLevel(10_001), testDemand)
+	p.advanceUntil("the peer is suspected", 5*time.Second, func() bool { return !p.ends[0].link.IsReachable() })
+	backupCount = 0
+	p.advance(20 * searchSpacingRatio * probeSpacing)
+	require.InDelta(t, 20, backupCount, 5, "the copies to a silent peer")
+}
+
+func TestUntestedBackupLinkIsNotDown(t *testing.T) {
+	p := newBackedUpPair(t, 1, backupLayouts[2])
+	p.openChannel()
+	p.expectMemberUplinks(UplinkUp, UplinkUp, "just after the handshake")
+}
+
 func TestSessionStartsAndRestartsOverTheBackupLink(t *testing.T) {
 	for _, layout := range backupLayouts {
 		t.Run(layout.name, func(t *testing.T) {

@@ -38,6 +38,8 @@ type pathLiveness struct {
 	unconfirmedCount int
 	// requestedAt is the time of the last wire.PathRequest.
 	sentAt, requestedAt, heardAt, confirmedAt time.Duration
+	// deliveredAt is when the peer last reported a frame on the path, whether or not that confirmed it.
+	deliveredAt time.Duration
 }
 
 func newPath(id wire.PathID, self, peer *fleet.Station) *Path {
@@ -86,10 +88,28 @@ func (p *pathLiveness) expectConfirmation(now time.Duration) {
 	p.unconfirmedSince, p.unconfirmedCount = min(p.unconfirmedSince, now), p.unconfirmedCount+1
 }
 
+// hasFailed tells a path that is down from one that has yet to be tested.
+func (p *Path) hasFailed() bool {
+	return p.isDown && p.sentAt-p.unconfirmedSince > minPathDownTime+2*p.getTimeout()
+}
+
+// getTurnAt orders the paths for a copy. One that has been heard since its last datagram is first unless it may deliver
+// only that way, and one that has failed waits longer.
+func (p *Path) getTurnAt(now time.Duration) time.Duration {
+	switch {
+	case p.heardAt > p.sentAt && now-p.unconfirmedSince < p.getTimeout():
+		return distantPast - p.heardAt
+	case p.hasFailed():
+		return p.sentAt + minPathProbeSpacing
+	default:
+		return p.sentAt
+	}
+}
+
 // confirm takes the peer's word that a frame has arrived. That word may have taken another path, so a path that is down or
 // active must also deliver in the other direction. The peer answers on any other only if asked to.
 func (p *pathLiveness) confirm(now time.Duration, isActive bool) {
-	if !p.isDown && !isActive || p.heardAt >= p.unconfirmedSince {
+	if p.deliveredAt = now; !p.isDown && !isActive || p.heardAt >= p.unconfirmedSince {
 		p.isDown, p.unconfirmedSince, p.unconfirmedCount, p.confirmedAt = false, clock.Never, 0, now
 	}
 }

@@ -13,8 +13,8 @@ import (
 // unknownPath is the ID of the path to an address that no path probe has explained.
 const unknownPath = wire.PathCount
 
-// pathSet is the paths of one link. Each frame goes on the active path. The same ciphertext also goes on the path of the peer's
-// newest frame, and on every path while an acknowledgement is overdue. The receiver's replay window drops the duplicates.
+// pathSet is the paths of one link. Each frame goes on the active path. The same ciphertext also goes on one other path
+// if the peer's newest frame came that way, or while an acknowledgement is overdue. The receiver's replay window drops the duplicates.
 type pathSet struct {
 	// all is in order of ID, so the primary path is first.
 	all []*Path
@@ -26,6 +26,12 @@ type pathSet struct {
 	newest   arrival
 	newestAt time.Duration
 	source   sourceSelector
+	// missedCount is Link.countMissedFrames as of the newest frame, or zero if that asked for no acknowledgement.
+	missedCount int
+	// testedBy is when each path has had the time for its first confirmation.
+	testedBy time.Duration
+	// searchedAt is when Link.getSearchSpacing last began.
+	searchedAt time.Duration
 
 	// heard holds the paths of the frames that have arrived since the last acknowledgement, as the peer sees them. It
 	// keeps the previous set while isHeardReported.
@@ -136,6 +142,9 @@ func (s *pathSet) recordProbe(now time.Duration, a arrival, section *wire.Paths)
 	}
 	p.address, p.heardAt = a.from, now
 	if section.ProbeKind == wire.PathAnswer {
+		if p.unconfirmedCount == 1 && p.unconfirmedSince == p.requestedAt && p != s.active {
+			p.addSample(now-p.requestedAt, 0)
+		}
 		p.confirm(now, p == s.active)
 	}
 	return p
@@ -179,7 +188,7 @@ func (s *pathSet) hasUsedOtherPath(a arrival, since time.Duration) bool {
 // needsReplyCopy reports whether the peer's newest frame came another way than the active path, which has been silent.
 // Otherwise a backup link that is faster than the primary one would attract all traffic.
 func (s *pathSet) needsReplyCopy() bool {
-	return s.newest.from.IsValid() && s.newest.path != s.active.id && s.newestAt-s.active.heardAt > s.active.getSilenceLimit()
+	return s.hasBackup() && s.newest.from.IsValid() && s.newest.path != s.active.id && s.newestAt-s.active.heardAt > s.active.getSilenceLimit()
 }
 
 // updateActive marks the paths as down that have stayed unconfirmed for downTime and for over minCount frames, while the peer
@@ -192,7 +201,8 @@ func (s *pathSet) updateActive(now, downTime time.Duration, minCount int) {
 		s.active = s.all[0]
 	} else if s.active.isDown {
 		for _, p := range s.all {
-			if !p.isDown && (s.active.isDown || p.confirmedAt > s.active.confirmedAt) {
+			// A path that is down may still deliver this station's frames, and one that is up may not have been used since.
+			if p.deliveredAt > s.active.deliveredAt && (s.active.isDown || !p.isDown) || p.deliveredAt == s.active.deliveredAt && s.active.isDown && !p.isDown {
 				s.active = p
 			}
 		}
@@ -226,7 +236,7 @@ func (s *pathSet) findNextProbe(now, ackedSentAt time.Duration, keepsBackupOpen,
 		case !keepsBackupOpen || p == s.active || p.id == 0:
 		case p.isDown && (p.id.GetLocal() == fleet.Backup || p.heardAt > distantPast):
 			offer(p, wire.PathRequest, p.requestedAt+minPathProbeSpacing)
-		case !p.isDown && s.all[0].isDown && p.confirmedAt < s.all[0].unconfirmedSince:
+		case !p.isDown && s.all[0].isDown && min(p.confirmedAt, p.heardAt) < s.all[0].unconfirmedSince:
 			// It shows which end of the primary path has failed.
 			offer(p, wire.PathRequest, p.requestedAt+minPathProbeSpacing)
 		case p.id.GetLocal() == fleet.Primary && !p.isDown:
@@ -241,10 +251,21 @@ func (s *pathSet) findNextProbe(now, ackedSentAt time.Duration, keepsBackupOpen,
 	return next, kind, dueAt
 }
 
+// getFailoverTime returns the time in which the peer answers on the slowest path that may bypass a fault of the active one.
+func (s *pathSet) getFailoverTime() (failoverTime time.Duration) {
+	for _, p := range s.all {
+		if p != s.active && p.address.IsValid() && !p.hasFailed() {
+			failoverTime = max(failoverTime, p.roundTrip+2*p.deviation)
+		}
+	}
+	return failoverTime
+}
+
 // findWorkingUplinks returns, for each end, the links of the paths that are up, or have failed only after failedAfter.
 func (s *pathSet) findWorkingUplinks(failedAfter time.Duration) (local, remote [fleet.UplinkCount]bool) {
 	for _, p := range s.all {
-		if !p.isDown || p.unconfirmedSince != clock.Never && p.unconfirmedSince > failedAfter {
+		isUntested := p.id != 0 && p.confirmedAt == distantPast && s.testedBy > failedAfter
+		if !p.isDown || isUntested || p.unconfirmedSince != clock.Never && p.unconfirmedSince > failedAfter {
 			local[p.id.GetLocal()], remote[p.id.GetRemote()] = true, true
 		}
 	}

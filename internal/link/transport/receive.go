@@ -51,7 +51,7 @@ func (l *Link) receiveFrame(now clock.Now, from arrival, counter uint64, frame *
 	}
 	if isFirst {
 		// The handshake has shown that the peer is alive.
-		l.liveness.startAt = 0
+		l.liveness.startAt, l.paths.testedBy = 0, now.Mono+outageTime+firstTestRoundTrips*max(l.paths.getFailoverTime(), l.getSearchSpacing())
 		l.confirmAlive(now.Mono, l.liveness.lastNeedsAck)
 		l.pacer.wakeBy(now.Mono, l.pacer.spacing)
 		t.emit(Event{Kind: EventConnected, Link: l})
@@ -59,6 +59,9 @@ func (l *Link) receiveFrame(now clock.Now, from arrival, counter uint64, frame *
 	// Acknowledgements must be read in order, since a short one is relative to the last.
 	if isNewest && frame.HasAck {
 		l.receiveAck(now, from, frame, wireBytes)
+		if l.paths.missedCount = 0; frame.AckNow && l.paths.hasBackup() {
+			l.paths.missedCount = l.countMissedFrames(now.Mono)
+		}
 	}
 	if now.Mono < l.liveness.overdueAt {
 		l.updatePaths(now.Mono)

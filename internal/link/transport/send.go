@@ -43,6 +43,7 @@ func (l *Link) transmit(now clock.Now) {
 	}
 	if p, kind, dueAt := l.findPathProbe(now.Mono); dueAt <= now.Mono+earlySend {
 		l.sendPathProbe(now.Mono, p, kind)
+		*l.getSearchedAt() = now.Mono
 		l.updatePaths(now.Mono)
 	}
 	_, _, pathProbeAt := l.findPathProbe(now.Mono)

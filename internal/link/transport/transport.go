@@ -49,6 +49,8 @@ const (
 	EventConnected
 	// EventReachability says that Link.IsReachable has changed.
 	EventReachability
+	// EventUplinks says that Link.GetUplinks has changed.
+	EventUplinks
 )
 
 // Event is something that happened on a link. Message is valid until the next call of ReceiveOn.
@@ -114,6 +116,8 @@ type Transport struct {
 	// lastSource is the source that a link last found to work.
 	lastSource Source
 	uplinks    [fleet.UplinkCount]uplinkState
+	// searchedAt is when Link.getSearchSpacing last began.
+	searchedAt time.Duration
 
 	// silentSince is since when the station has waited for an acknowledgement and received nothing on any
 	// primary path. outageEndAt is when such a silence of more than outageTime last ended.
@@ -274,10 +278,14 @@ func (t *Transport) Transmit(now clock.Now) (datagrams []Datagram, wakeAt time.D
 	return datagrams, min(wakeAt, probeAt)
 }
 
-// queueCloneProbe sends from each local link. A probe of the peer's primary address also goes to its backup link.
+// queueCloneProbe sends on the primary path, and on one other at random. Only a probe of the peer's primary address goes to its backup link.
 func (t *Transport) queueCloneProbe(now time.Duration, probe session.Probe) {
 	paths := &t.EnsureLink(probe.Peer).paths
-	for _, p := range paths.all {
+	others := paths.all[1:]
+	if len(others) > 1 {
+		others = others[t.random.IntN(len(others)):][:1]
+	}
+	for _, p := range slices.Concat(paths.all[:1], others) {
 		address := probe.Address
 		if p.id.GetRemote() == fleet.Backup {
 			if address = p.address; probe.Address != paths.all[0].declaredAddress || !address.IsValid() {
