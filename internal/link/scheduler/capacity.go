@@ -79,7 +79,10 @@ func (s *Scheduler) SetIdle(hasNoDecision bool) {
 }
 
 // GetCapacityShare returns the share of the nominal capacity that the station takes to exist.
-func (s *Scheduler) GetCapacityShare() float64 { return s.estimator.share }
+func (s *Scheduler) GetCapacityShare() float64 { return min(s.estimator.share, s.shareLimit) }
+
+// SetShareLimit sets a share that is known without any queue, such as what is left on the tower of a backup link. It is above zero.
+func (s *Scheduler) SetShareLimit(share float64) { s.nextShareLimit = share }
 
 func (e *capacityEstimator) getQueue(now time.Duration) time.Duration {
 	return min(max(e.previousDelay-max(e.baseline, e.burst.getClearedDelay(now)), 0), drainTime)
@@ -162,3 +165,6 @@ func (e *capacityEstimator) reactToQueue(now time.Duration, state queueState, sp
 	e.queuedShare, e.decreasedShare, e.decreasedAt, e.holdUntil = state.share, e.share, now, now+e.roundTrip+2*minControlPeriod
 	e.fatesSince, e.frameCount, e.arrivedCount = now, 0, 0
 }
+
+// ResetCapacityShare forgets the queues so far, because the traffic has moved to another bottleneck.
+func (s *Scheduler) ResetCapacityShare() { s.estimator.share, s.estimator.undoShare = 1, 0 }

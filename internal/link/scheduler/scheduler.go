@@ -92,9 +92,11 @@ type Scheduler struct {
 
 	intervalScale, floor float64
 	estimator            capacityEstimator
-	utilization          float64
-	messageShare         float64
-	deliveryShare        float64
+	// nextShareLimit replaces shareLimit in the next control period, which adapts the interval scale to it.
+	shareLimit, nextShareLimit float64
+	utilization                float64
+	messageShare               float64
+	deliveryShare              float64
 	// copyCount is about the number of frames that a value takes under the current loss.
 	copyCount           float64
 	period, periodStart time.Duration
@@ -105,7 +107,7 @@ type Scheduler struct {
 
 // New returns an idle scheduler.
 func New(capacity Capacity) *Scheduler {
-	s := &Scheduler{intervalScale: MinIntervalScale, estimator: capacityEstimator{share: 1}, deliveryShare: 1, copyCount: 1}
+	s := &Scheduler{intervalScale: MinIntervalScale, estimator: capacityEstimator{share: 1}, shareLimit: 1, nextShareLimit: 1, deliveryShare: 1, copyCount: 1}
 	s.SetCapacity(capacity)
 	return s
 }
@@ -230,7 +232,7 @@ func (s *Scheduler) RecordSent(now time.Duration, wireBytes int, isInCell bool) 
 	bytes := float64(wireBytes)
 	s.traffic.sent += bytes
 	// A station that sent far less than it receives would seem to have failed, and the failovers would add traffic.
-	share := min(s.estimator.share*max(s.utilization*minDecreaseFactor, 1), 1)
+	share := min(s.GetCapacityShare()*max(s.utilization*minDecreaseFactor, 1), 1)
 	if burst := &s.estimator.burst; burst.state == burstSending {
 		share, burst.sentBytes = 1, burst.sentBytes+bytes
 	}
@@ -267,7 +269,7 @@ func (s *Scheduler) RecordMessage(bytes int) (mayCopy bool) {
 
 // AllowDiagnostic reports whether a frame may carry a diagnostic value now, and if so counts it.
 func (s *Scheduler) AllowDiagnostic() bool {
-	if s.utilization > saturatedShare && s.traffic.diagnostic > maxDiagnosticShare*s.capacity.GetCellRate()*s.estimator.share*s.period.Seconds() {
+	if s.utilization > saturatedShare && s.traffic.diagnostic > maxDiagnosticShare*s.capacity.GetCellRate()*s.GetCapacityShare()*s.period.Seconds() {
 		return false
 	}
 	s.traffic.diagnostic += diagnosticBytes
@@ -297,26 +299,27 @@ func (s *Scheduler) control(now time.Duration) {
 		messageRate, t.sent, t.received = s.capacity.GetCellRate(), t.cellSent, t.cellReceived
 	}
 	s.messageShare += (t.message/(messageRate*seconds) - s.messageShare) * min(seconds/meanWindow.Seconds(), 1)
-	utilization := max(t.sent/GetPacedRate(s.capacity.Link), t.received/s.deliveryShare/s.linkRate) / (s.estimator.share * seconds)
+	utilization := max(t.sent/GetPacedRate(s.capacity.Link), t.received/s.deliveryShare/s.linkRate) / (s.GetCapacityShare() * seconds)
 	if s.capacity.TowerShare > 0 {
 		up, down := t.sent*s.deliveryShare+t.cellReceived/s.deliveryShare, t.received/s.deliveryShare+t.cellSent*s.deliveryShare
 		if s.capacity.IsWired {
 			up, down = t.received, t.sent
 		}
-		utilization = max(utilization, max(up, down)/(s.getTowerShare()*s.estimator.share*seconds))
+		utilization = max(utilization, max(up, down)/(s.getTowerShare()*s.GetCapacityShare()*seconds))
 		s.towerRate += (max(up, down)/seconds - s.towerRate) * min(seconds/meanWindow.Seconds(), 1)
 	}
 	s.utilization += (utilization - s.utilization) * min(periodCount/2, 1)
-	previousShare := s.estimator.share
+	previousShare := s.GetCapacityShare()
 	s.estimator.update(now, s.utilization*previousShare, max(t.sent, t.received)/seconds)
-	change := previousShare / s.estimator.share
+	s.shareLimit = s.nextShareLimit
+	change := previousShare / s.GetCapacityShare()
 	s.utilization *= change
 	// A full link's meter cannot read more than its rate, so only the queue shows by how much the demand exceeds that.
 	utilization *= 1 + queueGain*s.estimator.getQueue(now).Seconds()/drainTime.Seconds()
 	// A burst of one period is no reason to speed up by much.
 	// With less capacity frames are rarer, and the peers react that much later.
-	factor := math.Pow(max(utilization, minUsableShare), intervalScaleGain*s.estimator.share*periodCount)
+	factor := math.Pow(max(utilization, minUsableShare), intervalScaleGain*s.GetCapacityShare()*periodCount)
 	// Only copies and missing capacity make an interval longer than reserved. Any other overload is the offers' doing.
-	limit := s.copyCount / s.estimator.share
+	limit := s.copyCount / s.GetCapacityShare()
 	s.intervalScale = min(max(s.intervalScale*factor*change, MinIntervalScale, s.floor), limit)
 }

@@ -109,6 +109,9 @@ type Advert struct {
 	Anomalies  []Anomaly
 	// DownLinks says which stations with a backup link have only one that works.
 	DownLinks []DownLink
+	// ReservedShare is the part of its tower share that the relay's guaranteed decisions need. It is zero unless the tower carries
+	// backup links of other towers.
+	ReservedShare float64
 	// Extensions are ignored by a receiver that does not know them. They are not counted in MaxAdvertBytes.
 	Extensions codec.Fields
 }
@@ -140,7 +143,7 @@ func (a *Advert) Append(out []byte) []byte {
 	for _, relay := range a.LostRelays[:min(len(a.LostRelays), MaxLostRelays)] {
 		out = binary.AppendUvarint(out, uint64(relay)<<4|lostRelayFlags)
 	}
-	out = appendDownLinks(out, a.DownLinks)
+	out = a.appendBackupState(out)
 	for _, anomaly := range a.Anomalies[:min(len(a.Anomalies), MaxAnomalies)] {
 		flags := packFlags(anomaly.IsCellWide, anomaly.IsReplaced, anomaly.IsUnreachable, anomaly.IsSummary)
 		if anomaly.IsPath {
@@ -192,7 +195,7 @@ func (a *Advert) Decode(encoded []byte) error {
 			continue
 		}
 		if key == downLinksKey {
-			a.DownLinks = readDownLinks(&reader)
+			a.readBackupState(&reader)
 			continue
 		}
 		anomaly := Anomaly{

@@ -10,8 +10,8 @@ import (
 const (
 	// MaxDownLinks is several times the number of dark towers that one area has in a hurricane.
 	MaxDownLinks      = 12
-	maxDownLinksBytes = 2 + 4*MaxDownLinks
-	// downLinksKey precedes the list, in the position of an anomaly's key. No anomaly has it.
+	maxDownLinksBytes = 3 + 4*MaxDownLinks
+	// downLinksKey precedes Advert.ReservedShare and the list, in the position of an anomaly's key. No anomaly has it.
 	downLinksKey = 0
 )
 
@@ -23,26 +23,22 @@ type DownLink struct {
 	IsTowerWide bool
 }
 
-func appendDownLinks(out []byte, links []DownLink) []byte {
-	if len(links) == 0 {
+func (a *Advert) appendBackupState(out []byte) []byte {
+	links, reservedShare := a.DownLinks[:min(len(a.DownLinks), MaxDownLinks)], compressShare(a.ReservedShare)
+	if len(links) == 0 && reservedShare == 0 {
 		return out
 	}
-	links = links[:min(len(links), MaxDownLinks)]
-	out = append(out, downLinksKey, byte(len(links)))
+	out = append(out, downLinksKey, reservedShare, byte(len(links)))
 	for _, link := range links {
 		out = binary.AppendUvarint(out, uint64(link.Station)<<2|packFlags(link.Uplink == fleet.Backup, link.IsTowerWide))
 	}
 	return out
 }
 
-func readDownLinks(reader *codec.Reader) []DownLink {
-	links := make([]DownLink, reader.ReadUvarint(MaxDownLinks))
-	if len(links) == 0 {
-		reader.Fail(codec.ErrOutOfRange)
-	}
-	for index := range links {
+func (a *Advert) readBackupState(reader *codec.Reader) {
+	a.ReservedShare, a.DownLinks = min(expandShare(reader.ReadUint8()), 1), nil
+	for range reader.ReadUvarint(MaxDownLinks) {
 		key := reader.ReadUvarint(uint64(fleet.MaxStationID)<<2 | 3)
-		links[index] = DownLink{Station: fleet.StationID(key >> 2), Uplink: fleet.UplinkID(key & 1), IsTowerWide: key&2 != 0}
+		a.DownLinks = append(a.DownLinks, DownLink{Station: fleet.StationID(key >> 2), Uplink: fleet.UplinkID(key & 1), IsTowerWide: key&2 != 0})
 	}
-	return links
 }

@@ -186,6 +186,8 @@ func (n *Network) Poll(now clock.Now) (notices []dissemination.Notice, found boo
 			n.followLostRelays(now)
 		case transport.EventConnected:
 			n.linkState.MeasureLink(now, event.Link)
+		case transport.EventUplinks:
+			n.linkState.HandleUplinks(now, event.Link)
 		case transport.EventReachability:
 			n.linkState.HandleReachability(now)
 			isValid = n.node.HandleEvent(now, event)

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/pelham-grid/gonogo/internal/base/clock"
 	"github.com/pelham-grid/gonogo/internal/domain/fleet"
 	"github.com/pelham-grid/gonogo/internal/link/transport"
 	"github.com/pelham-grid/gonogo/internal/link/wire"
@@ -15,6 +16,14 @@ const downLinkFades = 4
 // A tower counts as dark once minTowerDownLinks of a cell's links on it are down, and fewer are up. Above maxSingleDownLinks
 // it also does, so that one tower cannot fill an advert.
 const minTowerDownLinks, maxSingleDownLinks = 3, wire.MaxDownLinks / 2
+
+// HandleUplinks takes in that l has moved to another path. A member's vote may have come that way, and its initiator
+// must know of the slower link before it fixes the cutoffs.
+func (s *Monitor) HandleUplinks(now clock.Now, l *transport.Link) {
+	if l.GetRole().IsInCell {
+		s.config.Timers.Set(&s.timer, now.Mono)
+	}
+}
 
 // listOwnDownLinks returns the links of the cell's members that are down while their other link works. One entry stands
 // for a tower that has lost most of those links, which also covers the links that no keepalive has tested yet.

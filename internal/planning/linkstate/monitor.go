@@ -49,9 +49,11 @@ type Monitor struct {
 	slowdown             slowdown
 	hostDelay            hostDelayEstimator
 	lostCapacity         float64
-	poolingError         time.Duration
-	ownLoss              lossExcess
-	omittedPaths         []omittedPath
+	// isMoved means that the relay, or most of its members, use backup links.
+	isMoved      bool
+	poolingError time.Duration
+	ownLoss      lossExcess
+	omittedPaths []omittedPath
 	// takeover is nil unless the station is a secondary relay whose relay is unreachable. secondaryRelayReport is its advert for other relays, or nil.
 	takeover             *takeover
 	secondaryRelayReport *wire.Advert
@@ -142,6 +144,9 @@ func (s *Monitor) ReceiveAdvert(now clock.Now, l *transport.Link, encoded []byte
 		return false
 	}
 	s.recordService(now, l, &advert)
+	if s.cell != nil && !slices.Equal(advert.DownLinks, s.ensurePeer(l.Peer().ID).advert.DownLinks) {
+		s.config.Timers.Set(&s.timer, now.Mono) // As in HandleUplinks.
+	}
 	// A relay that has restarted knows less than it last said.
 	if p := s.ensurePeer(l.Peer().ID); advert.IsMeasured || !p.advert.IsMeasured || len(advert.Classes) == 0 {
 		p.advert, p.heardAt, p.isSuperseded = advert, now.Mono, p.isSuperseded && !advert.IsMeasured
@@ -166,6 +171,7 @@ func (s *Monitor) update(now clock.Now) {
 		s.updateRelay(now)
 		s.reviewLostRelays(now)
 	case s.home != nil:
+		s.config.Scheduler.SetShareLimit(1)
 		s.updateMember(now)
 	}
 }
@@ -221,7 +227,8 @@ func (s *Monitor) updateRelay(now clock.Now) {
 	}
 	if s.conditions.IsMeasured {
 		s.updateReorderExcess(now.Mono)
-		own.DownLinks = s.listOwnDownLinks(now.Mono)
+		s.limitMovedTraffic(now)
+		own.DownLinks, own.ReservedShare = s.listOwnDownLinks(now.Mono), s.getReservedShare()
 		pooled.DownLinks = s.appendPeerDownLinks(now.Mono, own.DownLinks)
 		own.Anomalies = s.listOwnAnomalies()
 		var ownPaths []wire.Anomaly

@@ -87,6 +87,7 @@ func (s *schedule) setEarliestTimes(plan *Plan) (startAt float64, cutoffs predic
 	cutoffs, lossFreeSlack := s.solveCutoffs()
 	spec.CutoffSpan = min(toDuration(float64(s.rounds)*cutoffs.Step), decision.MaxDeadline)
 	start.Slack = toDuration(s.getFirstLevelExtra() + cutoffs.Slack + cutoffs.Step)
+	start.backupDelay = s.conditions.GetBackupDelay(s.memberIDs)
 	reserve := periodReserveShare * cutoffs.Slack
 	if !s.isLossCertain() {
 		reserve = max(reserve, lossFreeSlack+s.backlogTime) // Periods must not use up what the guarantee needs in a surge.

@@ -13,6 +13,7 @@ import (
 	"github.com/pelham-grid/gonogo/internal/domain/fleet"
 	"github.com/pelham-grid/gonogo/internal/domain/protocol"
 	"github.com/pelham-grid/gonogo/internal/link/wire"
+	"github.com/pelham-grid/gonogo/internal/planning/prediction"
 )
 
 func makeEarliestRequest(p *Planner, size, rounds int, deadline time.Duration) Request {
@@ -24,7 +25,7 @@ func makeEarliestRequest(p *Planner, size, rounds int, deadline time.Duration) R
 // getCutoffs returns the earliest cutoffs that the initiator can choose for levels that start at startAt.
 func getCutoffs(s *schedule, plan *Plan, startAt float64) protocol.Schedule {
 	claimedAt := clock.FromSeconds(startAt - s.getFirstLevelExtra())
-	return plan.Spec.GetSchedule(plan.Start.GetFirstCutoff(claimedAt))
+	return plan.Spec.GetSchedule(plan.Start.GetFirstCutoff(claimedAt, &plan.Spec, &prediction.Conditions{}))
 }
 
 func TestCutoffsIncreaseAndCoverTheLossFreeBoundOfEveryLevel(t *testing.T) {

@@ -3,6 +3,7 @@ package planner
 import (
 	"time"
 
+	"github.com/pelham-grid/gonogo/internal/domain/decision"
 	"github.com/pelham-grid/gonogo/internal/planning/prediction"
 )
 
@@ -19,6 +20,8 @@ type Start struct {
 	// The first cutoff is Slack after the initiator's claim.
 	Slack    time.Duration
 	forecast forecast
+	// backupDelay is the part of each level that the plan allows for slower backup links, in seconds.
+	backupDelay float64
 }
 
 // forecast holds the inputs of a plan's predicted GO probability. It is zero for a plan that is not predicted again.
@@ -35,7 +38,8 @@ func (s *Start) MeetsMinGo(conditions *prediction.Conditions) bool {
 	return f.slowdown == 0 || conditions.Slowdown < minSlowdownRise*f.slowdown || f.levelTime.Scale(conditions.Slowdown/f.slowdown).PredictGo(f.rounds, f.cutoffs) >= f.minGo
 }
 
-// GetFirstCutoff returns the first cutoff of a schedule whose initiator claims level 0 at claimedAt.
-func (s *Start) GetFirstCutoff(claimedAt time.Duration) time.Duration {
-	return toDuration((claimedAt + s.Slack).Seconds())
+// GetFirstCutoff returns the first cutoff of a schedule whose initiator claims level 0 at claimedAt. The step is fixed, so
+// the slack covers all that the members which have since moved to slower backup links add to the levels.
+func (s *Start) GetFirstCutoff(claimedAt time.Duration, spec *decision.Spec, conditions *prediction.Conditions) time.Duration {
+	return toDuration((claimedAt + s.Slack).Seconds() + float64(spec.Rounds)*max(conditions.GetBackupDelay(spec.Members)-s.backupDelay, 0))
 }

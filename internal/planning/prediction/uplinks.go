@@ -2,6 +2,7 @@ package prediction
 
 import (
 	"math"
+	"slices"
 
 	"github.com/pelham-grid/gonogo/internal/domain/fleet"
 	"github.com/pelham-grid/gonogo/internal/link/wire"
@@ -29,6 +30,11 @@ func (c *Conditions) Covers(link wire.DownLink, station *fleet.Station, id fleet
 	return named != nil && named.GetUplink(link.Uplink).Tower.Name == station.GetUplink(id).Tower.Name
 }
 
+// IsTowerDown reports whether the tower of a station's primary link is reported as dark.
+func (c *Conditions) IsTowerDown(station *fleet.Station) bool {
+	return slices.ContainsFunc(c.DownLinks, func(link wire.DownLink) bool { return link.IsTowerWide && c.Covers(link, station, fleet.Primary) })
+}
+
 // HasSpareLink reports whether a station has two links that work.
 func (c *Conditions) HasSpareLink(station *fleet.Station) bool {
 	return station.HasBackup() && c.findDownUplinks(station) == [fleet.UplinkCount]bool{}
@@ -38,6 +44,27 @@ func (c *Conditions) HasSpareLink(station *fleet.Station) bool {
 func (c *Conditions) IsOnSlowerBackup(station *fleet.Station) bool {
 	return station.HasBackup() && c.findDownUplinks(station)[fleet.Primary] &&
 		NewCrossing(station.Backup.Link, wire.ClassDelay{}).Delay > NewCrossing(station.Link, wire.ClassDelay{}).Delay
+}
+
+// GetBackupDelay returns the seconds that slower backup links add to a level of members.
+func (c *Conditions) GetBackupDelay(members []fleet.StationID) float64 {
+	if len(c.DownLinks) == 0 || c.AssumesPrimaryLinks {
+		return 0
+	}
+	getExcess := func(station *fleet.Station) float64 {
+		if !c.IsOnSlowerBackup(station) {
+			return 0
+		}
+		return NewCrossing(station.Backup.Link, wire.ClassDelay{}).Delay - NewCrossing(station.Link, wire.ClassDelay{}).Delay
+	}
+	var memberExcess, relayExcess float64
+	for _, id := range members {
+		if member := c.Placement.GetFleet().FindByID(id); member != nil && c.Placement.FindAreaCell(id) != nil {
+			memberExcess, relayExcess = max(memberExcess, getExcess(member)), max(relayExcess, getExcess(c.ChooseRelay(member)))
+		}
+	}
+	// A level crosses a member's link twice, and the links of relays four times.
+	return 2*memberExcess + 4*relayExcess
 }
 
 // newStationCrossing returns the crossing of the link that a station uses now.

@@ -56,7 +56,7 @@ func (m *liveDecision) cancelAtStartTimeout() {
 func (m *liveDecision) startSchedule(now clock.Now) {
 	if spec := &m.record.Spec; m.start != nil && spec.CutoffSpan > 0 {
 		// The wire and the disk hold whole milliseconds, and zero stands for no first cutoff.
-		firstCutoff := m.start.GetFirstCutoff(now.Mono - m.createdAt).Truncate(time.Millisecond)
+		firstCutoff := m.engine.network.GetFirstCutoff(m.start, spec, now.Mono-m.createdAt).Truncate(time.Millisecond)
 		m.learnFirstCutoff(max(min(firstCutoff, spec.SettleAt), time.Millisecond))
 	}
 	m.start = nil

@@ -7,7 +7,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pelham-grid/gonogo/internal/base/testutil"
-	"github.com/pelham-grid/gonogo/internal/testbed/check"
 )
 
 const everyStationBackedUp = "fleet.backup_links=[{class: cellular, share: 0.7}, {class: radio, share: 0.3}]"
@@ -59,59 +58,64 @@ func TestPlansFollowTheNumberOfWorkingLinks(t *testing.T) {
 	}
 }
 
-func TestKnownIssueGoRateIsLowSoonAfterPrimaryLinksFailInFades(t *testing.T) {
-	var violation error
+// One seed has only about 45 decisions, and those of the first 2 s are planned before any station can know of the fault.
+func TestGoRateIsHighSoonAfterPrimaryLinksFailInFades(t *testing.T) {
+	t.Parallel()
 	for _, count := range []int{40, 12} {
-		r, _ := runProductionEngines(t, 1, "network={loss: 0.2, burst: 400ms}", "duration=30s",
-			"load={rate: [{at: 0s, rate: 0.5}, {at: 10s, rate: 2}], group_size: {min: 8, max: 12}, rounds: 20}",
-			"fleet.backup_links=[{class: cellular}]", fmt.Sprintf("faults=[{kind: station_outage, at: 0s, for: 1h, count: %d, link: primary}]", count))
-		if *r.GoRate <= 0.93 {
-			violation = fmt.Errorf("the GO rate is %.3f with %d primary links down, expected over 0.93", *r.GoRate, count)
+		const seedCount = 4
+		var meanGoRate float64
+		for seed := 1; seed <= seedCount; seed++ {
+			r, _ := runProductionEngines(t, 1, fmt.Sprint("seed=", seed), "network={loss: 0.2, burst: 400ms}", "duration=30s",
+				"load={rate: [{at: 0s, rate: 0.5}, {at: 10s, rate: 2}], group_size: {min: 8, max: 12}, rounds: 20}",
+				"fleet.backup_links=[{class: cellular}]", fmt.Sprintf("faults=[{kind: station_outage, at: 0s, for: 1h, count: %d, link: primary}]", count))
+			meanGoRate += *r.GoRate / seedCount
 		}
+		require.Greater(t, meanGoRate, 0.93, "with %d primary links down", count)
 	}
-	testutil.RequireKnownIssue(t, violation)
 }
 
-// countLostOnSlowBackups returns the decisions without GO among those of the seconds from firstSecond up to endSecond. Without
-// backup links every decision would wait for the tower's return.
-func countLostOnSlowBackups(t *testing.T, firstSecond, endSecond int) (lostCount int) {
-	r, _ := runProductionEngines(t, 1,
-		"fleet={stations: 40, towers: 4, wired_relays: 1, backup_links: [{delay: 300ms, jitter: 100ms, rate: 32kbit}]}", "network.loss=0.2",
-		"load={rate: 6, group_size: {min: 8, max: 15}, rounds: 50, deadline: 30s}", "faults=[{kind: tower_outage, at: 0s, for: 14s}]")
-	for _, second := range r.Series[firstSecond:endSecond] {
-		lostCount += second.Submitted - second.Go
-	}
-	return lostCount
+const slowBackups = "fleet.backup_links=[{delay: 300ms, jitter: 100ms, rate: 32kbit}]"
+
+// getGoRateInOutage runs decisions that could all wait for a tower's return.
+func getGoRateInOutage(t *testing.T, overrides ...string) float64 {
+	r, _ := runProductionEngines(t, 1, append([]string{
+		"network.loss=0.2", "load={rate: 6, group_size: {min: 8, max: 15}, rounds: 50, deadline: 30s}", "faults=[{kind: tower_outage, at: 0s, for: 14s}]",
+	}, overrides...)...)
+	return *r.GoRate
 }
 
 func TestSlowBackupLinksLoseNoDecisionThatOutlastsAnOutage(t *testing.T) {
-	require.Zero(t, countLostOnSlowBackups(t, 3, 12))
+	require.Equal(t, 1.0, getGoRateInOutage(t, slowBackups, "fleet.wired_relays=1"))
 }
 
-// The votes arrive before the initiator has heard of the outage, so its cutoffs are those for the primary links.
-func TestKnownIssueSlowBackupLinksLoseTheFirstDecisionsOfAnOutage(t *testing.T) {
+// The relay answers, so its cell's decisions do not wait for the tower's return.
+func TestKnownIssueFieldRelayOnANarrowBackupLinkLowersTheGoRate(t *testing.T) {
 	var violation error
-	if lostCount := countLostOnSlowBackups(t, 0, 3); lostCount > 0 {
-		violation = fmt.Errorf("%d decisions had no GO", lostCount)
+	const largeCells = "fleet={stations: 60, towers: 2}"
+	if without, with := getGoRateInOutage(t, largeCells), getGoRateInOutage(t, largeCells, slowBackups); with < without {
+		violation = fmt.Errorf("the GO rate is %.3f with backup links, and %.3f without", with, without)
 	}
 	testutil.RequireKnownIssue(t, violation)
 }
 
-// The other tower's queue overflows before any relay has noticed the outage.
-func TestKnownIssueMovedTrafficOverflowsAFullTower(t *testing.T) {
+func TestMovedTrafficBreaksNoGuaranteeOfAnotherTower(t *testing.T) {
 	t.Parallel()
-	const fullTowers = `duration: 3s
+	const surge = `duration: 3s
 fleet: {stations: 43, towers: 3, tower_rate: 1790kbit, queue: 60ms, backup_links: [{delay: 150ms, jitter: 300ms, rate: 4Mbit}],
   links: [{class: a, share: 0.37, delay: 68ms, jitter: 36ms, rate: 10Mbit}, {class: b, share: 0.63, delay: 3ms, jitter: 1ms, rate: 8Mbit}]}
 network: {loss: 0}
 load: {rate: [{at: 0s, rate: 50}, {at: 1s, rate: 800}, {at: 2s, rate: 0}], group_size: {min: 2, max: 23}, spread: 3, vote_delay: 280ms, vote_time: 1s, rounds: 21}
 faults: [{kind: tower_outage, at: 1.7s, for: 9s}]`
-	var violation error
-	for seed := 3; seed <= 20 && violation == nil; seed++ {
-		for _, found := range checkRun(t, Config{World: expandScenario(t, fullTowers, fmt.Sprint("seed=", seed))}).Violations {
-			require.Equal(t, check.RuleNotGoWithoutLoss, found.Rule)
-			violation = fmt.Errorf("seed %d: %v", seed, found)
-		}
+	const narrowTowers = `duration: 12s
+fleet: {stations: 6, towers: 2, tower_rate: 316kbit, wired_relays: 1, queue: 224ms, links: [{class: a, delay: 24ms, jitter: 52ms, rate: 25652kbit}],
+  backup_links: [{class: b, share: 0.18, delay: 94ms, jitter: 112ms, rate: 330kbit}, {class: c, share: 0.82, delay: 17ms, jitter: 20ms, rate: 5099kbit}]}
+network: {loss: 0}
+load: {rate: [{at: 0s, rate: 82}, {at: 2s, rate: 223}, {at: 5s, rate: 82}], group_size: {min: 2, max: 6}, spread: 1, vote_delay: 291ms, rounds: 106}
+faults: [{kind: tower_outage, at: 7s, for: 40s}]`
+	for _, test := range []struct {
+		text string
+		seed int
+	}{{surge, 6}, {surge, 10}, {surge, 15}, {surge, 20}, {narrowTowers, 1}, {narrowTowers, 2}} {
+		require.Empty(t, checkRun(t, Config{World: expandScenario(t, test.text, fmt.Sprint("seed=", test.seed))}).Violations, "seed %d", test.seed)
 	}
-	testutil.RequireKnownIssue(t, violation)
 }
