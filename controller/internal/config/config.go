@@ -4,10 +4,12 @@ package config
 import (
 	"bytes"
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"io"
 	"maps"
+	"net"
 	"os"
 	"path/filepath"
 	"strings"
@@ -40,6 +42,8 @@ type Config struct {
 	// Equipment and Actions are nil if there is no file. The keys of Actions have passed NormalizeAction.
 	Equipment map[string]Equipment `yaml:"equipment"`
 	Actions   map[string]Action    `yaml:"actions"`
+	// Dial is not in the file. Unless it is nil, it replaces the kernel's TCP for the equipment; see equipment.Dialer.
+	Dial func(ctx context.Context, network, address string) (net.Conn, error) `yaml:"-"`
 }
 
 // Action is this station's part of a decision.

@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -60,8 +59,7 @@ func TestVoteReadsUntilTheShareOfBusyRefusalsDecidesIt(t *testing.T) {
 		"small action, many refusals":    {1, 60 * time.Millisecond, func(number int) bool { return number%3 == 1 }, true, 14},
 	} {
 		t.Run(name, func(t *testing.T) {
-			s := startSubstation(t, "50ms")
-			synctest.Test(t, func(t *testing.T) {
+			runSubstation(t, "50ms", func(t *testing.T, s *substation) {
 				gateway := &busyGateway{connection: timing.Connection{Address: "gateway"}, responseTime: test.responseTime, isRefused: test.isRefused}
 				s.times.recordReading(client.ClockReading{Time: scriptedTime})
 				decision, action := client.Decision{ID: "d", VoteBy: scriptedTime.Add(time.Second)}, config.Action{Set: map[string]string{}}

@@ -12,13 +12,14 @@ import (
 )
 
 func TestVoteIsNoOnceTheGatewayHasNoTimeLeftInTheWindow(t *testing.T) {
-	s := startSubstation(t, "50ms")
-	// One bay needs 3 requests up to its command, and each further one 4.
-	s.server.updateState(func(state *serverState) { state.responseTime = 250 * time.Millisecond })
-	s.acceptAction("close 1")
-	refused := s.proposeAction("close 2")
-	require.Equal(t, client.VoteNo, refused.Vote)
-	require.Contains(t, refused.Note, "can coincide")
+	runSubstation(t, "50ms", func(t *testing.T, s *substation) {
+		// One bay needs 3 requests up to its command, and each further one 4.
+		s.server.updateState(func(state *serverState) { state.responseTime = 250 * time.Millisecond })
+		s.acceptAction("close 1")
+		refused := s.proposeAction("close 2")
+		require.Equal(t, client.VoteNo, refused.Vote)
+		require.Contains(t, refused.Note, "can coincide")
+	})
 }
 
 func TestScheduleCountsOnlyOperationsThatCanCoincide(t *testing.T) {
@@ -51,19 +52,20 @@ func TestScheduleCountsOnlyOperationsThatCanCoincide(t *testing.T) {
 }
 
 func TestSlowCommandsCountAlthoughReadsAreFast(t *testing.T) {
-	s := startSubstation(t, "50ms")
-	s.server.setInterceptor(func(_ *serverState, request serverRequest) byte {
-		if request.isCommand() {
-			time.Sleep(900 * time.Millisecond)
-		}
-		return 0
+	runSubstation(t, "50ms", func(t *testing.T, s *substation) {
+		s.server.setInterceptor(func(_ *serverState, request serverRequest) byte {
+			if request.isCommand() {
+				time.Sleep(900 * time.Millisecond)
+			}
+			return 0
+		})
+		s.acceptAction("close 3")
+		s.executeAction("close 3", waitTimeout)
+		s.requireResult("close 3", client.ResultSwitched)
+		require.NoError(t, s.interlocks.Release("close 3"))
+		s.acceptAction("close both")
+		require.Contains(t, s.proposeAction("close 3").Note, "can coincide")
 	})
-	s.acceptAction("close 3")
-	s.executeAction("close 3", waitTimeout)
-	s.requireResult("close 3", client.ResultSwitched)
-	require.NoError(t, s.interlocks.Release("close 3"))
-	s.acceptAction("close both")
-	require.Contains(t, s.proposeAction("close 3").Note, "can coincide")
 }
 
 func TestSharedOutputDelaysOnlyTheCommandsThatUseIt(t *testing.T) {

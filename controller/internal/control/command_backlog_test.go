@@ -11,19 +11,20 @@ import (
 )
 
 func TestSlowFirstCommandsGoBeforeTheEndsOfPulses(t *testing.T) {
-	s := startSubstation(t, "50ms")
-	s.switchgear.actions["close both"].Set["Q3"] = "closed"
-	s.acceptAction("close both")
-	// The third command leaves after 1.4 s, or after 2.8 s if two pulses end first.
-	s.delayWrites(700 * time.Millisecond)
-	s.executeAction("close both", 2200*time.Millisecond)
-	s.waitUntil("the devices have been read back", func() bool {
-		current, found := s.file.findOperation("close both")
-		return !found || current.Result != ""
+	runSubstation(t, "50ms", func(t *testing.T, s *substation) {
+		s.switchgear.actions["close both"].Set["Q3"] = "closed"
+		s.acceptAction("close both")
+		// The third command leaves after 1.4 s, or after 2.8 s if two pulses end first.
+		s.delayWrites(700 * time.Millisecond)
+		s.executeAction("close both", 2200*time.Millisecond)
+		s.waitUntil("the devices have been read back", func() bool {
+			current, found := s.file.findOperation("close both")
+			return !found || current.Result != ""
+		})
+		for unit := 1; unit <= 3; unit++ {
+			s.requireOnePulse(unit)
+		}
 	})
-	for unit := 1; unit <= 3; unit++ {
-		s.requireOnePulse(unit)
-	}
 }
 
 type fixedLoad timing.Load

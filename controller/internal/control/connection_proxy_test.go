@@ -6,8 +6,6 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
-
-	"github.com/stretchr/testify/require"
 )
 
 // connectionProxy forwards TCP connections to the modbusServer of a substation.
@@ -21,21 +19,16 @@ type connectionProxy struct {
 
 // startConnectionProxy puts the proxy in front of every device, and sets each request_timeout to waitTimeout.
 func (s *substation) startConnectionProxy() *connectionProxy {
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	require.NoError(s.t, err)
-	proxy := &connectionProxy{}
-	s.t.Cleanup(func() {
-		listener.Close()
-		proxy.closeConnections()
-	})
+	listener, proxy := s.network.listen(s.t), &connectionProxy{}
+	s.t.Cleanup(proxy.closeConnections)
 	go func() {
 		for connection, err := listener.Accept(); err == nil; connection, err = listener.Accept() {
 			proxy.connectionCount.Add(1)
 			proxy.connections.Store(connection, true)
-			go proxy.forwardConnection(connection, s.server.address)
+			go proxy.forwardConnection(connection, s)
 		}
 	}()
-	settings := writeSubstationConfig(s.t, s.directory, listener.Addr().String(), "50ms")
+	settings := s.writeConfig(listener.Addr().String(), "50ms")
 	for _, device := range settings.Equipment {
 		device.Modbus.RequestTimeout = waitTimeout
 	}
@@ -43,10 +36,10 @@ func (s *substation) startConnectionProxy() *connectionProxy {
 	return proxy
 }
 
-func (p *connectionProxy) forwardConnection(connection net.Conn, serverAddress string) {
+func (p *connectionProxy) forwardConnection(connection net.Conn, s *substation) {
 	defer connection.Close()
 	time.Sleep(time.Duration(p.setupTime.Load()))
-	upstream, err := net.Dial("tcp", serverAddress)
+	upstream, err := s.network.DialContext(s.ctx, "tcp", s.server.address)
 	if err != nil {
 		return
 	}

@@ -19,7 +19,7 @@ func (s *substation) reloadSwitchgear(editDevice func(*config.Modbus)) {
 	require.NoError(s.t, s.file.save(s.ctx))
 	saved, err := loadState(s.directory, nil)
 	require.NoError(s.t, err)
-	settings := writeSubstationConfig(s.t, s.directory, s.server.address, "50ms")
+	settings := s.writeConfig(s.server.address, "50ms")
 	settings.Actions["open 1"] = config.Action{Set: map[string]string{"Q1": "open"}}
 	editDevice(settings.Equipment["Q1"].Modbus)
 	s.replaceSwitchgear(settings)
@@ -52,37 +52,39 @@ func TestDeviceWithAFaultyEchoCanBeOperatedAgain(t *testing.T) {
 		"no echo of a reset": {func(echo []byte) []byte { return map[bool][]byte{false: echo}[echo[3] == 0] }, 0},
 	} {
 		t.Run(name, func(t *testing.T) {
-			s := startSubstation(t, "50ms")
-			s.reloadSwitchgear(func(device *config.Modbus) { device.RequestTimeout = time.Second })
-			s.server.updateState(func(state *serverState) {
-				state.editResponse = func(request serverRequest, response []byte) []byte {
-					if request.function == modbus.FuncCodeWriteSingleCoil {
-						return test.editEcho(response)
+			runSubstation(t, "50ms", func(t *testing.T, s *substation) {
+				s.reloadSwitchgear(func(device *config.Modbus) { device.RequestTimeout = time.Second })
+				s.server.updateState(func(state *serverState) {
+					state.editResponse = func(request serverRequest, response []byte) []byte {
+						if request.function == modbus.FuncCodeWriteSingleCoil {
+							return test.editEcho(response)
+						}
+						return response
 					}
-					return response
+				})
+				s.completeAction("close 1")
+				if s.requireOnePulse(1); test.expectedWriteCount > 0 {
+					require.Equal(t, test.expectedWriteCount, s.server.getUnit(1).writeCount)
 				}
+				s.acceptAction("open 1")
 			})
-			s.completeAction("close 1")
-			if s.requireOnePulse(1); test.expectedWriteCount > 0 {
-				require.Equal(t, test.expectedWriteCount, s.server.getUnit(1).writeCount)
-			}
-			s.acceptAction("open 1")
 		})
 	}
 }
 
 func TestWrongEchoDoesNotEndAPulseThatIsStillSet(t *testing.T) {
-	s := startSubstation(t, "50ms")
-	s.server.updateState(func(state *serverState) {
-		state.editResponse = func(request serverRequest, response []byte) []byte {
-			if request.isReset() {
-				state.units[1].coils[addressClosed], state.editResponse, response = true, nil, response[:3]
+	runSubstation(t, "50ms", func(t *testing.T, s *substation) {
+		s.server.updateState(func(state *serverState) {
+			state.editResponse = func(request serverRequest, response []byte) []byte {
+				if request.isReset() {
+					state.units[1].coils[addressClosed], state.editResponse, response = true, nil, response[:3]
+				}
+				return response
 			}
-			return response
-		}
+		})
+		s.completeAction("close 1")
+		s.requireOnePulse(1)
 	})
-	s.completeAction("close 1")
-	s.requireOnePulse(1)
 }
 
 func TestFailedCommandGetsNoFurtherYes(t *testing.T) {
@@ -98,74 +100,78 @@ func TestFailedCommandGetsNoFurtherYes(t *testing.T) {
 		"no effect":        {0, 2, false},
 	} {
 		t.Run(name, func(t *testing.T) {
-			s := startSubstation(t, "50ms")
-			s.server.setInterceptor(func(state *serverState, request serverRequest) byte {
-				if state.units[1].isStuck = true; request.isCommand() && request.unit == 1 {
-					return test.code
+			runSubstation(t, "50ms", func(t *testing.T, s *substation) {
+				s.server.setInterceptor(func(state *serverState, request serverRequest) byte {
+					if state.units[1].isStuck = true; request.isCommand() && request.unit == 1 {
+						return test.code
+					}
+					return 0
+				})
+				for range test.expectedFailureCount {
+					s.failAction("close 1")
 				}
-				return 0
-			})
-			for range test.expectedFailureCount {
-				s.failAction("close 1")
-			}
-			s.reloadSwitchgear(func(*config.Modbus) {})
-			s.requireVeto("close 1", resetCommandsName)
-			s.completeAction("close 2")
-			require.Equal(t, test.expectsReverseRefused, s.switchgear.failures.checkCommand(s.switchgear.devices["Q1"].ListCommandScopes("open")) != nil)
+				s.reloadSwitchgear(func(*config.Modbus) {})
+				s.requireVeto("close 1", resetCommandsName)
+				s.completeAction("close 2")
+				require.Equal(t, test.expectsReverseRefused, s.switchgear.failures.checkCommand(s.switchgear.devices["Q1"].ListCommandScopes("open")) != nil)
 
-			s.server.updateState(func(state *serverState) { state.interceptRequest, state.units[1].isStuck = nil, false })
-			require.NoError(t, os.WriteFile(filepath.Join(s.directory, resetCommandsName), nil, 0o600))
-			s.resetHistoryOnRequest()
-			s.completeAction("close 1")
+				s.server.updateState(func(state *serverState) { state.interceptRequest, state.units[1].isStuck = nil, false })
+				require.NoError(t, os.WriteFile(filepath.Join(s.directory, resetCommandsName), nil, 0o600))
+				s.resetHistoryOnRequest()
+				s.completeAction("close 1")
+			})
 		})
 	}
 }
 
 func TestSuccessBetweenTwoFailuresKeepsACommandUsable(t *testing.T) {
-	s := startSubstation(t, "50ms")
-	for _, isStuck := range []bool{true, false, true} {
-		s.server.updateState(func(state *serverState) { state.units[1] = serverUnit{isStuck: isStuck} })
-		if isStuck {
-			s.failAction("close 1")
-		} else {
-			s.completeAction("close 1")
+	runSubstation(t, "50ms", func(t *testing.T, s *substation) {
+		for _, isStuck := range []bool{true, false, true} {
+			s.server.updateState(func(state *serverState) { state.units[1] = serverUnit{isStuck: isStuck} })
+			if isStuck {
+				s.failAction("close 1")
+			} else {
+				s.completeAction("close 1")
+			}
 		}
-	}
-	s.updateDecision("close 1", func(d *client.Decision) { *d = client.Decision{} })
-	s.acceptAction("close 1")
+		s.updateDecision("close 1", func(d *client.Decision) { *d = client.Decision{} })
+		s.acceptAction("close 1")
+	})
 }
 
 func TestCommandWhosePointDoesNotExistGetsNoYes(t *testing.T) {
-	s := startSubstation(t, "50ms")
-	refuseReads := func(code byte) {
-		s.server.setInterceptor(func(_ *serverState, request serverRequest) byte {
-			return map[bool]byte{true: code}[request.function == modbus.FuncCodeReadCoils && request.address == addressClosed]
-		})
-	}
-	refuseReads(modbus.ExceptionCodeIllegalDataAddress)
-	s.reloadSwitchgear(func(*config.Modbus) {})
-	s.requireVeto("close 1", "coil 1 does not exist, or needs write_only")
-	s.completeAction("open 1")
+	runSubstation(t, "50ms", func(t *testing.T, s *substation) {
+		refuseReads := func(code byte) {
+			s.server.setInterceptor(func(_ *serverState, request serverRequest) byte {
+				return map[bool]byte{true: code}[request.function == modbus.FuncCodeReadCoils && request.address == addressClosed]
+			})
+		}
+		refuseReads(modbus.ExceptionCodeIllegalDataAddress)
+		s.reloadSwitchgear(func(*config.Modbus) {})
+		s.requireVeto("close 1", "coil 1 does not exist, or needs write_only")
+		s.completeAction("open 1")
 
-	s.reloadSwitchgear(func(device *config.Modbus) { device.Positions["closed"].Command.IsWriteOnly = true })
-	s.completeAction("close 1")
+		s.reloadSwitchgear(func(device *config.Modbus) { device.Positions["closed"].Command.IsWriteOnly = true })
+		s.completeAction("close 1")
 
-	refuseReads(modbus.ExceptionCodeIllegalFunction)
-	s.reloadSwitchgear(func(*config.Modbus) {})
-	s.completeAction("close 1")
+		refuseReads(modbus.ExceptionCodeIllegalFunction)
+		s.reloadSwitchgear(func(*config.Modbus) {})
+		s.completeAction("close 1")
+	})
 }
 
 func TestCommandKeepsTheGapThatItsDeviceNeeds(t *testing.T) {
 	const minGap = 70 * time.Millisecond
-	s := startSubstation(t, "50ms")
-	s.server.updateState(func(state *serverState) { state.minGap = minGap })
-	time.Sleep(minGap)
-	shortenTimeout := func(device *config.Modbus) { device.RequestTimeout = 500 * time.Millisecond }
-	s.reloadSwitchgear(shortenTimeout)
-	s.completeAction("open 1")
-	s.requireOnePulse(1)
-	s.reloadSwitchgear(shortenTimeout)
-	require.Greater(t, s.switchgear.devices["Q1"].EstimateLoad("open").ResponseTime, minGap, "the gap after a restart")
+	runSubstation(t, "50ms", func(t *testing.T, s *substation) {
+		s.server.updateState(func(state *serverState) { state.minGap = minGap })
+		time.Sleep(minGap)
+		shortenTimeout := func(device *config.Modbus) { device.RequestTimeout = 500 * time.Millisecond }
+		s.reloadSwitchgear(shortenTimeout)
+		s.completeAction("open 1")
+		s.requireOnePulse(1)
+		s.reloadSwitchgear(shortenTimeout)
+		require.Greater(t, s.switchgear.devices["Q1"].EstimateLoad("open").ResponseTime, minGap, "the gap after a restart")
+	})
 }
 
 func TestDelayedProbeDoesNotHideTheGapThatItsDeviceNeeds(t *testing.T) {
@@ -175,36 +181,38 @@ func TestDelayedProbeDoesNotHideTheGapThatItsDeviceNeeds(t *testing.T) {
 		"on its way":        func(state *serverState) { state.respondedAt = state.respondedAt.Add(-minGap) },
 	} {
 		t.Run(name, func(t *testing.T) {
-			s := startSubstation(t, "50ms")
-			s.server.updateState(func(state *serverState) { state.minGap, state.respondedAt = minGap, time.Time{} })
-			s.reloadSwitchgear(func(device *config.Modbus) { device.RequestTimeout = 500 * time.Millisecond })
-			device, isDelayed := s.switchgear.devices["Q1"], false
-			require.NoError(t, device.Rehearse(s.ctx, equipment.Priority{OnSend: func() {
-				s.server.updateState(func(state *serverState) {
-					// This selects the first probe that follows a gap which is too short, and is not zero.
-					if silence := time.Since(state.respondedAt); !isDelayed && silence >= 20*time.Millisecond && silence < minGap {
-						isDelayed = true
-						delayProbe(state)
-					}
-				})
-			}}, ""))
-			require.GreaterOrEqual(t, device.Times.GetRequestGap(), minGap)
+			runSubstation(t, "50ms", func(t *testing.T, s *substation) {
+				s.server.updateState(func(state *serverState) { state.minGap, state.respondedAt = minGap, time.Time{} })
+				s.reloadSwitchgear(func(device *config.Modbus) { device.RequestTimeout = 500 * time.Millisecond })
+				device, isDelayed := s.switchgear.devices["Q1"], false
+				require.NoError(t, device.Rehearse(s.ctx, equipment.Priority{OnSend: func() {
+					s.server.updateState(func(state *serverState) {
+						// This selects the first probe that follows a gap which is too short, and is not zero.
+						if silence := time.Since(state.respondedAt); !isDelayed && silence >= 20*time.Millisecond && silence < minGap {
+							isDelayed = true
+							delayProbe(state)
+						}
+					})
+				}}, ""))
+				require.GreaterOrEqual(t, device.Times.GetRequestGap(), minGap)
+			})
 		})
 	}
 }
 
 func TestRefusalInPositionKeepsACommandThatHasWorkedUsable(t *testing.T) {
-	s := startSubstation(t, "50ms")
-	s.server.setInterceptor(func(state *serverState, request serverRequest) byte {
-		unit := state.units[request.unit]
-		return map[bool]byte{true: modbus.ExceptionCodeIllegalFunction}[request.isCommand() && (unit.position == request.address || unit.isStuck)]
-	})
-	s.completeAction("close 1")
-	s.reloadSwitchgear(func(*config.Modbus) {})
-	s.completeAction("close 1")
-	s.completeAction("open 1")
+	runSubstation(t, "50ms", func(t *testing.T, s *substation) {
+		s.server.setInterceptor(func(state *serverState, request serverRequest) byte {
+			unit := state.units[request.unit]
+			return map[bool]byte{true: modbus.ExceptionCodeIllegalFunction}[request.isCommand() && (unit.position == request.address || unit.isStuck)]
+		})
+		s.completeAction("close 1")
+		s.reloadSwitchgear(func(*config.Modbus) {})
+		s.completeAction("close 1")
+		s.completeAction("open 1")
 
-	s.server.updateState(func(state *serverState) { state.units[1].isStuck = true })
-	s.failAction("close 1")
-	s.requireVeto("close 1", resetCommandsName)
+		s.server.updateState(func(state *serverState) { state.units[1].isStuck = true })
+		s.failAction("close 1")
+		s.requireVeto("close 1", resetCommandsName)
+	})
 }

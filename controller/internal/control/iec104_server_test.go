@@ -56,7 +56,7 @@ func encodeFloat(value float32, quality byte) []byte {
 
 func (s *modbusServer) serveIEC104(t *testing.T, connection net.Conn) {
 	defer connection.Close()
-	s.updateState(func(state *serverState) { state.lastConnection = connection.(*net.TCPConn) })
+	s.updateState(func(state *serverState) { state.lastConnection = connection })
 	const startByte, uFormat = 0x68, 3
 	var sendNumber, receiveNumber uint16
 	for header := make([]byte, 2); ; {

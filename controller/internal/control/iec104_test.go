@@ -2,11 +2,8 @@ package control
 
 import (
 	"context"
-	"errors"
 	"fmt"
-	"net"
 	"os"
-	"path/filepath"
 	"reflect"
 	"runtime"
 	"slices"
@@ -15,10 +12,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-	"golang.org/x/sys/unix"
 
 	"github.com/pelham-grid/gonogo/client"
-	"github.com/pelham-grid/gonogo/controller/internal/config"
 	"github.com/pelham-grid/gonogo/controller/internal/equipment"
 )
 
@@ -48,11 +43,7 @@ func TestIEC104Faults(t *testing.T) {
 
 // loadEquipment replaces the configuration. ADDRESS in text stands for that of the server.
 func (s *substation) loadEquipment(text string) {
-	path := filepath.Join(s.directory, "controller.yaml")
-	require.NoError(s.t, os.WriteFile(path, []byte("token_file: token\ndirectory: .\n"+strings.ReplaceAll(text, "ADDRESS", s.server.address)), 0o600))
-	settings, err := config.Load(path)
-	require.NoError(s.t, err)
-	s.replaceSwitchgear(settings)
+	s.replaceSwitchgear(s.loadConfig(strings.ReplaceAll(text, "ADDRESS", s.server.address)))
 }
 
 // editMessages also returns a function that lists the commands which the outstation has received.
@@ -84,15 +75,16 @@ func TestIEC104CommandsAreEncodedAsConfigured(t *testing.T) {
 		"double_command: 5, time_tag: true":            {"type 59 cause 6 0x82", "type 59 cause 6 0x2"},
 	} {
 		t.Run(command, func(t *testing.T) {
-			s := startSubstation(t, "")
-			s.loadEquipment("actions: {close: {members: any, set: {Q1: closed}}}\nequipment:\n" +
-				strings.Replace(fmt.Sprintf(iec104DeviceFormat, 1, "ADDRESS"), "double_command: 5, value: on", command+", value: on", 1))
-			listCommands := s.editMessages(keepResponses)
-			s.acceptAction("close")
-			require.Empty(t, listCommands(), "a vote selects nothing")
-			s.executeAction("close", waitTimeout)
-			s.requireResult("close", client.ResultSwitched)
-			require.Equal(t, expected, listCommands())
+			runSubstation(t, "", func(t *testing.T, s *substation) {
+				s.loadEquipment("actions: {close: {members: any, set: {Q1: closed}}}\nequipment:\n" +
+					strings.Replace(fmt.Sprintf(iec104DeviceFormat, 1, "ADDRESS"), "double_command: 5, value: on", command+", value: on", 1))
+				listCommands := s.editMessages(keepResponses)
+				s.acceptAction("close")
+				require.Empty(t, listCommands(), "a vote selects nothing")
+				s.executeAction("close", waitTimeout)
+				s.requireResult("close", client.ResultSwitched)
+				require.Equal(t, expected, listCommands())
+			})
 		})
 	}
 }
@@ -126,13 +118,14 @@ func TestIEC104ValueCountsOnlyIfItIsCurrentAndValid(t *testing.T) {
 		"no termination":          {[]rawASDU{confirmation, newPoint(causeInterrogated, open)}, "no response"},
 	} {
 		t.Run(name, func(t *testing.T) {
-			s := startSubstation(t, "")
-			// A value of an earlier interrogation must not stand in.
-			s.repeatReads(1, "Q1")
-			s.editMessages(func(*serverState, rawASDU, []rawASDU) []rawASDU { return test.responses })
-			voted := s.proposeAction("only require")
-			require.Contains(t, voted.Note, test.expectedNote)
-			require.Equal(t, test.expectedNote == "", voted.Vote == client.VoteYes)
+			runSubstation(t, "", func(t *testing.T, s *substation) {
+				// A value of an earlier interrogation must not stand in.
+				s.repeatReads(1, "Q1")
+				s.editMessages(func(*serverState, rawASDU, []rawASDU) []rawASDU { return test.responses })
+				voted := s.proposeAction("only require")
+				require.Contains(t, voted.Note, test.expectedNote)
+				require.Equal(t, test.expectedNote == "", voted.Vote == client.VoteYes)
+			})
 		})
 	}
 }
@@ -161,58 +154,61 @@ func TestIEC104CommandIsExecutedAtMostOnceAndOnlyAfterItsOwnSelect(t *testing.T)
 		}, []string{selectClosed, deselectClosed}, "locked out"},
 	} {
 		t.Run(name, func(t *testing.T) {
-			s := startSubstation(t, "")
-			listCommands := s.editMessages(func(state *serverState, request rawASDU, responses []rawASDU) []rawASDU {
-				if state.units[1].isStuck = true; test.isEdited(request) {
-					return test.respond(s, request)
-				}
-				return responses
+			runSubstation(t, "", func(t *testing.T, s *substation) {
+				listCommands := s.editMessages(func(state *serverState, request rawASDU, responses []rawASDU) []rawASDU {
+					if state.units[1].isStuck = true; test.isEdited(request) {
+						return test.respond(s, request)
+					}
+					return responses
+				})
+				s.acceptAction("close 1")
+				s.executeAction("close 1", window)
+				s.requireResult("close 1", client.ResultFailed)
+				require.Equal(t, test.expectedCommands, listCommands())
+				s.waitUntil("the operation has ended", func() bool { return !s.file.hasOperation("close 1") })
+				require.NoError(t, s.interlocks.Release("close 1"))
+				s.requireVeto("close 1", test.expectedVeto)
 			})
-			s.acceptAction("close 1")
-			s.executeAction("close 1", window)
-			s.requireResult("close 1", client.ResultFailed)
-			require.Equal(t, test.expectedCommands, listCommands())
-			s.waitUntil("the operation has ended", func() bool { return !s.file.hasOperation("close 1") })
-			require.NoError(t, s.interlocks.Release("close 1"))
-			s.requireVeto("close 1", test.expectedVeto)
 		})
 	}
 }
 
 func TestIEC104SelectThatIsConfirmedAfterTheWindowIsNotExecuted(t *testing.T) {
 	const window = time.Second
-	s := startSubstation(t, "")
-	s.editMessages(func(_ *serverState, request rawASDU, responses []rawASDU) []rawASDU {
-		if request.isSelect() {
-			time.Sleep(window)
-		}
-		return responses
+	runSubstation(t, "", func(t *testing.T, s *substation) {
+		s.editMessages(func(_ *serverState, request rawASDU, responses []rawASDU) []rawASDU {
+			if request.isSelect() {
+				time.Sleep(window)
+			}
+			return responses
+		})
+		s.acceptAction("close 1")
+		s.executeAction("close 1", window)
+		s.requireResult("close 1", client.ResultFailed)
+		require.Zero(t, s.server.getUnit(1).commandCount)
 	})
-	s.acceptAction("close 1")
-	s.executeAction("close 1", window)
-	s.requireResult("close 1", client.ResultFailed)
-	require.Zero(t, s.server.getUnit(1).commandCount)
 }
 
 func TestIEC104OutstationThatRunsOneCommandAtATimeGetsEach(t *testing.T) {
 	const commandTime = 150 * time.Millisecond
-	s := startSubstation(t, "")
-	var busyUntil time.Time
-	s.editMessages(func(_ *serverState, request rawASDU, responses []rawASDU) []rawASDU {
-		if request.isExecute() {
-			busyUntil = time.Now().Add(commandTime)
-			return responses[:1]
-		} else if request.isSelect() && time.Now().Before(busyUntil) {
-			return []rawASDU{request.withCause(causeConfirmation | negativeBit)}
-		}
-		return responses
+	runSubstation(t, "", func(t *testing.T, s *substation) {
+		var busyUntil time.Time
+		s.editMessages(func(_ *serverState, request rawASDU, responses []rawASDU) []rawASDU {
+			if request.isExecute() {
+				busyUntil = time.Now().Add(commandTime)
+				return responses[:1]
+			} else if request.isSelect() && time.Now().Before(busyUntil) {
+				return []rawASDU{request.withCause(causeConfirmation | negativeBit)}
+			}
+			return responses
+		})
+		s.loadEquipment("actions: {close both: {members: any, set: {Q1: closed, Q2: closed}}}\nequipment:\n" +
+			strings.ReplaceAll(fmt.Sprintf(iec104DeviceFormat, 1, "ADDRESS")+fmt.Sprintf(iec104DeviceFormat, 2, "ADDRESS"), "300ms", "30s"))
+		s.completeAction("close both")
+		s.requireOnePulse(1)
+		s.requireOnePulse(2)
+		require.Greater(t, max(s.switchgear.devices["Q1"].EstimateLoad("closed").CommandTime, s.switchgear.devices["Q2"].EstimateLoad("closed").CommandTime), commandTime/2)
 	})
-	s.loadEquipment("actions: {close both: {members: any, set: {Q1: closed, Q2: closed}}}\nequipment:\n" +
-		strings.ReplaceAll(fmt.Sprintf(iec104DeviceFormat, 1, "ADDRESS")+fmt.Sprintf(iec104DeviceFormat, 2, "ADDRESS"), "300ms", "30s"))
-	s.completeAction("close both")
-	s.requireOnePulse(1)
-	s.requireOnePulse(2)
-	require.Greater(t, max(s.switchgear.devices["Q1"].EstimateLoad("closed").CommandTime, s.switchgear.devices["Q2"].EstimateLoad("closed").CommandTime), commandTime/2)
 }
 
 const deadLineEquipment = `actions: {energize: {members: any, set: {Q1: closed}, require_before: {line: dead}}}
@@ -221,9 +217,8 @@ equipment:
       dead: {status: [{float_value: 9, max: 0.5}]}, live: {status: [{float_value: 9, min: 9}]}}}}
 `
 
-// startDeadLine returns a substation whose line has the voltage of getVoltage while Q1 is open.
-func startDeadLine(t *testing.T, getVoltage func() []byte) *substation {
-	s := startSubstation(t, "")
+// addDeadLine adds a line that has the voltage of getVoltage while Q1 is open.
+func (s *substation) addDeadLine(getVoltage func() []byte) {
 	s.loadEquipment(deadLineEquipment + fmt.Sprintf(iec104DeviceFormat, 1, "ADDRESS"))
 	s.editMessages(func(state *serverState, request rawASDU, responses []rawASDU) []rawASDU {
 		if request.typeID != typeInterrogation {
@@ -235,76 +230,71 @@ func startDeadLine(t *testing.T, getVoltage func() []byte) *substation {
 		}
 		return slices.Insert(responses, 1, voltage)
 	})
-	return s
 }
 
 func TestIEC104DeadLineIsRequiredOnlyBeforeTheCommand(t *testing.T) {
 	voltage := encodeFloat(0.5, 0)
-	s := startDeadLine(t, func() []byte { return voltage })
-	s.completeAction("energize")
-	for expectedNote, element := range map[string][]byte{
-		"line: the position is live":      encodeFloat(11, 0),
-		"line: the position is undefined": encodeFloat(0.6, 0),
-		"float_value 9 is invalid":        encodeFloat(0, 0x80),
-		"float_value 9 is out of range":   encodeFloat(0, 0x01),
-		"float_value 9 is indeterminate":  {0, 0, 0xC0, 0x7F, 0},
-	} {
-		s.server.updateState(func(state *serverState) { state.units[1], voltage = serverUnit{}, element })
-		s.requireVeto("energize", expectedNote)
-	}
+	runSubstation(t, "", func(t *testing.T, s *substation) {
+		s.addDeadLine(func() []byte { return voltage })
+		s.completeAction("energize")
+		for expectedNote, element := range map[string][]byte{
+			"line: the position is live":      encodeFloat(11, 0),
+			"line: the position is undefined": encodeFloat(0.6, 0),
+			"float_value 9 is invalid":        encodeFloat(0, 0x80),
+			"float_value 9 is out of range":   encodeFloat(0, 0x01),
+			"float_value 9 is indeterminate":  {0, 0, 0xC0, 0x7F, 0},
+		} {
+			s.server.updateState(func(state *serverState) { state.units[1], voltage = serverUnit{}, element })
+			s.requireVeto("energize", expectedNote)
+		}
 
-	s.server.updateState(func(*serverState) { voltage = encodeFloat(0, 0) })
-	s.updateDecision("energize", func(d *client.Decision) { *d = client.Decision{} })
-	s.acceptAction("energize")
-	s.server.updateState(func(*serverState) { voltage = encodeFloat(11, 0) })
-	s.executeAction("energize", time.Second)
-	s.requireResult("energize", client.ResultFailed)
-	require.Zero(t, s.server.getUnit(1).commandCount)
+		s.server.updateState(func(*serverState) { voltage = encodeFloat(0, 0) })
+		s.updateDecision("energize", func(d *client.Decision) { *d = client.Decision{} })
+		s.acceptAction("energize")
+		s.server.updateState(func(*serverState) { voltage = encodeFloat(11, 0) })
+		s.executeAction("energize", time.Second)
+		s.requireResult("energize", client.ResultFailed)
+		require.Zero(t, s.server.getUnit(1).commandCount)
+	})
 }
 
 func TestIEC104DevicesOfOneCommonAddressShareAnInterrogation(t *testing.T) {
 	const responseTime = 100 * time.Millisecond
-	s := startDeadLine(t, func() []byte { return encodeFloat(0, 0) })
-	var requestCount int
-	s.server.updateState(func(state *serverState) { state.responseTime = responseTime })
-	s.server.setInterceptor(func(*serverState, serverRequest) byte {
-		requestCount++
-		return 0
-	})
-	for _, name := range slices.Repeat([]string{"Q1", "line"}, 10) {
-		s.tasks.Go(func() error {
-			_, err := s.switchgear.devices[name].ReadState(s.ctx, equipment.Priority{}, true)
-			return err
+	runSubstation(t, "", func(t *testing.T, s *substation) {
+		s.addDeadLine(func() []byte { return encodeFloat(0, 0) })
+		var requestCount int
+		s.server.updateState(func(state *serverState) { state.responseTime = responseTime })
+		s.server.setInterceptor(func(*serverState, serverRequest) byte {
+			requestCount++
+			return 0
 		})
-	}
-	require.NoError(t, s.tasks.Wait())
-	s.server.setInterceptor(nil)
-	require.Less(t, requestCount, 5)
-	require.Equal(t, s.switchgear.devices["Q1"].EstimateLoad("").ReadTime, s.switchgear.estimateLoads(s.switchgear.actions["energize"])[s.server.address].readTime)
+		for _, name := range slices.Repeat([]string{"Q1", "line"}, 10) {
+			s.tasks.Go(func() error {
+				_, err := s.switchgear.devices[name].ReadState(s.ctx, equipment.Priority{}, true)
+				return err
+			})
+		}
+		require.NoError(t, s.tasks.Wait())
+		s.server.setInterceptor(nil)
+		require.Less(t, requestCount, 5)
+		require.Equal(t, s.switchgear.devices["Q1"].EstimateLoad("").ReadTime, s.switchgear.estimateLoads(s.switchgear.actions["energize"])[s.server.address].readTime)
+	})
 }
 
 func TestIEC104ConnectionThatIsLostBeforeTheWindowCostsNoCommand(t *testing.T) {
-	for name, loseConnection := range map[string]func(*net.TCPConn) error{
-		"with a reset": (*net.TCPConn).Close,
-		// The kernel then discards what arrives and acknowledges nothing, as a firewall does that has lost the connection.
-		"without notice": func(connection *net.TCPConn) (err error) {
-			raw, err := connection.SyscallConn()
-			if err != nil {
-				return err
-			}
-			return errors.Join(raw.Control(func(descriptor uintptr) {
-				err = unix.SetsockoptSockFprog(int(descriptor), unix.SOL_SOCKET, unix.SO_ATTACH_FILTER, &unix.SockFprog{Len: 1, Filter: &unix.SockFilter{Code: unix.BPF_RET}})
-			}), err)
-		},
+	for name, loseConnection := range map[string]func(*memorySocket){
+		"with a reset":   func(socket *memorySocket) { socket.Close() },
+		"without notice": (*memorySocket).dropInput,
 	} {
 		t.Run(name, func(t *testing.T) {
-			s := startSubstation(t, "")
-			s.acceptAction("close 1")
-			s.server.updateState(func(state *serverState) { require.NoError(t, loseConnection(state.lastConnection)) })
-			// request_timeout would outlast this window.
-			s.executeAction("close 1", 1800*time.Millisecond)
-			s.requireResult("close 1", client.ResultSwitched)
-			s.requireOnePulse(1)
+			runSubstation(t, "", func(t *testing.T, s *substation) {
+				s.acceptAction("close 1")
+				s.server.updateState(func(state *serverState) { loseConnection(state.lastConnection.(*memorySocket)) })
+				// request_timeout would outlast this window.
+				s.executeAction("close 1", 1800*time.Millisecond)
+				s.requireResult("close 1", client.ResultSwitched)
+				s.requireOnePulse(1)
+			})
 		})
 	}
 }
@@ -318,16 +308,17 @@ type pausedContext struct {
 func (c pausedContext) Deadline() (time.Time, bool) { return c.deadline, true }
 
 func TestIEC104PauseAfterTheSelectSendsNoLateExecute(t *testing.T) {
-	s := startSubstation(t, "")
-	s.repeatReads(1, "Q1")
-	listCommands := s.editMessages(keepResponses)
-	window := pausedContext{s.ctx, time.Now().Add(time.Second)}
-	err := s.switchgear.devices["Q1"].SendCommand(window, "closed", func() error {
-		if len(listCommands()) > 0 {
-			time.Sleep(time.Until(window.deadline))
-		}
-		return nil
+	runSubstation(t, "", func(t *testing.T, s *substation) {
+		s.repeatReads(1, "Q1")
+		listCommands := s.editMessages(keepResponses)
+		window := pausedContext{s.ctx, time.Now().Add(time.Second)}
+		err := s.switchgear.devices["Q1"].SendCommand(window, "closed", func() error {
+			if len(listCommands()) > 0 {
+				time.Sleep(time.Until(window.deadline))
+			}
+			return nil
+		})
+		require.ErrorIs(t, err, equipment.ErrNotExecuted)
+		require.NotContains(t, listCommands(), executeClosed)
 	})
-	require.ErrorIs(t, err, equipment.ErrNotExecuted)
-	require.NotContains(t, listCommands(), executeClosed)
 }

@@ -5,7 +5,6 @@ import (
 	"crypto/tls"
 	"crypto/x509"
 	"net/http"
-	"net/http/httptest"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -18,20 +17,21 @@ import (
 )
 
 func TestOneFailedReadIsRepeatedDespiteOtherWindows(t *testing.T) {
-	s := startSubstation(t, "50ms")
-	s.times.recordReading(client.ClockReading{Time: scriptedTime})
-	for second := range 60 {
-		start := scriptedTime.Add(time.Duration(second) * time.Second)
-		s.schedule.commitOperation(plannedOperation{decisionID: start.String(), earliestStart: start, latestStart: start,
-			loads: map[string]connectionLoad{s.server.address: {busyTime: time.Millisecond}}})
-	}
-	s.server.setInterceptor(func(state *serverState, _ serverRequest) byte {
-		state.interceptRequest = nil
-		return modbus.ExceptionCodeGatewayTargetDeviceFailedToRespond
+	runSubstation(t, "50ms", func(t *testing.T, s *substation) {
+		s.times.recordReading(client.ClockReading{Time: scriptedTime})
+		for second := range 60 {
+			start := scriptedTime.Add(time.Duration(second) * time.Second)
+			s.schedule.commitOperation(plannedOperation{decisionID: start.String(), earliestStart: start, latestStart: start,
+				loads: map[string]connectionLoad{s.server.address: {busyTime: time.Millisecond}}})
+		}
+		s.server.setInterceptor(func(state *serverState, _ serverRequest) byte {
+			state.interceptRequest = nil
+			return modbus.ExceptionCodeGatewayTargetDeviceFailedToRespond
+		})
+		ctx, cancel := context.WithTimeout(s.ctx, maxReadBackDeferral/2)
+		defer cancel()
+		require.NoError(t, s.readBack(ctx, "", []*deviceOperation{{Device: s.switchgear.devices["Q1"], name: "Q1", target: "open", logger: s.logger}}))
 	})
-	ctx, cancel := context.WithTimeout(s.ctx, maxReadBackDeferral/2)
-	defer cancel()
-	require.NoError(t, s.readBack(ctx, "", []*deviceOperation{{Device: s.switchgear.devices["Q1"], name: "Q1", target: "open", logger: s.logger}}))
 }
 
 // delayCommand makes the gateway give up on each command, which unit 1 executes after delay.
@@ -50,11 +50,12 @@ func (s *substation) delayCommand(delay time.Duration) {
 }
 
 func TestNoFailureIsReportedWhileACommandMayArrive(t *testing.T) {
-	s := startSubstation(t, "0s")
-	s.acceptAction("close 1")
-	s.delayCommand(2 * time.Second)
-	s.executeAction("close 1", waitTimeout)
-	s.requireResult("close 1", client.ResultSwitched)
+	runSubstation(t, "0s", func(t *testing.T, s *substation) {
+		s.acceptAction("close 1")
+		s.delayCommand(2 * time.Second)
+		s.executeAction("close 1", waitTimeout)
+		s.requireResult("close 1", client.ResultSwitched)
+	})
 }
 
 // executeDuringShutdown returns the record that the next process finds.
@@ -72,84 +73,89 @@ func (s *substation) executeDuringShutdown(action string) operation {
 }
 
 func TestShutdownDoesNotMakeATimelyCommandLate(t *testing.T) {
-	s := startSubstation(t, "50ms")
-	s.acceptAction("close 1")
-	require.False(t, s.executeDuringShutdown("close 1").IsLate)
-	s.requireOnePulse(1)
+	runSubstation(t, "50ms", func(t *testing.T, s *substation) {
+		s.acceptAction("close 1")
+		require.False(t, s.executeDuringShutdown("close 1").IsLate)
+		s.requireOnePulse(1)
+	})
 }
 
 func TestNextProcessKnowsOfAnUnansweredCommand(t *testing.T) {
-	s := startSubstation(t, "50ms")
-	s.acceptAction("close 1")
-	s.delayCommand(2 * time.Second)
-	interrupted := s.executeDuringShutdown("close 1")
-	require.NoError(t, s.operateEquipment(s.ctx, interrupted, client.Event{}, s.logger))
-	s.requireOnePulse(1)
-	current, _ := s.file.findOperation("close 1")
-	require.True(t, current.IsLate)
+	runSubstation(t, "50ms", func(t *testing.T, s *substation) {
+		s.acceptAction("close 1")
+		s.delayCommand(2 * time.Second)
+		interrupted := s.executeDuringShutdown("close 1")
+		require.NoError(t, s.operateEquipment(s.ctx, interrupted, client.Event{}, s.logger))
+		s.requireOnePulse(1)
+		current, _ := s.file.findOperation("close 1")
+		require.True(t, current.IsLate)
+	})
 }
 
 func TestUnsafeActionIsCancelledOverASlowLink(t *testing.T) {
-	s := startSubstation(t, "50ms")
-	s.acceptAction("close 1")
-	s.responseDelay.Store(int64(client.HeartbeatTimeout/2 + 100*time.Millisecond))
-	s.server.updateState(func(state *serverState) { state.units[11].position = addressClosed })
-	s.startSupervision()
-	s.requireCancellation("close 1", "Q11: the position is closed")
+	runSubstation(t, "50ms", func(t *testing.T, s *substation) {
+		s.acceptAction("close 1")
+		s.responseDelay.Store(int64(client.HeartbeatTimeout/2 + 100*time.Millisecond))
+		s.server.updateState(func(state *serverState) { state.units[11].position = addressClosed })
+		s.startSupervision()
+		s.requireCancellation("close 1", "Q11: the position is closed")
+	})
 }
 
 func TestReconnectionBeforeCommitAtRenewsTheApproval(t *testing.T) {
-	s := startSubstation(t, "50ms")
-	s.acceptAction("close 1")
-	s.times.recordReading(client.ClockReading{Time: scriptedTime})
-	holder, readCount := s.getDecision("close 1"), 0
-	s.server.setInterceptor(func(*serverState, serverRequest) byte {
-		if readCount++; readCount == 3 {
-			s.updateDecision("close 1", func(d *client.Decision) { d.Vote = "" })
-			s.times.disconnectedAt.Store(new(time.Now()))
-		}
-		return 0
+	runSubstation(t, "50ms", func(t *testing.T, s *substation) {
+		s.acceptAction("close 1")
+		s.times.recordReading(client.ClockReading{Time: scriptedTime})
+		holder, readCount := s.getDecision("close 1"), 0
+		s.server.setInterceptor(func(*serverState, serverRequest) byte {
+			if readCount++; readCount == 3 {
+				s.updateDecision("close 1", func(d *client.Decision) { d.Vote = "" })
+				s.times.disconnectedAt.Store(new(time.Now()))
+			}
+			return 0
+		})
+		s.cancelIfUnsafe(s.ctx, holder, 2*superviseInterval-1)
+		require.NoError(t, s.tasks.Wait())
+		require.Equal(t, client.VoteYes, s.getDecision("close 1").Vote)
 	})
-	s.cancelIfUnsafe(s.ctx, holder, 2*superviseInterval-1)
-	require.NoError(t, s.tasks.Wait())
-	require.Equal(t, client.VoteYes, s.getDecision("close 1").Vote)
 }
 
 func TestCheckThatSpansAPauseRenewsNoApproval(t *testing.T) {
-	s := startSubstation(t, "50ms")
-	s.acceptAction("close 1")
-	holder := s.updateDecision("close 1", func(d *client.Decision) { d.Vote = "" })
-	s.times.recordReading(client.ClockReading{Time: scriptedTime.Add(-time.Minute)})
-	s.cancelIfUnsafe(s.ctx, holder, time.Minute)
-	require.NoError(t, s.tasks.Wait())
-	require.Equal(t, holder, s.getDecision("close 1"))
+	runSubstation(t, "50ms", func(t *testing.T, s *substation) {
+		s.acceptAction("close 1")
+		holder := s.updateDecision("close 1", func(d *client.Decision) { d.Vote = "" })
+		s.times.recordReading(client.ClockReading{Time: scriptedTime.Add(-time.Minute)})
+		s.cancelIfUnsafe(s.ctx, holder, time.Minute)
+		require.NoError(t, s.tasks.Wait())
+		require.Equal(t, holder, s.getDecision("close 1"))
+	})
 }
 
 func TestShutdownResetsTheCommandOfAStuckDevice(t *testing.T) {
-	s := startSubstation(t, "0s")
-	s.server.updateState(func(state *serverState) { state.units[1].isStuck = true })
-	s.acceptAction("close both")
-	s.executeDuringShutdown("close both")
-	s.requireOnePulse(1)
-	require.True(t, s.server.getUnit(2).coils[addressClosed], "the output of the device that has moved")
+	runSubstation(t, "0s", func(t *testing.T, s *substation) {
+		s.server.updateState(func(state *serverState) { state.units[1].isStuck = true })
+		s.acceptAction("close both")
+		s.executeDuringShutdown("close both")
+		s.requireOnePulse(1)
+		require.True(t, s.server.getUnit(2).coils[addressClosed], "the output of the device that has moved")
+	})
 }
 
 // Three requests of each kind in four fail as with an untrusted certificate, which the client does not repeat.
 func TestUnsafeActionIsCancelledAlthoughMostRequestsFail(t *testing.T) {
-	s := startSubstation(t, "50ms")
-	s.acceptAction("close 1")
-	s.server.updateState(func(state *serverState) { state.units[11].position = addressClosed })
-	api := httptest.NewServer(s)
-	defer api.Close()
-	transport := &failingTransport{attemptCounts: map[string]int{}}
-	station, err := client.New(client.Config{Address: api.URL, HTTPClient: &http.Client{Transport: transport}})
-	require.NoError(t, err)
-	s.station = station
-	require.True(t, s.reviewHolders(s.ctx, time.Time{}))
-	s.requireCancellation("close 1", "Q11")
+	runSubstation(t, "50ms", func(t *testing.T, s *substation) {
+		s.acceptAction("close 1")
+		s.server.updateState(func(state *serverState) { state.units[11].position = addressClosed })
+		s.station = s.startStation(s, func(next http.RoundTripper) http.RoundTripper {
+			return &failingTransport{next: next, attemptCounts: map[string]int{}}
+		})
+		require.True(t, s.reviewHolders(s.ctx, time.Time{}))
+		s.requireCancellation("close 1", "Q11")
+	})
 }
 
 type failingTransport struct {
+	next          http.RoundTripper
 	mutex         sync.Mutex
 	attemptCounts map[string]int
 }
@@ -160,30 +166,31 @@ func (f *failingTransport) RoundTrip(request *http.Request) (*http.Response, err
 	if f.attemptCounts[request.URL.Path]++; f.attemptCounts[request.URL.Path]%4 != 0 {
 		return nil, &tls.CertificateVerificationError{Err: x509.UnknownAuthorityError{}}
 	}
-	return http.DefaultTransport.RoundTrip(request)
+	return f.next.RoundTrip(request)
 }
 
 func TestInterruptedOperationDoesNotShortenALaterPulse(t *testing.T) {
 	const pulse = 1500 * time.Millisecond
-	s := startSubstation(t, "50ms")
-	settings := writeSubstationConfig(t, s.directory, s.server.address, "50ms")
-	settings.Equipment["Q1"].Modbus.Positions["closed"].Command.Pulse = pulse
-	s.replaceSwitchgear(settings)
-	var commandedAt, endedAt atomic.Pointer[time.Time]
-	s.server.setInterceptor(func(_ *serverState, request serverRequest) byte {
-		if request.unit == 1 && request.isCommand() {
-			commandedAt.Store(new(time.Now()))
-		} else if request.unit == 1 && request.isReset() && commandedAt.Load() != nil {
-			endedAt.CompareAndSwap(nil, new(time.Now()))
-		}
-		return 0
+	runSubstation(t, "50ms", func(t *testing.T, s *substation) {
+		settings := s.writeConfig(s.server.address, "50ms")
+		settings.Equipment["Q1"].Modbus.Positions["closed"].Command.Pulse = pulse
+		s.replaceSwitchgear(settings)
+		var commandedAt, endedAt atomic.Pointer[time.Time]
+		s.server.setInterceptor(func(_ *serverState, request serverRequest) byte {
+			if request.unit == 1 && request.isCommand() {
+				commandedAt.Store(new(time.Now()))
+			} else if request.unit == 1 && request.isReset() && commandedAt.Load() != nil {
+				endedAt.CompareAndSwap(nil, new(time.Now()))
+			}
+			return 0
+		})
+		s.acceptAction("close 1")
+		interrupted := operation{DecisionID: "close both", Action: "close both"}
+		s.file.update(func(saved *state) { saved.Operations[interrupted.DecisionID] = interrupted })
+		s.tasks.Go(func() error { return s.finishOperation(s.ctx, interrupted, client.Event{}) })
+		s.waitUntil("the interrupted operation repeats the end of its pulse", func() bool { return s.server.getUnit(1).writeCount > 0 })
+		s.executeAction("close 1", waitTimeout)
+		s.waitUntil("the later pulse has ended", func() bool { return endedAt.Load() != nil })
+		require.GreaterOrEqual(t, endedAt.Load().Sub(*commandedAt.Load()), pulse)
 	})
-	s.acceptAction("close 1")
-	interrupted := operation{DecisionID: "close both", Action: "close both"}
-	s.file.update(func(saved *state) { saved.Operations[interrupted.DecisionID] = interrupted })
-	s.tasks.Go(func() error { return s.finishOperation(s.ctx, interrupted, client.Event{}) })
-	s.waitUntil("the interrupted operation repeats the end of its pulse", func() bool { return s.server.getUnit(1).writeCount > 0 })
-	s.executeAction("close 1", waitTimeout)
-	s.waitUntil("the later pulse has ended", func() bool { return endedAt.Load() != nil })
-	require.GreaterOrEqual(t, endedAt.Load().Sub(*commandedAt.Load()), pulse)
 }

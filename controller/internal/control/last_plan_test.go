@@ -2,8 +2,6 @@ package control
 
 import (
 	"context"
-	"os"
-	"syscall"
 	"testing"
 	"time"
 
@@ -44,71 +42,70 @@ func (s *substation) cancelBlockedDecision(action string, timeToCommit time.Dura
 }
 
 func TestGatewayThatSlowsDuringTheLastChecksCancels(t *testing.T) {
-	s := startSubstation(t, "50ms")
-	s.acceptAction("close both")
-	s.acceptAction("close 3")
-	names := []string{"Q1", "Q2", "Q3", "Q13"}
-	s.repeatReads(5, names...)
-	s.server.updateState(func(state *serverState) { state.responseTime = slowResponseTime })
-	s.repeatReads(1, names...)
-	// One round of reads has not moved the medians.
-	require.NoError(t, s.checkCapacity(s.getDecision("close 3"), s.switchgear.actions["close 3"]))
-	s.cancelBlockedDecision("close 3", superviseInterval)
-	require.Contains(t, s.getDecision("close 3").Note, "can coincide")
+	runSubstation(t, "50ms", func(t *testing.T, s *substation) {
+		s.acceptAction("close both")
+		s.acceptAction("close 3")
+		names := []string{"Q1", "Q2", "Q3", "Q13"}
+		s.repeatReads(5, names...)
+		s.server.updateState(func(state *serverState) { state.responseTime = slowResponseTime })
+		s.repeatReads(1, names...)
+		// One round of reads has not moved the medians.
+		require.NoError(t, s.checkCapacity(s.getDecision("close 3"), s.switchgear.actions["close 3"]))
+		s.cancelBlockedDecision("close 3", superviseInterval)
+		require.Contains(t, s.getDecision("close 3").Note, "can coincide")
+	})
 }
 
 func TestVoteAtCommitAtPlansWithItsOwnReads(t *testing.T) {
-	s := startSubstation(t, "50ms")
-	s.switchgear.actions["close both"].Set["Q3"] = "closed"
-	s.repeatReads(5, "Q1", "Q2", "Q3")
-	s.server.updateState(func(state *serverState) { state.responseTime = slowResponseTime })
-	s.times.recordReading(client.ClockReading{Time: scriptedTime.Add(time.Minute)})
-	require.Equal(t, client.VoteNo, s.proposeAction("close both").Vote)
+	runSubstation(t, "50ms", func(t *testing.T, s *substation) {
+		s.switchgear.actions["close both"].Set["Q3"] = "closed"
+		s.repeatReads(5, "Q1", "Q2", "Q3")
+		s.server.updateState(func(state *serverState) { state.responseTime = slowResponseTime })
+		s.times.recordReading(client.ClockReading{Time: scriptedTime.Add(time.Minute)})
+		require.Equal(t, client.VoteNo, s.proposeAction("close both").Vote)
+	})
 }
 
 func TestWriteThatHangsBeforeCommitAtCancels(t *testing.T) {
-	s := startSubstation(t, "50ms")
-	s.acceptAction("close 1")
-	// Opening a FIFO blocks until it has a reader.
-	require.NoError(t, syscall.Mkfifo(s.file.path+".tmp", 0o600))
-	defer func() {
-		reader, err := os.OpenFile(s.file.path+".tmp", os.O_RDWR, 0)
-		require.NoError(t, err)
-		defer reader.Close()
-		<-s.file.writes.DoChan("", func() (any, error) { return nil, nil })
-	}()
-	s.tasks.Go(func() error { return s.checkStateFile(s.ctx) }) // It only starts the write.
-	s.waitUntil("the write has stalled", func() bool { return s.file.getWriteAge() > maxCheckStallTime })
-	// commit_at precedes the timeout of any write that the checks start.
-	s.cancelBlockedDecision("close 1", cancellationMargin)
-	require.Contains(t, s.getDecision("close 1").Note, "has not ended")
+	runSubstation(t, "50ms", func(t *testing.T, s *substation) {
+		s.acceptAction("close 1")
+		s.hangWrites()
+		s.tasks.Go(func() error { return s.checkStateFile(s.ctx) }) // It only starts the write.
+		s.waitUntil("the write has stalled", func() bool { return s.file.getWriteAge() > maxCheckStallTime })
+		// commit_at precedes the timeout of any write that the checks start.
+		s.cancelBlockedDecision("close 1", cancellationMargin)
+		require.Contains(t, s.getDecision("close 1").Note, "has not ended")
+	})
 }
 
 func TestVoteAtCommitAtRepeatsALoneSlowRead(t *testing.T) {
-	s := startSubstation(t, "50ms")
-	s.repeatReads(5, "Q1")
-	// The window needs two such reads: its own, and one in progress.
-	s.server.updateState(func(state *serverState) { state.responseTime = commandBudget/2 + readBackInterval })
-	s.times.recordReading(client.ClockReading{Time: scriptedTime.Add(time.Minute)})
-	delete(s.switchgear.actions["close 1"].Require, "Q11")
-	require.Equal(t, client.VoteNo, s.proposeAction("close 1").Vote)
+	runSubstation(t, "50ms", func(t *testing.T, s *substation) {
+		s.repeatReads(5, "Q1")
+		// The window needs two such reads: its own, and one in progress.
+		s.server.updateState(func(state *serverState) { state.responseTime = commandBudget/2 + readBackInterval })
+		s.times.recordReading(client.ClockReading{Time: scriptedTime.Add(time.Minute)})
+		delete(s.switchgear.actions["close 1"].Require, "Q11")
+		require.Equal(t, client.VoteNo, s.proposeAction("close 1").Vote)
+	})
 }
 
 func TestVoteAtCommitAtPlansWithItsOwnSlowWrite(t *testing.T) {
-	s := startSubstation(t, "50ms")
-	s.file.writeTimes.ReplaceSamples([]time.Duration{0, 0, 0, 0, commandBudget})
-	require.NoError(t, s.checkLatestCapacity(client.Decision{}, config.Action{}))
-	require.NoError(t, s.repeatOutliers(s.ctx, client.Decision{}, config.Action{}))
-	require.FileExists(t, s.file.path)
+	runSubstation(t, "50ms", func(t *testing.T, s *substation) {
+		s.file.writeTimes.ReplaceSamples([]time.Duration{0, 0, 0, 0, commandBudget})
+		require.NoError(t, s.checkLatestCapacity(client.Decision{}, config.Action{}))
+		require.NoError(t, s.repeatOutliers(s.ctx, client.Decision{}, config.Action{}))
+		require.FileExists(t, s.file.path)
 
-	s.file.writeTimes.ReplaceSamples([]time.Duration{0, 0, 0, commandBudget, commandBudget})
-	require.ErrorContains(t, s.checkLatestCapacity(client.Decision{}, config.Action{}), "too short for state.json")
+		s.file.writeTimes.ReplaceSamples([]time.Duration{0, 0, 0, commandBudget, commandBudget})
+		require.ErrorContains(t, s.checkLatestCapacity(client.Decision{}, config.Action{}), "too short for state.json")
+	})
 }
 
 func TestVoteDoesNotRepeatASlowWriteThatFitsTheWindow(t *testing.T) {
-	s := startSubstation(t, "50ms")
-	samples := []time.Duration{0, 0, 0, 0, commandBudget / 8}
-	s.file.writeTimes.ReplaceSamples(samples)
-	require.NoError(t, s.repeatOutliers(s.ctx, client.Decision{}, config.Action{}))
-	require.Equal(t, samples, s.file.writeTimes.ListSamples())
+	runSubstation(t, "50ms", func(t *testing.T, s *substation) {
+		samples := []time.Duration{0, 0, 0, 0, commandBudget / 8}
+		s.file.writeTimes.ReplaceSamples(samples)
+		require.NoError(t, s.repeatOutliers(s.ctx, client.Decision{}, config.Action{}))
+		require.Equal(t, samples, s.file.writeTimes.ListSamples())
+	})
 }

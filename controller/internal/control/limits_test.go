@@ -19,43 +19,45 @@ func TestFirstCommandsThatOverrunTheWindowAreReportedAsFailed(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			const window = 1800 * time.Millisecond
-			s := startSubstation(t, test.pulse)
-			s.server.setInterceptor(func(_ *serverState, request serverRequest) byte {
-				if request.isCommand() && request.unit <= 2 {
-					time.Sleep(window)
+			runSubstation(t, test.pulse, func(t *testing.T, s *substation) {
+				s.server.setInterceptor(func(_ *serverState, request serverRequest) byte {
+					if request.isCommand() && request.unit <= 2 {
+						time.Sleep(window)
+					}
+					return 0
+				})
+				if test.earlierAction != "" {
+					s.completeAction(test.earlierAction)
 				}
-				return 0
+				s.acceptAction("close both")
+				s.executeAction("close both", window)
+				s.requireResult("close both", client.ResultFailed)
+				require.Less(t, s.server.getUnit(1).commandCount+s.server.getUnit(2).commandCount, 2)
 			})
-			if test.earlierAction != "" {
-				s.completeAction(test.earlierAction)
-			}
-			s.acceptAction("close both")
-			s.executeAction("close both", window)
-			s.requireResult("close both", client.ResultFailed)
-			require.Less(t, s.server.getUnit(1).commandCount+s.server.getUnit(2).commandCount, 2)
 		})
 	}
 }
 
 func TestWindowThatADeadUnitUsesUpIsReportedAsFailed(t *testing.T) {
 	const window = time.Second
-	s := startSubstation(t, "50ms")
-	s.acceptAction("close 1")
-	s.acceptAction("close 3")
-	s.times.recordReading(client.ClockReading{Time: s.getDecision("close 3").ExecuteAt})
-	var isBusHeld atomic.Bool
-	s.server.setInterceptor(func(state *serverState, request serverRequest) byte {
-		if request.isReset() {
-			state.interceptRequest = nil
-			isBusHeld.Store(true)
-			time.Sleep(3 * window)
-			return modbus.ExceptionCodeGatewayTargetDeviceFailedToRespond
-		}
-		return 0
+	runSubstation(t, "50ms", func(t *testing.T, s *substation) {
+		s.acceptAction("close 1")
+		s.acceptAction("close 3")
+		s.times.recordReading(client.ClockReading{Time: s.getDecision("close 3").ExecuteAt})
+		var isBusHeld atomic.Bool
+		s.server.setInterceptor(func(state *serverState, request serverRequest) byte {
+			if request.isReset() {
+				state.interceptRequest = nil
+				isBusHeld.Store(true)
+				time.Sleep(3 * window)
+				return modbus.ExceptionCodeGatewayTargetDeviceFailedToRespond
+			}
+			return 0
+		})
+		s.executeAction("close 1", waitTimeout)
+		s.waitUntil("the gateway waits for the dead unit", isBusHeld.Load)
+		s.executeAction("close 3", window)
+		s.requireResult("close 3", client.ResultFailed)
+		require.Zero(t, s.server.getUnit(3).commandCount)
 	})
-	s.executeAction("close 1", waitTimeout)
-	s.waitUntil("the gateway waits for the dead unit", isBusHeld.Load)
-	s.executeAction("close 3", window)
-	s.requireResult("close 3", client.ResultFailed)
-	require.Zero(t, s.server.getUnit(3).commandCount)
 }

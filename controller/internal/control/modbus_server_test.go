@@ -4,12 +4,10 @@ import (
 	"encoding/binary"
 	"io"
 	"net"
-	"sync"
 	"testing"
 	"time"
 
 	"github.com/grid-x/modbus"
-	"github.com/stretchr/testify/require"
 )
 
 const (
@@ -53,7 +51,7 @@ type serverState struct {
 	minGap      time.Duration
 	respondedAt time.Time
 	// lastConnection is the newest connection of an IEC 104 outstation.
-	lastConnection *net.TCPConn
+	lastConnection net.Conn
 	// editMessages, if set, returns the ASDUs that an IEC 104 outstation sends in place of responses.
 	editMessages func(request rawASDU, responses []rawASDU) []rawASDU
 }
@@ -61,15 +59,14 @@ type serverState struct {
 // modbusServer serves one request at a time, as a serial gateway does.
 type modbusServer struct {
 	address string
-	mutex   sync.Mutex
-	state   serverState
+	// bus guards state. The virtual clock does not advance while a goroutine waits for a sync.Mutex.
+	bus   chan struct{}
+	state serverState
 }
 
-func startModbusServer(t *testing.T) *modbusServer {
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	require.NoError(t, err)
-	t.Cleanup(func() { listener.Close() })
-	server := &modbusServer{address: listener.Addr().String()}
+func startModbusServer(t *testing.T, network *memoryNetwork) *modbusServer {
+	listener := network.listen(t)
+	server := &modbusServer{address: listener.Addr().String(), bus: make(chan struct{}, 1)}
 	go func() {
 		for connection, err := listener.Accept(); err == nil; connection, err = listener.Accept() {
 			if usesIEC104(t) {
@@ -83,8 +80,8 @@ func startModbusServer(t *testing.T) *modbusServer {
 }
 
 func (s *modbusServer) updateState(edit func(*serverState)) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
+	s.bus <- struct{}{}
+	defer func() { <-s.bus }()
 	edit(&s.state)
 }
 

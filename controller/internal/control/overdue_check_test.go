@@ -34,22 +34,24 @@ func TestStarvedCheckStillCancelsBeforeCommitAt(t *testing.T) {
 		"behind windows":      {equipment.Priority{Urgency: equipment.UrgencyCheck}, "before commit_at"},
 	} {
 		t.Run(name, func(t *testing.T) {
-			s := startSubstation(t, "50ms")
-			s.acceptAction("close 3")
-			s.saturateConnection(test.priority)
-			s.server.updateState(func(state *serverState) { state.units[13].position = addressClosed })
-			ctx, cancel := context.WithTimeout(s.ctx, waitTimeout)
-			defer cancel()
-			s.cancelIfUnsafe(ctx, s.getDecision("close 3"), maxCheckAge)
-			s.requireCancellation("close 3", test.expectedNote)
+			runSubstation(t, "50ms", func(t *testing.T, s *substation) {
+				s.acceptAction("close 3")
+				s.saturateConnection(test.priority)
+				s.server.updateState(func(state *serverState) { state.units[13].position = addressClosed })
+				ctx, cancel := context.WithTimeout(s.ctx, waitTimeout)
+				defer cancel()
+				s.cancelIfUnsafe(ctx, s.getDecision("close 3"), maxCheckAge)
+				s.requireCancellation("close 3", test.expectedNote)
+			})
 		})
 	}
 }
 
 func TestFirstReadBackPrecedesWaitingChecks(t *testing.T) {
-	s := startSubstation(t, "50ms")
-	s.acceptAction("close 3")
-	s.saturateConnection(equipment.Priority{DueAt: time.Now()})
-	s.executeAction("close 3", waitTimeout)
-	require.Eventually(t, func() bool { return s.getDecision("close 3").Result == client.ResultSwitched }, maxCheckDeferral, 5*time.Millisecond)
+	runSubstation(t, "50ms", func(t *testing.T, s *substation) {
+		s.acceptAction("close 3")
+		s.saturateConnection(equipment.Priority{DueAt: time.Now()})
+		s.executeAction("close 3", waitTimeout)
+		require.Eventually(t, func() bool { return s.getDecision("close 3").Result == client.ResultSwitched }, maxCheckDeferral, 5*time.Millisecond)
+	})
 }

@@ -4,7 +4,6 @@ import (
 	"encoding/json"
 	"log/slog"
 	"net/http"
-	"net/http/httptest"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -16,39 +15,38 @@ import (
 )
 
 func TestRebuildOutlastsAFailingListAndReportsAnIncompleteOne(t *testing.T) {
-	s := startSubstation(t, "50ms")
-	var listCount atomic.Int64
-	api := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		var response any = client.Page{Incomplete: "a damaged block", Decisions: []client.Decision{{ID: "d", Action: "only require", Vote: client.VoteYes}}}
-		if r.URL.Path == "/v1/decisions" && listCount.Add(1) < 3 {
-			w.WriteHeader(http.StatusServiceUnavailable)
-			response = client.Error{Code: client.CodeUnavailable}
-		}
-		_ = json.NewEncoder(w).Encode(response)
-	}))
-	defer api.Close()
-	station, err := client.New(client.Config{Address: api.URL})
-	require.NoError(t, err)
-	var log strings.Builder
-	s.restoration.station, s.restoration.logger = station, slog.New(slog.NewTextHandler(&log, nil))
-	require.NoError(t, s.restoration.rebuildState(s.ctx))
-	require.Equal(t, map[string]string{"Q1": "d"}, s.file.state.Interlocks)
-	require.Regexp(t, "ALARM.*a damaged block", log.String())
+	runSubstation(t, "50ms", func(t *testing.T, s *substation) {
+		var listCount atomic.Int64
+		station := s.startStation(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			var response any = client.Page{Incomplete: "a damaged block", Decisions: []client.Decision{{ID: "d", Action: "only require", Vote: client.VoteYes}}}
+			if r.URL.Path == "/v1/decisions" && listCount.Add(1) < 3 {
+				w.WriteHeader(http.StatusServiceUnavailable)
+				response = client.Error{Code: client.CodeUnavailable}
+			}
+			_ = json.NewEncoder(w).Encode(response)
+		}), nil)
+		var log strings.Builder
+		s.restoration.station, s.restoration.logger = station, slog.New(slog.NewTextHandler(&log, nil))
+		require.NoError(t, s.restoration.rebuildState(s.ctx))
+		require.Equal(t, map[string]string{"Q1": "d"}, s.file.state.Interlocks)
+		require.Regexp(t, "ALARM.*a damaged block", log.String())
+	})
 }
 
 func TestDecisionThatIsRecoveredAfterTheRebuildGetsItsInterlockOnce(t *testing.T) {
-	s := startSubstation(t, "50ms")
-	require.NoError(t, s.restoration.rebuildState(s.ctx))
-	deliverAlarm := func(action string, createdAt time.Time) {
-		decision := client.Decision{ID: action, Action: action, CreatedAt: createdAt, Outcome: client.OutcomeGo, Confirmation: client.ConfirmationFailed}
-		require.NoError(t, s.handleEvent(s.ctx, client.Event{Type: client.EventFailed, Decision: decision}, client.StreamState{}))
-	}
-	deliverAlarm("close 1", scriptedTime.Add(-time.Minute))
-	deliverAlarm("close 3", scriptedTime.Add(time.Minute))
-	require.Equal(t, []string{"close 1"}, s.interlocks.ListHolders())
-	require.NoError(t, s.interlocks.Release("close 1"))
-	deliverAlarm("close 1", scriptedTime.Add(-time.Minute))
-	require.Empty(t, s.interlocks.ListHolders())
+	runSubstation(t, "50ms", func(t *testing.T, s *substation) {
+		require.NoError(t, s.restoration.rebuildState(s.ctx))
+		deliverAlarm := func(action string, createdAt time.Time) {
+			decision := client.Decision{ID: action, Action: action, CreatedAt: createdAt, Outcome: client.OutcomeGo, Confirmation: client.ConfirmationFailed}
+			require.NoError(t, s.handleEvent(s.ctx, client.Event{Type: client.EventFailed, Decision: decision}, client.StreamState{}))
+		}
+		deliverAlarm("close 1", scriptedTime.Add(-time.Minute))
+		deliverAlarm("close 3", scriptedTime.Add(time.Minute))
+		require.Equal(t, []string{"close 1"}, s.interlocks.ListHolders())
+		require.NoError(t, s.interlocks.Release("close 1"))
+		deliverAlarm("close 1", scriptedTime.Add(-time.Minute))
+		require.Empty(t, s.interlocks.ListHolders())
+	})
 }
 
 func TestRecoveredAlarmIsReleasedOnlyByAGoThatFollowedItBeforeTheLoss(t *testing.T) {
@@ -65,32 +63,34 @@ func TestRecoveredAlarmIsReleasedOnlyByAGoThatFollowedItBeforeTheLoss(t *testing
 		"created after the loss": {"close both", time.Second, time.Second, false, client.VoteNo},
 	} {
 		t.Run(name, func(t *testing.T) {
-			s := startSubstation(t, "50ms")
-			require.NoError(t, s.restoration.rebuildState(s.ctx))
-			alarm := s.updateDecision("close 1", func(d *client.Decision) {
-				d.CreatedAt, d.ExecuteAt = scriptedTime.Add(-time.Hour-time.Second), scriptedTime.Add(-time.Hour+time.Second)
-				d.Outcome, d.Confirmation = client.OutcomeGo, client.ConfirmationFailed
+			runSubstation(t, "50ms", func(t *testing.T, s *substation) {
+				require.NoError(t, s.restoration.rebuildState(s.ctx))
+				alarm := s.updateDecision("close 1", func(d *client.Decision) {
+					d.CreatedAt, d.ExecuteAt = scriptedTime.Add(-time.Hour-time.Second), scriptedTime.Add(-time.Hour+time.Second)
+					d.Outcome, d.Confirmation = client.OutcomeGo, client.ConfirmationFailed
+				})
+				require.NoError(t, s.handleEvent(s.ctx, client.Event{Type: client.EventFailed, Decision: alarm}, client.StreamState{}))
+				s.updateDecision(test.action, func(d *client.Decision) {
+					d.CreatedAt, d.ExecuteAt, d.Test = scriptedTime.Add(test.createdAt), scriptedTime.Add(test.executeAt), test.isTest
+					d.Outcome, d.Confirmation = client.OutcomeGo, client.ConfirmationCompleted
+				})
+				s.updateDecision("only require", func(d *client.Decision) { d.VoteBy = scriptedTime })
+				require.Equal(t, test.expectedVote, s.proposeAction("only require").Vote)
 			})
-			require.NoError(t, s.handleEvent(s.ctx, client.Event{Type: client.EventFailed, Decision: alarm}, client.StreamState{}))
-			s.updateDecision(test.action, func(d *client.Decision) {
-				d.CreatedAt, d.ExecuteAt, d.Test = scriptedTime.Add(test.createdAt), scriptedTime.Add(test.executeAt), test.isTest
-				d.Outcome, d.Confirmation = client.OutcomeGo, client.ConfirmationCompleted
-			})
-			s.updateDecision("only require", func(d *client.Decision) { d.VoteBy = scriptedTime })
-			require.Equal(t, test.expectedVote, s.proposeAction("only require").Vote)
 		})
 	}
 }
 
 func TestRebuildKeepsTheAlarmOfADecisionThatWaitedForANewerOne(t *testing.T) {
-	s := startSubstation(t, "50ms")
-	s.updateDecision("close 1", func(d *client.Decision) {
-		d.Vote, d.Outcome, d.Confirmation, d.ExecuteAt = client.VoteYes, client.OutcomeGo, client.ConfirmationFailed, scriptedTime.Add(-time.Minute)
+	runSubstation(t, "50ms", func(t *testing.T, s *substation) {
+		s.updateDecision("close 1", func(d *client.Decision) {
+			d.Vote, d.Outcome, d.Confirmation, d.ExecuteAt = client.VoteYes, client.OutcomeGo, client.ConfirmationFailed, scriptedTime.Add(-time.Minute)
+		})
+		// The list has this one first, as the newer.
+		s.updateDecision("close both", func(d *client.Decision) {
+			d.Vote, d.Outcome, d.Confirmation, d.ExecuteAt = client.VoteYes, client.OutcomeGo, client.ConfirmationCompleted, scriptedTime.Add(-2*time.Minute)
+		})
+		require.NoError(t, s.restoration.rebuildState(s.ctx))
+		require.Equal(t, "close 1", s.file.state.Interlocks["Q1"])
 	})
-	// The list has this one first, as the newer.
-	s.updateDecision("close both", func(d *client.Decision) {
-		d.Vote, d.Outcome, d.Confirmation, d.ExecuteAt = client.VoteYes, client.OutcomeGo, client.ConfirmationCompleted, scriptedTime.Add(-2*time.Minute)
-	})
-	require.NoError(t, s.restoration.rebuildState(s.ctx))
-	require.Equal(t, "close 1", s.file.state.Interlocks["Q1"])
 }

@@ -13,20 +13,21 @@ import (
 
 func TestUrgentRequestsShareOneConnectionAfterALostOne(t *testing.T) {
 	const readCount = 8
-	s := startSubstation(t, "50ms")
-	proxy := s.startConnectionProxy()
-	repeatRead := func(urgency equipment.Urgency) {
-		for range readCount {
-			_, err := s.switchgear.devices["Q1"].ReadState(s.ctx, equipment.Priority{Urgency: urgency}, false)
-			require.NoError(t, err)
+	runSubstation(t, "50ms", func(t *testing.T, s *substation) {
+		proxy := s.startConnectionProxy()
+		repeatRead := func(urgency equipment.Urgency) {
+			for range readCount {
+				_, err := s.switchgear.devices["Q1"].ReadState(s.ctx, equipment.Priority{Urgency: urgency}, false)
+				require.NoError(t, err)
+			}
 		}
-	}
-	// These reads show that the server keeps connections open.
-	repeatRead(equipment.UrgencyBackground)
-	proxy.closeConnections()
-	proxy.connectionCount.Store(0)
-	repeatRead(equipment.UrgencyCheck)
-	require.Equal(t, int64(1), proxy.connectionCount.Load())
+		// These reads show that the server keeps connections open.
+		repeatRead(equipment.UrgencyBackground)
+		proxy.closeConnections()
+		proxy.connectionCount.Store(0)
+		repeatRead(equipment.UrgencyCheck)
+		require.Equal(t, int64(1), proxy.connectionCount.Load())
+	})
 }
 
 // countPreemptedChecks loses the connection, and then checks the named devices concurrently.
@@ -47,19 +48,21 @@ func (s *substation) countPreemptedChecks(proxy *connectionProxy, names ...strin
 }
 
 func TestMeasuredConnectionSetupPreemptsNoCheck(t *testing.T) {
-	s := startSubstation(t, "50ms")
-	proxy := s.startConnectionProxy()
-	// The difference between the two set-up times is a margin for a busy host.
-	proxy.setupTime.Store(int64(3 * time.Second))
-	s.repeatReads(6, "Q1", "Q2")
-	proxy.setupTime.Store(int64(500 * time.Millisecond))
-	require.Zero(t, s.countPreemptedChecks(proxy, "Q1", "Q2"))
+	runSubstation(t, "50ms", func(t *testing.T, s *substation) {
+		proxy := s.startConnectionProxy()
+		// The difference between the two set-up times is a margin for a busy host.
+		proxy.setupTime.Store(int64(3 * time.Second))
+		s.repeatReads(6, "Q1", "Q2")
+		proxy.setupTime.Store(int64(500 * time.Millisecond))
+		require.Zero(t, s.countPreemptedChecks(proxy, "Q1", "Q2"))
+	})
 }
 
 func TestConnectionSetupThatBecomesSlowPreemptsOnlyOneCheck(t *testing.T) {
-	s := startSubstation(t, "50ms")
-	proxy := s.startConnectionProxy()
-	s.repeatReads(2, "Q1", "Q2", "Q3")
-	proxy.setupTime.Store(int64(time.Second))
-	require.LessOrEqual(t, s.countPreemptedChecks(proxy, "Q1", "Q2", "Q3"), int64(1))
+	runSubstation(t, "50ms", func(t *testing.T, s *substation) {
+		proxy := s.startConnectionProxy()
+		s.repeatReads(2, "Q1", "Q2", "Q3")
+		proxy.setupTime.Store(int64(time.Second))
+		require.LessOrEqual(t, s.countPreemptedChecks(proxy, "Q1", "Q2", "Q3"), int64(1))
+	})
 }

@@ -40,59 +40,64 @@ func TestVoteAfterARestartCountsTheSavedOrders(t *testing.T) {
 		}, client.VoteYes},
 	} {
 		t.Run(name, func(t *testing.T) {
-			s := startSubstation(t, "50ms")
-			if test.expectedVote == client.VoteNo {
-				s.server.updateState(func(state *serverState) { state.responseTime = 100 * time.Millisecond })
-			}
-			s.restartWithHolder(readTimes, test.edit)
-			s.reviewHolders(s.ctx, time.Time{})
-			voted := s.proposeAction("close 3")
-			require.Equal(t, test.expectedVote, voted.Vote, voted.Note)
+			runSubstation(t, "50ms", func(t *testing.T, s *substation) {
+				if test.expectedVote == client.VoteNo {
+					s.server.updateState(func(state *serverState) { state.responseTime = 100 * time.Millisecond })
+				}
+				s.restartWithHolder(readTimes, test.edit)
+				s.reviewHolders(s.ctx, time.Time{})
+				voted := s.proposeAction("close 3")
+				require.Equal(t, test.expectedVote, voted.Vote, voted.Note)
+			})
 		})
 	}
 }
 
 func TestSavedOrderWithNoReadTimesTakesThoseOfItsConnection(t *testing.T) {
-	s := startSubstation(t, "50ms")
-	s.server.updateState(func(state *serverState) { state.responseTime = 200 * time.Millisecond })
-	s.restartWithHolder(nil, scheduleDecision)
-	s.reviewHolders(s.ctx, time.Time{})
-	require.Contains(t, s.proposeAction("close 3").Note, "can coincide")
+	runSubstation(t, "50ms", func(t *testing.T, s *substation) {
+		s.server.updateState(func(state *serverState) { state.responseTime = 200 * time.Millisecond })
+		s.restartWithHolder(nil, scheduleDecision)
+		s.reviewHolders(s.ctx, time.Time{})
+		require.Contains(t, s.proposeAction("close 3").Note, "can coincide")
+	})
 }
 
 func TestVoteIsNoUntilTheSavedOrdersAreKnown(t *testing.T) {
-	s := startSubstation(t, "50ms")
-	s.restartWithHolder(nil, scheduleDecision)
-	require.Contains(t, s.proposeAction("close 3").Note, "has just started")
+	runSubstation(t, "50ms", func(t *testing.T, s *substation) {
+		s.restartWithHolder(nil, scheduleDecision)
+		require.Contains(t, s.proposeAction("close 3").Note, "has just started")
+	})
 }
 
 func TestReadTimesOfReservedDevicesAreSaved(t *testing.T) {
 	const responseTime = 20 * time.Millisecond
-	s := startSubstation(t, "50ms")
-	s.server.updateState(func(state *serverState) { state.responseTime = responseTime })
-	s.repeatReads(1, "Q1", "Q2")
-	require.NoError(t, s.interlocks.Reserve("only require", "Q1"))
-	s.startSupervision()
-	var readTimes map[string]time.Duration
-	s.waitUntil("the file has read times", func() bool {
-		if file, err := loadState(s.directory, nil); err == nil {
-			readTimes = file.state.ReadTimes
-		}
-		return len(readTimes) > 0
+	runSubstation(t, "50ms", func(t *testing.T, s *substation) {
+		s.server.updateState(func(state *serverState) { state.responseTime = responseTime })
+		s.repeatReads(1, "Q1", "Q2")
+		require.NoError(t, s.interlocks.Reserve("only require", "Q1"))
+		s.startSupervision()
+		var readTimes map[string]time.Duration
+		s.waitUntil("the file has read times", func() bool {
+			if file, err := loadState(s.directory, nil); err == nil {
+				readTimes = file.state.ReadTimes
+			}
+			return len(readTimes) > 0
+		})
+		require.Len(t, readTimes, 1)
+		require.GreaterOrEqual(t, readTimes["Q1"], responseTime)
 	})
-	require.Len(t, readTimes, 1)
-	require.GreaterOrEqual(t, readTimes["Q1"], responseTime)
 }
 
 func TestChecksOfANewProcessAreNotPreemptedAndShareAConnection(t *testing.T) {
-	s := startSubstation(t, "50ms")
-	proxy := s.startConnectionProxy()
-	s.server.updateState(func(state *serverState) { state.responseTime = 200 * time.Millisecond })
-	// The saved times are far above the server's, as a margin for a busy host.
-	s.restoration.loadSavedHolders(state{
-		Interlocks: map[string]string{"Q1": "close both", "Q2": "close both"},
-		ReadTimes:  map[string]time.Duration{"Q1": waitTimeout, "Q2": waitTimeout},
+	runSubstation(t, "50ms", func(t *testing.T, s *substation) {
+		proxy := s.startConnectionProxy()
+		s.server.updateState(func(state *serverState) { state.responseTime = 200 * time.Millisecond })
+		// The saved times are far above the server's, as a margin for a busy host.
+		s.restoration.loadSavedHolders(state{
+			Interlocks: map[string]string{"Q1": "close both", "Q2": "close both"},
+			ReadTimes:  map[string]time.Duration{"Q1": waitTimeout, "Q2": waitTimeout},
+		})
+		require.Zero(t, s.countPreemptedChecks(proxy, "Q1", "Q2"))
+		require.Equal(t, int64(1), proxy.connectionCount.Load())
 	})
-	require.Zero(t, s.countPreemptedChecks(proxy, "Q1", "Q2"))
-	require.Equal(t, int64(1), proxy.connectionCount.Load())
 }

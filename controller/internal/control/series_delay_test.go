@@ -85,21 +85,22 @@ func TestOutputThatNoOtherCommandNeedsCostsNoCapacity(t *testing.T) {
 }
 
 func TestCommandThatWaitsForASharedOutputIsCheckedOnceMore(t *testing.T) {
-	s := startSubstation(t, "300ms")
-	settings := writeSubstationConfig(t, s.directory, s.server.address, "300ms")
-	settings.Equipment["Q2"].Modbus.Unit = settings.Equipment["Q1"].Modbus.Unit
-	s.replaceSwitchgear(settings)
-	require.NoError(t, s.interlocks.Reserve("close both", "Q1", "Q2"))
-	var readCount atomic.Int64
-	s.server.setInterceptor(func(state *serverState, request serverRequest) byte {
-		if state.units[1].commandCount == 1 && !request.isCommand() && !request.isReset() {
-			readCount.Add(1)
-		}
-		return 0
+	runSubstation(t, "300ms", func(t *testing.T, s *substation) {
+		settings := s.writeConfig(s.server.address, "300ms")
+		settings.Equipment["Q2"].Modbus.Unit = settings.Equipment["Q1"].Modbus.Unit
+		s.replaceSwitchgear(settings)
+		require.NoError(t, s.interlocks.Reserve("close both", "Q1", "Q2"))
+		var readCount atomic.Int64
+		s.server.setInterceptor(func(state *serverState, request serverRequest) byte {
+			if state.units[1].commandCount == 1 && !request.isCommand() && !request.isReset() {
+				readCount.Add(1)
+			}
+			return 0
+		})
+		s.executeAction("close both", waitTimeout)
+		s.requireResult("close both", client.ResultSwitched)
+		require.Equal(t, int64(1), readCount.Load())
 	})
-	s.executeAction("close both", waitTimeout)
-	s.requireResult("close both", client.ResultSwitched)
-	require.Equal(t, int64(1), readCount.Load())
 }
 
 func TestRecheckOfASlowUnitCountsInEveryEarlierWindow(t *testing.T) {
@@ -121,35 +122,36 @@ func TestActionThatUsesTwoGatewaysAtOnceCountsOnce(t *testing.T) {
 
 func TestReadBackOfASlowUnitCountsInLaterWindows(t *testing.T) {
 	const readTime = 400 * time.Millisecond
-	s := startSubstation(t, "50ms")
-	var isReadable atomic.Bool
-	isReadable.Store(true)
-	s.server.setInterceptor(func(_ *serverState, request serverRequest) byte {
-		if request.unit == 1 && !isReadable.Load() {
-			return modbus.ExceptionCodeServerDeviceFailure
-		} else if request.unit == 1 {
-			time.Sleep(readTime)
-		}
-		return 0
-	})
-	s.acceptAction("only require")
-	isReadable.Store(false)
-	s.executeAction("only require", 0)
-	getBlockingTime := func() time.Duration {
-		s.schedule.mutex.Lock()
-		defer s.schedule.mutex.Unlock()
-		for _, planned := range s.schedule.listOperations(time.Time{}, time.Time{}, s.switchgear.planOperation(client.Decision{ID: "later"}, s.switchgear.actions["close 3"])) {
-			if planned.decisionID == "later" && s.schedule.operations["only require"].isFinished {
-				return planned.loads[s.server.address].responseTime
+	runSubstation(t, "50ms", func(t *testing.T, s *substation) {
+		var isReadable atomic.Bool
+		isReadable.Store(true)
+		s.server.setInterceptor(func(_ *serverState, request serverRequest) byte {
+			if request.unit == 1 && !isReadable.Load() {
+				return modbus.ExceptionCodeServerDeviceFailure
+			} else if request.unit == 1 {
+				time.Sleep(readTime)
 			}
+			return 0
+		})
+		s.acceptAction("only require")
+		isReadable.Store(false)
+		s.executeAction("only require", 0)
+		getBlockingTime := func() time.Duration {
+			s.schedule.mutex.Lock()
+			defer s.schedule.mutex.Unlock()
+			for _, planned := range s.schedule.listOperations(time.Time{}, time.Time{}, s.switchgear.planOperation(client.Decision{ID: "later"}, s.switchgear.actions["close 3"])) {
+				if planned.decisionID == "later" && s.schedule.operations["only require"].isFinished {
+					return planned.loads[s.server.address].responseTime
+				}
+			}
+			return -1
 		}
-		return -1
-	}
-	s.waitUntil("the read-back has begun", func() bool { return getBlockingTime() >= 0 })
-	require.GreaterOrEqual(t, getBlockingTime(), readTime)
-	isReadable.Store(true)
-	s.requireResult("only require", client.ResultSwitched)
-	require.Zero(t, getBlockingTime())
+		s.waitUntil("the read-back has begun", func() bool { return getBlockingTime() >= 0 })
+		require.GreaterOrEqual(t, getBlockingTime(), readTime)
+		isReadable.Store(true)
+		s.requireResult("only require", client.ResultSwitched)
+		require.Zero(t, getBlockingTime())
+	})
 }
 
 func TestRecheckEstimatesOnlyTheOperationsNearItsTime(t *testing.T) {

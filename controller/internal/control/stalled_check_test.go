@@ -17,35 +17,37 @@ import (
 func TestCheckThatWaitsForADeadUnitCancelsBeforeCommitAt(t *testing.T) {
 	for name, timeToCommit := range map[string]time.Duration{"continuous checks": 1500 * time.Millisecond, "regular check": 3 * time.Second} {
 		t.Run(name, func(t *testing.T) {
-			s := startSubstation(t, "50ms")
-			s.acceptAction("close 3")
-			// The bus is held until the cancellation has been seen, so no read can have caused it.
-			var isBusHeld atomic.Bool
-			s.server.setInterceptor(func(state *serverState, _ serverRequest) byte {
-				state.interceptRequest = nil
-				isBusHeld.Store(true)
-				<-s.ctx.Done()
-				return modbus.ExceptionCodeGatewayTargetDeviceFailedToRespond
-			})
-			for _, deadName := range []string{"Q1", "Q2", "Q4"} {
-				s.tasks.Go(func() error {
-					_, _ = s.switchgear.devices[deadName].ReadState(s.ctx, equipment.Priority{}, false) // It only holds the connection.
-					return nil
+			runSubstation(t, "50ms", func(t *testing.T, s *substation) {
+				s.acceptAction("close 3")
+				// The bus is held until the cancellation has been seen, so no read can have caused it.
+				var isBusHeld atomic.Bool
+				s.server.setInterceptor(func(state *serverState, _ serverRequest) byte {
+					state.interceptRequest = nil
+					isBusHeld.Store(true)
+					<-s.ctx.Done()
+					return modbus.ExceptionCodeGatewayTargetDeviceFailedToRespond
 				})
-			}
-			s.waitUntil("the gateway waits for the dead unit", isBusHeld.Load)
-			s.cancelIfUnsafe(s.ctx, s.getDecision("close 3"), timeToCommit)
-			s.requireCancellation("close 3", "before commit_at")
+				for _, deadName := range []string{"Q1", "Q2", "Q4"} {
+					s.tasks.Go(func() error {
+						_, _ = s.switchgear.devices[deadName].ReadState(s.ctx, equipment.Priority{}, false) // It only holds the connection.
+						return nil
+					})
+				}
+				s.waitUntil("the gateway waits for the dead unit", isBusHeld.Load)
+				s.cancelIfUnsafe(s.ctx, s.getDecision("close 3"), timeToCommit)
+				s.requireCancellation("close 3", "before commit_at")
+			})
 		})
 	}
 }
 
 func TestSlowRoundOfChecksCancelsNothingWhileEveryDeviceAnswers(t *testing.T) {
-	s := startSubstation(t, "50ms")
-	s.server.updateState(func(state *serverState) { state.responseTime = 380 * time.Millisecond })
-	s.acceptAction("close 3")
-	s.cancelIfUnsafe(s.ctx, s.getDecision("close 3"), 1500*time.Millisecond)
-	require.Equal(t, client.OutcomePending, s.getDecision("close 3").Outcome)
+	runSubstation(t, "50ms", func(t *testing.T, s *substation) {
+		s.server.updateState(func(state *serverState) { state.responseTime = 380 * time.Millisecond })
+		s.acceptAction("close 3")
+		s.cancelIfUnsafe(s.ctx, s.getDecision("close 3"), 1500*time.Millisecond)
+		require.Equal(t, client.OutcomePending, s.getDecision("close 3").Outcome)
+	})
 }
 
 // stalledEstimator reports a scripted Load.StallTime, and implements nothing else.

@@ -65,6 +65,8 @@ type stateFile struct {
 	directory fs.FileInfo
 	// isNew means that the file did not exist at the start.
 	isNew bool
+	// replaceFile is the function of that name, except in tests of a disk that hangs.
+	replaceFile func(path string, content []byte) error
 
 	mutex sync.Mutex
 	state state
@@ -104,7 +106,7 @@ func loadState(directory string, equipmentNames []string) (*stateFile, error) {
 	if stored.Operation != nil {
 		stored.Operations[stored.Operation.DecisionID] = *stored.Operation
 	}
-	return &stateFile{path: path, directory: directoryInfo, isNew: err != nil, state: stored.state}, nil
+	return &stateFile{path: path, directory: directoryInfo, isNew: err != nil, replaceFile: replaceFile, state: stored.state}, nil
 }
 
 func (f *stateFile) findOperation(decisionID string) (operation, bool) {
@@ -186,7 +188,7 @@ func (f *stateFile) writeSnapshot() error {
 	if err := errors.Join(err, f.checkDirectory()); err != nil {
 		return err
 	}
-	if err := replaceFile(f.path, content); err != nil {
+	if err := f.replaceFile(f.path, content); err != nil {
 		return err
 	}
 	f.savedVersion.Store(version)

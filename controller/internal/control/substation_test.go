@@ -7,14 +7,15 @@ import (
 	"log/slog"
 	"maps"
 	"net/http"
-	"net/http/httptest"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -23,10 +24,9 @@ import (
 	"github.com/pelham-grid/gonogo/client"
 	"github.com/pelham-grid/gonogo/controller/internal/config"
 	"github.com/pelham-grid/gonogo/controller/internal/equipment"
-	"github.com/pelham-grid/gonogo/controller/internal/testdir"
 )
 
-// waitTimeout is also the length of a window, so that a busy host fails no test.
+// waitTimeout is also the length of a window in tests that do not depend on that.
 const waitTimeout = 30 * time.Second
 
 // scriptedTime is the station's wall clock, far from the controller's.
@@ -37,6 +37,7 @@ type substation struct {
 	*controller
 	t         *testing.T
 	ctx       context.Context
+	network   *memoryNetwork
 	server    *modbusServer
 	directory string
 	// uptime is the station's. An execute is sent at zero.
@@ -52,10 +53,10 @@ type substation struct {
 	report, reportAtResult client.EquipmentReport
 }
 
-func writeSubstationConfig(t *testing.T, directory, address, pulse string) *config.Config {
-	text := "token_file: token\ndirectory: .\nequipment:\n"
+func (s *substation) writeConfig(address, pulse string) *config.Config {
+	text := "equipment:\n"
 	for unit := 1; unit <= unitCount; unit++ {
-		if usesIEC104(t) {
+		if usesIEC104(s.t) {
 			text += fmt.Sprintf(iec104DeviceFormat, unit, address)
 			continue
 		}
@@ -68,25 +69,34 @@ func writeSubstationConfig(t *testing.T, directory, address, pulse string) *conf
 	for bay := 1; bay <= unitCount/2; bay++ {
 		text += fmt.Sprintf("  close %d: {members: any, set: {Q%[1]d: closed}, require: {Q%d: open}}\n", bay, bay+unitCount/2)
 	}
-	path := filepath.Join(directory, "controller.yaml")
-	require.NoError(t, os.WriteFile(path, []byte(text), 0o600))
+	return s.loadConfig(text)
+}
+
+// loadConfig takes the equipment and the actions of a configuration file.
+func (s *substation) loadConfig(text string) *config.Config {
+	path := filepath.Join(s.directory, "controller.yaml")
+	require.NoError(s.t, os.WriteFile(path, []byte("token_file: token\ndirectory: .\n"+text), 0o600))
 	settings, err := config.Load(path)
-	require.NoError(t, err)
+	require.NoError(s.t, err)
+	settings.Dial = s.network.DialContext
 	return settings
 }
 
-func startSubstation(t *testing.T, pulse string) *substation {
+// runSubstation calls test on the virtual clock of testing/synctest, so that the load of the host changes no result.
+func runSubstation(t *testing.T, pulse string, test func(t *testing.T, s *substation)) {
 	t.Parallel()
+	synctest.Test(t, func(t *testing.T) { test(t, startSubstation(t, pulse)) })
+}
+
+func startSubstation(t *testing.T, pulse string) *substation {
+	network := newMemoryNetwork(t)
 	ctx, cancel := context.WithCancel(t.Context())
-	s := &substation{t: t, ctx: ctx, server: startModbusServer(t), directory: testdir.CreateInMemory(t), decisions: map[string]client.Decision{}}
-	api := httptest.NewServer(s)
-	t.Cleanup(api.Close)
-	station, err := client.New(client.Config{Address: api.URL})
-	require.NoError(t, err)
+	s := &substation{t: t, ctx: ctx, network: network, server: startModbusServer(t, network), directory: t.TempDir(), decisions: map[string]client.Decision{}}
+	station := s.startStation(s, nil)
 	file, err := loadState(s.directory, nil)
 	require.NoError(t, err)
 	s.controller = &controller{
-		station: station, switchgear: newSwitchgear(writeSubstationConfig(t, s.directory, s.server.address, pulse)), file: file, tasks: &errgroup.Group{},
+		station: station, switchgear: newSwitchgear(s.writeConfig(s.server.address, pulse)), file: file, tasks: &errgroup.Group{},
 		releasePath: filepath.Join(s.directory, "release"),
 		logger:      slog.New(slog.NewTextHandler(t.Output(), nil)),
 	}
@@ -100,6 +110,30 @@ func startSubstation(t *testing.T, pulse string) *substation {
 	})
 	s.rehearseDevices()
 	return s
+}
+
+// startStation returns a client of handler. wrapTransport, unless nil, may intercept its requests.
+func (s *substation) startStation(handler http.Handler, wrapTransport func(http.RoundTripper) http.RoundTripper) *client.Client {
+	listener, server := s.network.listen(s.t), &http.Server{Handler: handler}
+	go func() { _ = server.Serve(listener) }() // Close ends it.
+	s.t.Cleanup(func() { server.Close() })
+	var transport http.RoundTripper = &http.Transport{DialContext: s.network.DialContext}
+	if wrapTransport != nil {
+		transport = wrapTransport(transport)
+	}
+	station, err := client.New(client.Config{Address: listener.Addr().String(), HTTPClient: &http.Client{Transport: transport}})
+	require.NoError(s.t, err)
+	return station
+}
+
+// hangWrites makes each write of the state file block until release is called, and then fail.
+func (s *substation) hangWrites() (release func()) {
+	released, release := context.WithCancel(s.ctx)
+	s.file.replaceFile = func(string, []byte) error {
+		<-released.Done()
+		return syscall.EIO
+	}
+	return release
 }
 
 func (s *substation) replaceInterlocks(holders map[string]string) {

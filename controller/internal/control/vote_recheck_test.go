@@ -2,7 +2,6 @@ package control
 
 import (
 	"net/http"
-	"net/http/httptest"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -14,37 +13,36 @@ import (
 )
 
 func TestRechecksStartWhileTheResponseToTheYesIsDelayed(t *testing.T) {
-	s := startSubstation(t, "50ms")
-	var hasVoted atomic.Bool
-	cancelled := make(chan struct{})
-	api := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if s.ServeHTTP(w, r); strings.HasSuffix(r.URL.Path, "/vote") && !hasVoted.Swap(true) {
-			<-cancelled
-		}
-	}))
-	defer api.Close()
-	defer close(cancelled)
-	station, err := client.New(client.Config{Address: api.URL})
-	require.NoError(t, err)
-	s.interlocks = station.NewInterlocks(nil, func(map[string]string) error { return nil })
-	s.tasks.Go(func() error {
-		s.proposeAction("close 1")
-		return nil
+	runSubstation(t, "50ms", func(t *testing.T, s *substation) {
+		var hasVoted atomic.Bool
+		cancelled := make(chan struct{})
+		station := s.startStation(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			if s.ServeHTTP(w, r); strings.HasSuffix(r.URL.Path, "/vote") && !hasVoted.Swap(true) {
+				<-cancelled
+			}
+		}), nil)
+		defer close(cancelled)
+		s.interlocks = station.NewInterlocks(nil, func(map[string]string) error { return nil })
+		s.tasks.Go(func() error {
+			s.proposeAction("close 1")
+			return nil
+		})
+		s.waitUntil("the station has the yes", hasVoted.Load)
+		s.server.updateState(func(state *serverState) { state.units[11].position = addressClosed })
+		require.True(t, s.reviewHolders(s.ctx, time.Time{}))
+		s.requireCancellation("close 1", "Q11")
 	})
-	s.waitUntil("the station has the yes", hasVoted.Load)
-	s.server.updateState(func(state *serverState) { state.units[11].position = addressClosed })
-	require.True(t, s.reviewHolders(s.ctx, time.Time{}))
-	s.requireCancellation("close 1", "Q11")
 }
 
 func TestRecheckDoesNotWaitForTheRenewalOfItsApproval(t *testing.T) {
-	s := startSubstation(t, "50ms")
-	s.acceptAction("close 1")
-	s.times.recordReading(client.ClockReading{Time: scriptedTime})
-	holder := s.updateDecision("close 1", func(d *client.Decision) { d.Vote = "" })
-	s.responseDelay.Store(int64(maxApprovedCheckAge / 4))
-	s.cancelIfUnsafe(s.ctx, holder, time.Minute)
-	require.Empty(t, s.getDecision("close 1").Vote)
+	runSubstation(t, "50ms", func(t *testing.T, s *substation) {
+		s.acceptAction("close 1")
+		s.times.recordReading(client.ClockReading{Time: scriptedTime})
+		holder := s.updateDecision("close 1", func(d *client.Decision) { d.Vote = "" })
+		s.responseDelay.Store(int64(maxApprovedCheckAge / 4))
+		s.cancelIfUnsafe(s.ctx, holder, time.Minute)
+		require.Empty(t, s.getDecision("close 1").Vote)
+	})
 }
 
 // No supervision runs, as when commit_at precedes its next round.
@@ -56,16 +54,17 @@ func TestChecksFollowTheYesWhenCommitAtIsNear(t *testing.T) {
 		"stopping": func(s *substation) { s.shutdown.isStopping.Store(true) },
 	} {
 		t.Run(expectedNote, func(t *testing.T) {
-			s := startSubstation(t, "50ms")
-			// commit_at is 2 s after the vote's first read.
-			s.server.setInterceptor(func(state *serverState, _ serverRequest) byte {
-				s.times.recordReading(client.ClockReading{Time: scriptedTime.Add(time.Minute - 2*superviseInterval)})
-				state.interceptRequest = nil
-				return 0
+			runSubstation(t, "50ms", func(t *testing.T, s *substation) {
+				// commit_at is 2 s after the vote's first read.
+				s.server.setInterceptor(func(state *serverState, _ serverRequest) byte {
+					s.times.recordReading(client.ClockReading{Time: scriptedTime.Add(time.Minute - 2*superviseInterval)})
+					state.interceptRequest = nil
+					return 0
+				})
+				s.acceptAction("close 1")
+				addCause(s)
+				s.requireCancellation("close 1", expectedNote)
 			})
-			s.acceptAction("close 1")
-			addCause(s)
-			s.requireCancellation("close 1", expectedNote)
 		})
 	}
 }

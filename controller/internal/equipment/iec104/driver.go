@@ -69,7 +69,7 @@ func AddDevices(devices map[string]equipment.Device, builder *equipment.Builder,
 		}
 		d := &driver{settings: settings, operateTimeout: entry.OperateTimeout}
 		key := groupKey{d.formatUnit(), settings.InterrogationGroup}
-		server := cmp.Or(connections[settings.Address], &connection{times: &timing.Connection{Address: settings.Address}, dialer: equipment.NewDialer(settings.Address)})
+		server := cmp.Or(connections[settings.Address], &connection{times: &timing.Connection{Address: settings.Address}, dialer: equipment.NewDialer(settings.Address, c.Dial)})
 		connections[settings.Address], units[key.unit] = server, cmp.Or(units[key.unit], new(equipment.UnitStatus))
 		interrogations[key] = cmp.Or(interrogations[key], &interrogation{
 			connection: server, unit: units[key.unit], commonAddress: asdu.CommonAddr(settings.CommonAddress),

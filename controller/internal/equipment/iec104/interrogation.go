@@ -161,7 +161,7 @@ func (i *interrogation) sendRequest(queued *equipment.QueuedRequest) (readings, 
 	if wasConnected {
 		// A firewall may have lost the connection, and a new one would then work at once.
 		defer time.AfterFunc(silenceTime+equipment.StallMargin, func() {
-			if equipment.HasUnacknowledgedData(link.socket.TCPConn) {
+			if link.socket.HasUnacknowledgedData() {
 				cancel(errConnectionLost)
 			}
 		}).Stop()

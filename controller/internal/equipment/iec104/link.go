@@ -13,6 +13,8 @@ import (
 	"github.com/otfabric/go-iec104/apci"
 	"github.com/otfabric/go-iec104/asdu"
 	"github.com/otfabric/go-iec104/client"
+
+	"github.com/pelham-grid/gonogo/controller/internal/equipment"
 )
 
 var (
@@ -43,7 +45,7 @@ type commandPoint struct {
 
 // deadlineSocket fails a write after deadline. Unlike the timer of a context, that cannot be late after a pause of the process.
 type deadlineSocket struct {
-	*net.TCPConn
+	equipment.Socket
 	deadline atomic.Pointer[time.Time]
 }
 
@@ -53,7 +55,7 @@ func (s *deadlineSocket) Write(frame []byte) (int, error) {
 			return 0, err
 		}
 	}
-	return s.TCPConn.Write(frame)
+	return s.Socket.Write(frame)
 }
 
 // DialContext hands the open socket to the library.
@@ -62,8 +64,8 @@ func (s *deadlineSocket) DialContext(context.Context, string, string) (net.Conn,
 }
 
 // startLink takes ownership of socket.
-func startLink(ctx context.Context, socket *net.TCPConn) (l *link, err error) {
-	l = &link{socket: &deadlineSocket{TCPConn: socket}, commandTimeouts: map[commandPoint]time.Time{}}
+func startLink(ctx context.Context, socket equipment.Socket) (l *link, err error) {
+	l = &link{socket: &deadlineSocket{Socket: socket}, commandTimeouts: map[commandPoint]time.Time{}}
 	l.ctx, l.cancel = context.WithCancelCause(context.Background())
 	// An acknowledgement for each frame suits every k and t1 that an outstation may have.
 	parameters := apci.DefaultParams()

@@ -7,13 +7,10 @@ import (
 	"fmt"
 	"io"
 	"math"
-	"net"
 	"os"
 	"sync/atomic"
 	"syscall"
 	"time"
-
-	"golang.org/x/sys/unix"
 
 	"github.com/pelham-grid/gonogo/controller/internal/equipment"
 	"github.com/pelham-grid/gonogo/controller/internal/equipment/timing"
@@ -108,7 +105,7 @@ type connection struct {
 	// startedAt is the start of the active request.
 	startedAt time.Time
 	// socket may be nil. idleTimer, unless nil, closes it.
-	socket    *net.TCPConn
+	socket    equipment.Socket
 	idleTimer *time.Timer
 	// isReusable means that the server has lately answered more than one request on a connection.
 	isReusable bool
@@ -123,8 +120,8 @@ type connection struct {
 	firstResponseTimes *latency.Window
 }
 
-func newConnection(address string) *connection {
-	return &connection{times: &timing.Connection{Address: address}, dialer: equipment.NewDialer(address), wasReusable: true}
+func newConnection(dialer *equipment.Dialer) *connection {
+	return &connection{times: &timing.Connection{Address: dialer.Address}, dialer: dialer, wasReusable: true}
 }
 
 func (c *connection) openSocket(ctx context.Context, priority equipment.Priority) (err error) {
@@ -253,7 +250,7 @@ func (c *connection) sendInTurn(ctx context.Context, request request, queued *eq
 	if socket := c.socket; !isCommand && isReused {
 		// A firewall may have lost the connection, and a new one would then work at once.
 		defer time.AfterFunc(silenceTime+equipment.StallMargin, func() {
-			if equipment.HasUnacknowledgedData(socket) {
+			if socket.HasUnacknowledgedData() {
 				cancel(errUnacknowledged)
 			}
 		}).Stop()
@@ -391,16 +388,14 @@ func (c *connection) keepsReuseAfterClosing() bool {
 	return c.closings.answerCount > 1 && max(c.estimateSetupTime(), c.setupTimes.GetMedian()) > slowSetupTime
 }
 
-// isSocketIdle asks the kernel whether the server has neither closed the connection nor sent anything since the last response.
-func (c *connection) isSocketIdle() (isIdle bool) {
-	raw, err := c.socket.SyscallConn()
-	return err == nil && raw.Control(func(descriptor uintptr) {
-		byteCount, _, err := unix.Recvfrom(int(descriptor), make([]byte, 1), unix.MSG_PEEK|unix.MSG_DONTWAIT)
-		if isIdle = errors.Is(err, unix.EAGAIN); !isIdle && byteCount <= 0 {
-			c.isReusable = c.isReusable && c.keepsReuseAfterClosing()
-			c.closings.recordClosing()
-		}
-	}) == nil && isIdle
+// isSocketIdle reports whether the server has neither closed the connection nor sent anything since the last response.
+func (c *connection) isSocketIdle() bool {
+	input := c.socket.PeekInput()
+	if input == equipment.InputClosedByServer {
+		c.isReusable = c.isReusable && c.keepsReuseAfterClosing()
+		c.closings.recordClosing()
+	}
+	return input == equipment.InputNone
 }
 
 func (c *connection) closeSocket() {

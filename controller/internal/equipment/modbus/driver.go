@@ -48,7 +48,7 @@ func AddDevices(devices map[string]equipment.Device, builder *equipment.Builder,
 			continue
 		}
 		if connections[settings.Address] == nil {
-			connections[settings.Address] = newConnection(settings.Address)
+			connections[settings.Address] = newConnection(equipment.NewDialer(settings.Address, c.Dial))
 		}
 		d := &driver{settings: settings, connection: connections[settings.Address]}
 		d.unit, d.times = &d.connection.units[*settings.Unit], d.connection.times.NewDevice(d.formatUnit()+" "+name)

@@ -146,7 +146,7 @@ func TestReadIsRepeatedOnANewConnectionIfItsSegmentIsNotAcknowledged(t *testing.
 
 func TestUnitIsNotOverdueWithinTheTimeOfItsGatewaysOtherReads(t *testing.T) {
 	const gatewayTime = 60 * time.Millisecond
-	c := newConnection("gateway:502")
+	c := newConnection(equipment.NewDialer("gateway:502", nil))
 	c.units[1].responseTimes.AddSample(time.Millisecond)
 	c.times.NewDevice("other").RecordRead("status", gatewayTime)
 	require.Greater(t, c.getSilenceTime(&c.units[1], request{times: new(latency.Window)}), 2*gatewayTime)
