@@ -136,7 +136,7 @@ func (c *cancelCall) addCancellation(now clock.Now) (step, error) {
 	// A member that the proposal has yet to reach saves a record, so that it can show the decision.
 	record := decision.Record{Spec: *c.spec, Reason: decision.ReasonCancelled, VotedAt: c.cancellation.At}
 	record.MarkCancelled(&c.cancellation)
-	if e.live[c.ID] != nil || !e.canJoin(now, c.spec) || e.reconciler.AddVetoedRecord(e.correctClock(now), record) != nil {
+	if e.live[c.ID] != nil || !e.canJoin(now, c.spec) || e.records.AddVetoedRecord(e.correctClock(now), record) != nil {
 		e.recoverRecord(now, c.Call, c.spec)
 	}
 	return c.judge, nil
@@ -151,7 +151,7 @@ func (c *cancelCall) judge(now clock.Now) (next step, err error) {
 func (c *cancelCall) markSubject(now clock.Now) (next step, err error) {
 	e := c.engine
 	if !e.self.IsCentre && now.Mono < c.stepStartedAt+2*actionsync.OwnDiskTimeout {
-		if isDone, _ := e.amendNoGo(now, c.ID, func(record *decision.Record) bool { return record.MarkCancelled(&c.cancellation) }); !isDone {
+		if isDone, _ := e.records.AmendNoGo(e.correctClock(now), c.ID, func(record *decision.Record) bool { return record.MarkCancelled(&c.cancellation) }); !isDone {
 			return nil, decision.ErrPending
 		}
 	}

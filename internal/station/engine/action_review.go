@@ -10,6 +10,7 @@ import (
 	"github.com/pelham-grid/gonogo/internal/overlay/rpc"
 	"github.com/pelham-grid/gonogo/internal/station/action"
 	"github.com/pelham-grid/gonogo/internal/station/actionsync"
+	"github.com/pelham-grid/gonogo/internal/station/lifecycle"
 )
 
 // This file applies each change of an action's state to the station's own decisions, and the reverse.
@@ -30,7 +31,7 @@ func (e *Engine) SetActionHistory(history ActionHistory) {
 func (e *Engine) advanceActions(now clock.Now) {
 	for hasRunCalls := true; hasRunCalls; {
 		e.reviewActions(now)
-		hasProgress := e.actions.Advance(now, e.reconciler.GetDiskLoss(e.correctClock(now)))
+		hasProgress := e.actions.Advance(now, e.origin.GetDiskLoss(e.correctClock(now)))
 		e.calls.isDue = e.calls.isDue || hasProgress || len(e.answers) > e.calls.seenAnswerCount
 		e.calls.seenAnswerCount = len(e.answers)
 		hasRunCalls = e.advanceCalls(now)
@@ -50,7 +51,7 @@ func (e *Engine) reviewActions(now clock.Now) {
 // reviewAction loads the action if need be, and draws the consequences of its state. A NO in a live decision waits for no read.
 func (e *Engine) reviewAction(now clock.Now, a *actionsync.Action) (pending error) {
 	if loadID := a.GetLoadID(); loadID != 0 {
-		if stored, err := e.reconciler.LoadAction(a.ID(), loadID, e.centre.loadActionState); errors.Is(err, decision.ErrPending) {
+		if stored, err := e.records.Reader.LoadAction(a.ID(), loadID, e.centre.loadActionState); errors.Is(err, decision.ErrPending) {
 			pending = err
 		} else {
 			for _, record := range stored.Records {
@@ -68,7 +69,7 @@ func (e *Engine) reviewAction(now clock.Now, a *actionsync.Action) (pending erro
 	for _, attempt := range a.State().Attempts {
 		if m := e.live[attempt.ID]; m != nil {
 			// A reply that omits this member's unsaved NO would say that it can no longer vote.
-			if m.advance(now); attempt.Status == action.StatusOpen && m.isAllNoGo() && (m.isQueued || m.isWriting) {
+			if m.advance(now); attempt.Status == action.StatusOpen && m.isAllNoGo() && m.HasPendingWrite() {
 				pending = decision.ErrPending
 			}
 		} else if a.CheckLoaded() == nil && attempt.HasMember(e.self.ID) && errors.Is(e.reviewStoredAttempt(now, a, &attempt), decision.ErrPending) {
@@ -85,11 +86,14 @@ func (e *Engine) reviewStoredAttempt(now clock.Now, a *actionsync.Action, attemp
 		return e.vetoUninvited(now, a, attempt)
 	case action.StatusNoGo:
 		if cancellation := findEndingCancellation(state, attempt); cancellation != nil {
-			_, err = e.amendNoGo(now, attempt.ID, func(record *decision.Record) bool { return record.MarkCancelled(cancellation) })
+			_, err = e.records.AmendNoGo(e.correctClock(now), attempt.ID, func(record *decision.Record) bool { return record.MarkCancelled(cancellation) })
 		}
 	case action.StatusGo, action.StatusSwitched:
 		if state.FindObstacle(*attempt).Cause == action.CauseSwitched {
-			err = e.reconciler.MarkRepeatedSwitch(e.correctClock(now), attempt.ID)
+			var entry *lifecycle.Entry
+			if entry, err = e.records.FindEntry(e.correctClock(now), attempt.ID); entry != nil {
+				err = e.records.MarkRepeatedSwitch(entry)
+			}
 		}
 	}
 	return err
@@ -123,14 +127,14 @@ func (e *Engine) vetoUninvited(now clock.Now, a *actionsync.Action, attempt *act
 	case obstacle.Cause != action.CauseClosed && id.Initiator() != e.self.ID && age <= attempt.VoteBy+2*e.settings.MaxClockError:
 		return nil
 	}
-	record, isSaved, err := e.reconciler.FindRecord(corrected, id)
+	entry, err := e.records.FindEntry(corrected, id)
 	// A rollback or a slow clock can hide a disk loss. Once the attempt has ended, the status of a GO outranks this NO.
 	mayHideLoss := !isDraft && age < decision.MaxDeadline && (e.mayPredateStart(now, id) ||
-		e.reconciler.HasEarlierDisk() && e.reconciler.MayLackOpenDecisions() && now.Mono < e.startedAt+attempt.VoteBy)
+		e.origin.HasEarlierDisk() && e.origin.MayLackOpenDecisions() && now.Mono < e.origin.StartedAt+attempt.VoteBy)
 	switch {
-	case isSaved:
-		e.actions.AddRecord(a, record)
-	case record == nil && err == nil && !mayHideLoss && !e.reconciler.MayHaveErasedRecord(corrected, id):
+	case entry != nil && !entry.HasPendingWrite():
+		e.actions.AddRecord(a, entry.GetSaved())
+	case entry == nil && err == nil && !mayHideLoss && !e.origin.MayHaveErasedRecord(corrected, id):
 		if isDraft {
 			// Perhaps no station has its spec, so it must leave its number to another request.
 			e.actions.Veto(a, id, decision.ReasonRefused)
@@ -138,21 +142,6 @@ func (e *Engine) vetoUninvited(now clock.Now, a *actionsync.Action, attempt *act
 		e.actions.Veto(a, id, reason)
 	}
 	return err
-}
-
-// amendNoGo applies amend to the record of id once the whole group has NO-GO. amend reports whether it changed the record.
-// isDone means that the result is on disk, or that some member has GO.
-func (e *Engine) amendNoGo(now clock.Now, id decision.ID, amend func(*decision.Record) bool) (isDone bool, err error) {
-	m := e.live[id]
-	switch {
-	case m == nil:
-		return e.reconciler.AmendNoGo(e.correctClock(now), id, amend)
-	case !m.isAllNoGo():
-		return false, nil
-	case amend(&m.record):
-		m.markRecordDirty()
-	}
-	return !m.isQueued && !m.isWriting, nil
 }
 
 // observeBatch takes the records of each batch before its sync, so it misses no path by which a record comes to contradict
@@ -170,7 +159,7 @@ func (e *Engine) observeBatch(batch *decision.Batch) {
 // observeSwitch takes in that the decision id has switched equipment. Unlike observeBatch it waits for no disk.
 func (e *Engine) observeSwitch(id decision.ID) {
 	for _, m := range e.live {
-		if _, isFound := m.action.State().FindAttempt(id); isFound && m.record.Spec.ID != id && !m.record.Spec.Test {
+		if _, isFound := m.action.State().FindAttempt(id); isFound && m.GetID() != id && !m.Latest.Spec.Test {
 			e.addEvidence(m.action.ID(), *m.action.State(), id)
 		}
 	}

@@ -28,7 +28,7 @@ func (e *Engine) SetApprovalGeneration(generation uint64) {
 // ApproveVote records that such a controller holds the equipment for the decision, unless the spec's skew exceeds
 // maxSkew. It casts no vote, and needs no write, because a restarted member claims no level.
 func (e *Engine) ApproveVote(now clock.Now, id decision.ID, maxSkew time.Duration) {
-	if m := e.refreshLive(now, id); m != nil && m.record.Spec.GetMaxSkew() <= maxSkew {
+	if m := e.refreshLive(now, id); m != nil && m.Latest.Spec.GetMaxSkew() <= maxSkew {
 		m.isApproved = true
 		m.advance(now)
 	}

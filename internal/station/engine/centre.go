@@ -75,23 +75,14 @@ func (h centreHost) Open(now clock.Now, request decision.Request) (handle any) {
 }
 
 func (h centreHost) LoadRecords(from decision.ID, limit int) ([]decision.Record, error) {
-	return h.reconciler.LoadRecords(from, limit)
+	return h.records.Reader.LoadRecords(from, limit)
 }
 
-// Resolve leaves a live decision alone, which it stays only until its results are due.
 func (h centreHost) Resolve(now clock.Now, id decision.ID, resolution *decision.Resolution) error {
 	if resolution.HasSwitched() {
 		h.observeSwitch(id)
 	}
-	if m := h.refreshLive(now, id); m != nil && m.record.Execution == decision.ExecutionExecuted {
-		// Only the reconciler saves a resolution. The handover may wait for an outstanding write, and the centre repeats its call.
-		m.isHandOverRequested = true
-		if m.advance(now); h.live[id] == m {
-			return decision.ErrPending
-		}
-	} else if m != nil {
-		return decision.NewRetryError(decision.CodeUnavailable, "decision %s is still in progress at this station", id)
-	}
+	h.refreshLive(now, id)
 	err := h.reconciler.Resolve(h.correctClock(now), id, resolution)
 	if err == nil {
 		h.awaitSave(id)
@@ -119,7 +110,7 @@ func (e *Engine) updateCentres(now clock.Now) {
 		c.station.SetFleet(now, e.fleet)
 	default:
 		c.station = feed.NewStation(now, feed.Config{
-			Self: e.self.ID, MaxClockError: e.settings.MaxClockError, StartedAt: e.startedAt, RPC: e.RPC(),
+			Self: e.self.ID, MaxClockError: e.settings.MaxClockError, StartedAt: e.origin.StartedAt, RPC: e.RPC(),
 			// A source of its own keeps the feed from changing any other random draw.
 			Random: rand.New(rand.NewPCG(uint64(e.self.ID), uint64(now.Wall.UnixNano()))),
 		}, centreHost{e}, e.fleet)
@@ -172,11 +163,11 @@ func (e *Engine) completeCentreOutput(now clock.Now, output *Output) {
 // FindKeyOwner returns the decision, other than a duplicate, that the station holds under one of tags, or zero.
 // maySwitch is false if that is NO-GO for the whole group.
 func (h centreHost) FindKeyOwner(tags []decision.Tag) (id decision.ID, maySwitch bool, err error) {
-	owners, err := h.reconciler.ListTagged(tags)
+	owners, err := h.records.Reader.ListTagged(tags)
 	owners = slices.DeleteFunc(slices.Clone(owners), func(record *decision.Record) bool { return h.live[record.Spec.ID] != nil })
 	for _, m := range h.live {
-		if spec := &m.record.Spec; spec.ID.HasKey() && (slices.Contains(tags, spec.GetOwnTag()) || slices.Contains(tags, decision.Tag(decision.NewActionID(spec.GetOwnTag(), spec.Action, spec.Test)))) {
-			owners = append(owners, &m.record)
+		if spec := &m.Latest.Spec; spec.ID.HasKey() && (slices.Contains(tags, spec.GetOwnTag()) || slices.Contains(tags, decision.Tag(decision.NewActionID(spec.GetOwnTag(), spec.Action, spec.Test)))) {
+			owners = append(owners, &m.Latest)
 		}
 	}
 	owner := selectKeyOwner(slices.DeleteFunc(owners, func(record *decision.Record) bool { return record.Reason == decision.ReasonDuplicate }))

@@ -12,7 +12,7 @@ import (
 
 // This file is a live decision's interface to the network. The route reads getClaim, and calls the
 // learn methods with what is true of the group, in any order and any number of times. The live decision
-// calls four methods of the route: openRoute, handleSpecSaved, publishClaim and closeRoute.
+// calls four methods of the route: openRoute, sendOffer, publishClaim and closeRoute.
 
 // claimRetryInterval is the longest that the group waits after a controller or a clock has recovered.
 const claimRetryInterval = 50 * time.Millisecond
@@ -27,20 +27,27 @@ type claim struct {
 }
 
 func (m *liveDecision) getClaim() claim {
-	current := claim{Claim: m.member.GetClaim(), Result: m.record.Result}
+	current := claim{Claim: m.member.GetClaim(), Result: m.getSavedResult()}
 	switch {
 	case m.isAwaitingReservation:
 		return claim{}
 	case current.Kind == protocol.ClaimVeto:
-		current.Veto = m.record.GetVeto()
+		current.Veto = m.Latest.GetVeto()
 	}
 	return current
 }
 
-func (m *liveDecision) getCommitAt() time.Duration { return m.createdAt + m.record.Spec.CommitAt }
+func (m *liveDecision) getSavedResult() decision.Result {
+	if saved := m.GetSaved(); saved != nil {
+		return saved.Result
+	}
+	return decision.ResultNone
+}
+
+func (m *liveDecision) getCommitAt() time.Duration { return m.CreatedAt + m.Latest.Spec.CommitAt }
 
 func (m *liveDecision) canClaim(now clock.Now) bool {
-	return !m.isAwaitingReservation && m.member.CanClaim(now.Mono-m.createdAt)
+	return !m.isAwaitingReservation && m.member.CanClaim(now.Mono-m.CreatedAt)
 }
 
 // claimIfAllowed claims the saved level from commit_at on, while the member could execute together
@@ -58,7 +65,7 @@ func (m *liveDecision) claimIfAllowed(now clock.Now) {
 	var isLasting bool
 	switch m.withholdReason, isLasting = m.findWithholdReason(now); {
 	case m.withholdReason == decision.ReasonNone:
-		m.member.ClaimSavedLevel(now.Mono - m.createdAt)
+		m.member.ClaimSavedLevel(now.Mono - m.CreatedAt)
 		m.startSchedule(now)
 	case isLasting && m.member.CanCancel():
 		m.voteNoForStation(m.withholdReason)
@@ -75,7 +82,7 @@ func (m *liveDecision) findWithholdReason(now clock.Now) (reason decision.Reason
 		return decision.ReasonKeyRevoked, true
 	case state != timing.ClockConfirmed:
 		return decision.ReasonClockOffset, state == timing.ClockWrong
-	case !m.hasController() && !m.record.Spec.Test:
+	case !m.hasController() && !m.Latest.Spec.Test:
 		return decision.ReasonNoController, false
 	default:
 		return decision.ReasonNone, false
@@ -98,16 +105,10 @@ func (m *liveDecision) getNextClaimAttempt(now clock.Now) time.Duration {
 
 // learnVotes takes in members that have, or had, a YES on disk, and those that the route cannot reach now.
 func (m *liveDecision) learnVotes(now clock.Now, voted, unreachable protocol.MemberSet) {
-	m.voted, m.unreachable = m.voted|voted, unreachable&^protocol.OnlyMember(m.selfIndex)
+	m.voted, m.unreachable = m.voted|voted, unreachable&^m.Self
 	if m.member.CanCancel() {
 		m.advance(now)
 	}
-}
-
-// learnFirstCutoff takes in the start of the schedule, or zero. It needs an advance after it.
-func (m *liveDecision) learnFirstCutoff(firstCutoff time.Duration) {
-	m.member.LearnFirstCutoff(firstCutoff)
-	m.record.FirstCutoff = m.member.GetSchedule().First
 }
 
 // learnState takes in that state.Level exists, with the first cutoff if the sender gave it. state.Seen may
@@ -115,8 +116,8 @@ func (m *liveDecision) learnFirstCutoff(firstCutoff time.Duration) {
 func (m *liveDecision) learnState(now clock.Now, state protocol.State, firstCutoff time.Duration) {
 	m.closeIfDue(now)
 	before := m.member
-	m.learnFirstCutoff(firstCutoff)
-	if m.member.LearnLevel(now.Mono-m.createdAt, state.Level) {
+	m.LearnFirstCutoff(firstCutoff)
+	if m.member.LearnLevel(now.Mono-m.CreatedAt, state.Level) {
 		m.progress, m.voted = m.progress.Merge(state), m.voted|state.Seen
 	} else {
 		m.engine.counters.LevelsRefused++
@@ -128,7 +129,7 @@ func (m *liveDecision) learnState(now clock.Now, state protocol.State, firstCuto
 
 // learnAllGo takes in that level K+1 exists.
 func (m *liveDecision) learnAllGo(now clock.Now) {
-	m.learnState(now, protocol.State{Level: m.record.Threshold + 1}, 0)
+	m.learnState(now, protocol.State{Level: m.Latest.Threshold + 1}, 0)
 }
 
 // learnVeto takes in that the member with the given index has a NO on disk.
@@ -142,13 +143,13 @@ func (m *liveDecision) learnVeto(now clock.Now, memberIndex int, veto decision.V
 		return
 	}
 	if !before.IsClosed() {
-		record := &m.record
+		record := &m.Latest
 		record.Reason, record.HeldUpBy, record.Note = veto.GetReason(), protocol.OnlyMember(memberIndex), strings.ToValidUTF8(veto.Note, "")
 		switch {
 		case m.isRestored:
 			record.Reason = decision.ReasonRestarted
 		case veto.IsTimeout() && before.GetLatest().Vote == protocol.VoteNone:
-			record.Reason, record.HeldUpBy = decision.ReasonNoLocalVote, protocol.OnlyMember(m.selfIndex)
+			record.Reason, record.HeldUpBy = decision.ReasonNoLocalVote, m.Self
 		case veto.IsTimeout():
 			record.HeldUpBy = veto.HeldUpBy & protocol.AllMembers(len(record.Spec.Members))
 		}
@@ -159,8 +160,8 @@ func (m *liveDecision) learnVeto(now clock.Now, memberIndex int, veto decision.V
 // learnResults takes in members that have those results on disk. The member stays live until the
 // sets include itself, because the route would otherwise lose its claim.
 func (m *liveDecision) learnResults(now clock.Now, switched, failed protocol.MemberSet) {
-	m.isResultDelivered = m.isResultDelivered || (switched | failed).Has(m.selfIndex)
-	m.mergeResults(switched, failed)
+	m.isResultDelivered = m.isResultDelivered || (switched|failed)&m.Self != 0
+	m.watchResults(now, m.MergeResults(switched, failed))
 	if now.Mono >= m.getExecuteAt() {
 		m.advance(now)
 	}

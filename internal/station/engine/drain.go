@@ -29,7 +29,7 @@ func (e *Engine) Drain(now clock.Now) {
 	if d.isActive {
 		return
 	}
-	e.now, d.isActive, e.writer.drainMark = now, true, decision.DrainSet
+	e.now, d.isActive, e.records.Writer.DrainMark = now, true, decision.DrainSet
 	lingerTime := e.drainNetwork(now)
 	if station := e.centre.station; station != nil {
 		station.Drain(now)
@@ -62,18 +62,18 @@ func (e *Engine) IsDrained() bool {
 
 func (e *Engine) hasEndedDecisions() bool {
 	// A faulty disk must not keep an idle station from stopping. Its exit then counts as a crash.
-	isMarkDue := e.writer.drainMark != decision.DrainUnchanged && !e.writer.isFaulty(e.now)
+	isMarkDue := e.records.Writer.DrainMark != decision.DrainUnchanged && !e.records.Writer.IsFaulty(e.now)
 	if !e.drain.isActive || e.drain.isLingering || isMarkDue || len(e.executed) > 0 || e.isVerifyingExecution() {
 		return false
 	}
 	for id, m := range e.live {
 		// A busy station keeps refusing new decisions, so those must not delay its exit. The drain
 		// mark makes them NO-GO even if their NO is never saved.
-		if m.record.Reason == decision.ReasonDraining && id.Initiator() != e.self.ID && m.record.VotedAt.IsZero() {
+		if m.Latest.Reason == decision.ReasonDraining && id.Initiator() != e.self.ID && m.Latest.VotedAt.IsZero() {
 			continue
 		}
 		// Nothing is left to execute or to announce, so waiting for a faulty disk gains nothing.
-		if e.now.Mono >= m.getOverdueAt() && e.writer.isFaulty(e.now) {
+		if e.now.Mono >= m.getOverdueAt() && e.records.Writer.IsFaulty(e.now) {
 			continue
 		}
 		if outcome, _ := m.member.GetResult(); outcome == protocol.OutcomeNone || outcome == protocol.OutcomeGo {

@@ -27,6 +27,7 @@ import (
 	"github.com/pelham-grid/gonogo/internal/overlay/network"
 	"github.com/pelham-grid/gonogo/internal/overlay/rpc"
 	"github.com/pelham-grid/gonogo/internal/station/actionsync"
+	"github.com/pelham-grid/gonogo/internal/station/lifecycle"
 	"github.com/pelham-grid/gonogo/internal/station/recovery"
 	"github.com/pelham-grid/gonogo/internal/station/timing"
 )
@@ -52,6 +53,9 @@ type Engine struct {
 	sessions   *mux.Mux
 	network    *network.Network
 	wired      wiredRelay
+	records    *lifecycle.Table
+	origin     *lifecycle.Origin
+	directory  directory
 	reconciler *recovery.Reconciler
 	actions    *actionsync.Table
 	// hasNewEvidence has the actions whose review is to spread a switch.
@@ -75,18 +79,11 @@ type Engine struct {
 	executed map[decision.ID]*liveDecision
 	// unannounced waits for the station to catch up before its controller is asked to vote.
 	unannounced []*liveDecision
-	writer      writer
 	syncProbe   syncProbe
 
-	unsavedAlarms unsavedAlarms
-	// The station joins only decisions created after it started, by both of its clocks. It may have
-	// voted in an earlier one and lost the record.
-	joinAfter     time.Time
+	// joinAfterMono is origin.JoinAfter on the monotonic clock. The station joins only decisions created later by both.
 	joinAfterMono time.Duration
-	startedAt     time.Duration
-	// isStartProvisional means that no quorum of peers has checked the clock since the start.
-	isStartProvisional bool
-	// isStartDated is the opposite, except that in a fleet too small for a quorum one peer must agree.
+	// isStartDated is the opposite of origin.IsStartProvisional, except that in a fleet too small for a quorum one peer must agree.
 	isStartDated bool
 	// areEarlierDecisionsDated means that the timers of all decisions from before the start are final.
 	areEarlierDecisionsDated bool
@@ -103,7 +100,6 @@ type Engine struct {
 
 	// now is the time of the current call, for callbacks that have none.
 	now      clock.Now
-	events   []decision.Event
 	answers  []Answer
 	counters Counters
 }
@@ -127,27 +123,28 @@ func New(now clock.Now, config Config) (*Engine, error) {
 		settings: config.Settings, self: self, fleet: config.Fleet,
 		random: config.Random, thresholdRandom: config.ThresholdRandom, sessions: mux.New(sessions), now: now, confirmController: config.ConfirmController,
 		live: make(map[decision.ID]*liveDecision), executed: make(map[decision.ID]*liveDecision),
-		startedAt: now.Mono, joinAfter: now.Wall.Add(2 * config.MaxClockError), joinAfterMono: now.Mono + 2*config.MaxClockError,
-		isStartProvisional: len(config.Fleet.Stations()) >= minQuorumFleetSize,
-		clockID:            cmp.Or(config.ClockID, decision.ClockID(binary.LittleEndian.Uint64(seed[:])|1)),
+		joinAfterMono: now.Mono + 2*config.MaxClockError,
+		clockID:       cmp.Or(config.ClockID, decision.ClockID(binary.LittleEndian.Uint64(seed[:])|1)),
 	}
 	e.network = network.New(now, network.Config{
 		Self: self, Fleet: config.Fleet, Sessions: e.sessions.GetRoot(), Clocks: &e.clocks, Random: jitter, MaxClockError: config.MaxClockError, ToMono: e.toMono,
 		RPCRandom:            rand.New(rand.NewChaCha8(sha256.Sum256(seed[:]))),
-		MayLackOpenDecisions: func() bool { return e.reconciler.MayLackOpenDecisions() },
+		MayLackOpenDecisions: func() bool { return e.origin.MayLackOpenDecisions() },
 	})
 	e.timing = timing.New(now, timing.Config{Self: self, Fleet: config.Fleet, Clocks: &e.clocks, RPC: e.RPC(), ClockID: e.clockID, MaxClockError: config.MaxClockError})
-	e.reconciler = recovery.New(now, recovery.Config{
-		Self: self.ID, Archive: config.Archive, Recovered: config.Recovered, JoinAfter: e.joinAfter,
-		MaxClockError: config.MaxClockError, Retention: config.Retention, ConfirmTimeout: config.ConfirmTimeout, Random: jitter,
-		Neighbors: e.network.ListNeighbors(neighborCount), IsStartProvisional: e.isStartProvisional, ClockID: e.clockID, RPC: e.RPC(),
-	}, (*host)(e))
+	recordsConfig := lifecycle.Config{
+		Self: self.ID, Archive: config.Archive, Recovered: config.Recovered, UnsavedAlarms: config.UnsavedAlarms, Dater: e.timing, MaxClockError: config.MaxClockError,
+		Retention: config.Retention, ConfirmTimeout: config.ConfirmTimeout, IsStartProvisional: len(config.Fleet.Stations()) >= minQuorumFleetSize,
+	}
+	e.records, e.directory = lifecycle.New(now, recordsConfig), directory{self.ID, config.Fleet, e.network}
+	e.origin, e.reconciler = e.records.Origin, recovery.New(now, recovery.Config{
+		Config: recordsConfig, Records: e.records, Directory: &e.directory, Neighbors: e.network.ListNeighbors(neighborCount), Random: jitter, ClockID: e.clockID, RPC: e.RPC(),
+	})
 	e.actions, e.hasNewEvidence = actionsync.NewTable(self.ID, config.Fleet, e.RPC()), map[*actionsync.Action]bool{}
 	e.calls = callQueue{byKey: map[scopedKey][]*Call{}, drafts: map[decision.ID]bool{}, timer: clock.Timer{Fire: func(clock.Now) { e.calls.isDue = true }}}
-	if config.Recovered.WasDrained {
-		e.writer.drainMark = decision.DrainCleared
+	for _, record := range config.Recovered.Unfinished {
+		e.restore(now, record)
 	}
-	e.restoreRecords(&config)
 	e.quorumTimer.Fire = e.applyClockSamples
 	e.timers.Set(&e.quorumTimer, e.joinAfterMono)
 	e.startCentreFeed(now, &config)
@@ -161,7 +158,7 @@ func New(now clock.Now, config Config) (*Engine, error) {
 // probeClocks asks for new samples when only old ones speak against the clock.
 func (e *Engine) probeClocks(now clock.Now) {
 	offset := e.clocks.GetOffset(now)
-	isDoubtful := offset.Proven.Abs() > e.settings.MaxClockError || now.Mono > e.joinAfterMono && now.Wall.Before(e.joinAfter)
+	isDoubtful := offset.Proven.Abs() > e.settings.MaxClockError || now.Mono > e.joinAfterMono && now.Wall.Before(e.origin.JoinAfter)
 	// The relay may be down, and decisions from before the start wait for a sample.
 	isDoubtful = isDoubtful || !offset.HasSample && now.Mono >= e.joinAfterMono && len(e.live) > 0
 	if isDoubtful && !offset.IsFresh && now.Mono >= e.clockProbeAt {
@@ -196,34 +193,41 @@ func (e *Engine) handleInput(now clock.Now) {
 // Advance runs timers and returns the pending work.
 func (e *Engine) Advance(now clock.Now) Output {
 	e.now = now
+	hasRead := e.records.Reader.TakeRetrySignal(now)
+	if hasRead {
+		e.reconciler.ResumeMessages(e.correctClock(now))
+	}
 	e.takeCellOutput(now)
 	e.checkStartTime(now)
 	e.probeClocks(now)
 	e.advanceCentreFeed(now)
+	e.applyLiveChanges(now)
 	for e.timers.FireNext(now, now.Mono) {
 	}
 	e.advanceTiming(now)
-	e.network.SetDiskFault(e.writer.isFaulty(now))
+	e.network.SetDiskFault(e.records.Writer.IsFaulty(now))
 	e.network.RunTimers(now)
+	e.records.Advance(e.correctClock(now))
 	e.reconciler.Advance(e.correctClock(now))
 	e.announceWaiting(now)
 	e.pollNetwork(now)
-	hasRead := e.reconciler.TakeRetrySignal()
 	if hasRead {
 		e.resumeAfterRead(now)
 	}
 	e.advanceActions(now)
+	e.applyLiveChanges(now)
+	e.reconciler.ApplyChanges(e.correctClock(now))
 	fleetOutput := e.advanceFleetSync(now)
 	output := Output{Batch: e.takeBatch(now), RetryCalls: hasRead, FleetUpdate: fleetOutput.Update}
 	e.observeRecords(now, output.Batch)
 	output.Datagrams, output.WakeAt = e.network.Transmit(now)
 	e.advanceCells(now, &output)
-	output.Read = e.reconciler.TakeRead(now)
-	output.WakeAt = min(output.WakeAt, fleetOutput.WakeAt, e.reconciler.GetWakeTime(), e.timers.GetNext(), max(min(e.actions.GetWakeTime(), e.timing.GetWakeTime()), now.Mono))
+	output.Read = e.records.Reader.TakeRead(now)
+	output.WakeAt = min(output.WakeAt, fleetOutput.WakeAt, e.reconciler.GetWakeTime(), e.records.GetWakeTime(now), e.timers.GetNext(), max(min(e.actions.GetWakeTime(), e.timing.GetWakeTime()), now.Mono))
 	output.Calls, e.calls.done, e.calls.seenAnswerCount = e.calls.done, nil, 0
-	output.Events, e.events = e.events, e.events[:0]
+	output.UnsavedAlarms = e.records.TakeUnsavedAlarms()
+	output.Events = e.records.TakeEvents()
 	output.Answers, e.answers = e.answers, e.answers[:0]
-	e.updateUnsavedAlarms(&output)
 	e.completeCentreOutput(now, &output)
 	return output
 }
@@ -238,7 +242,7 @@ func (e *Engine) SetFleet(now clock.Now, f *fleet.Fleet, key fleet.PrivateKey) e
 		return fmt.Errorf("the private key does not match the fleet's public key of station %q", self.Name)
 	}
 	previous := e.fleet
-	e.now, e.self, e.fleet = now, self, f
+	e.now, e.self, e.fleet, e.directory.fleet = now, self, f, f
 	e.network.SetFleet(now, self, f, e.replaceKeys(now, key))
 	e.startCells(now)
 	e.reconciler.SetNeighbors(e.correctClock(now), e.network.ListNeighbors(neighborCount))

@@ -30,8 +30,8 @@ func (e *Engine) ConfirmExecute(now clock.Now, id decision.ID) bool {
 	if m == nil {
 		return false
 	}
-	m.markExecuted()
-	if m.record.Execution != decision.ExecutionExecuted || now.Mono > m.getExecuteNotAfter() {
+	m.markExecuted(now)
+	if m.Latest.Execution != decision.ExecutionExecuted || now.Mono > m.getExecuteNotAfter() {
 		return false
 	}
 	m.watchExecution(now)
@@ -42,7 +42,7 @@ func (e *Engine) ConfirmExecute(now clock.Now, id decision.ID) bool {
 // returns the monotonic time until the window closes. Unless that is zero, FinishExecuteDelivery must follow the write.
 func (e *Engine) BeginExecuteDelivery(now clock.Now, id decision.ID) time.Duration {
 	m := e.refreshExecuting(now, id)
-	if m == nil || now.Mono >= m.getExecuteNotAfter() || m.record.Execution != decision.ExecutionDue && m.record.Execution != decision.ExecutionExecuted {
+	if m == nil || now.Mono >= m.getExecuteNotAfter() || m.Latest.Execution != decision.ExecutionDue && m.Latest.Execution != decision.ExecutionExecuted {
 		return 0
 	}
 	m.handoverCount++
@@ -63,24 +63,21 @@ func (m *liveDecision) getExecuteNotAfter() time.Duration {
 	return m.getExecuteAt() + decision.ExecuteWindow - m.timers.GetMargin()
 }
 
-func (m *liveDecision) markExecuted() {
-	if m.record.Execution == decision.ExecutionDue {
-		m.record.Execution = decision.ExecutionExecuted
-		m.markRecordDirty()
+func (m *liveDecision) markExecuted(now clock.Now) {
+	if m.Latest.Execution == decision.ExecutionDue {
+		m.Latest.Execution = decision.ExecutionExecuted
+		m.engine.records.Save(m.Entry)
+		m.engine.records.Publish(now, m.Entry)
 	}
 }
 
-// advanceExecution announces a saved outcome, and issues execute inside its window only.
+// advanceExecution takes a saved outcome, and makes execute due inside its window only.
 func (m *liveDecision) advanceExecution(now clock.Now, outcome protocol.Outcome) {
-	record := &m.record
+	record := &m.Latest
 	previous := record.Execution
 	isExecutable := outcome == protocol.OutcomeGo && !record.Spec.Test
 	if isExecutable && (previous == decision.ExecutionNone || previous == decision.ExecutionScheduled || previous == decision.ExecutionDue) {
 		record.Execution = m.chooseExecution(now)
-	}
-	if !m.hasDecided {
-		m.hasDecided = true
-		m.emitEvent(now, decision.EventDecided)
 	}
 	switch record.Execution {
 	case decision.ExecutionScheduled, previous:
@@ -88,12 +85,10 @@ func (m *liveDecision) advanceExecution(now clock.Now, outcome protocol.Outcome)
 		if saved := m.member.GetSaved(); saved.Vote != protocol.VoteYes || saved.Level < record.Threshold {
 			panic(fmt.Sprintf("decision %s: execute without a YES and the threshold on disk", record.Spec.ID))
 		}
-		m.emitEvent(now, decision.EventExecute)
 	case decision.ExecutionMissed:
-		m.isRecordDirty = true
-		m.emitEvent(now, decision.EventMissed)
+		m.MarkDirty()
 	case decision.ExecutionUnknown:
-		m.isRecordDirty = true
+		m.MarkDirty()
 		m.watchUnrecordedExecution(now)
 	}
 	if record.Confirmation != decision.ConfirmationNone && now.Mono >= m.getExecuteAt() {
@@ -105,17 +100,17 @@ func (m *liveDecision) advanceExecution(now clock.Now, outcome protocol.Outcome)
 func (m *liveDecision) chooseExecution(now clock.Now) decision.Execution {
 	e := m.engine
 	m.timers.SetProgress(now, m.getProgress())
-	startedAt := e.startedAt
+	startedAt := e.origin.StartedAt
 	if m.timers.IsRebooted() {
 		startedAt = e.joinAfterMono // The timers of the earlier boot may have been ahead of these.
 	}
-	isUnsafe := m.timers.IsUnconfirmed() || m.isRestored && (m.timers.IsResultKnown() || e.reconciler.IsSuspect(&m.record))
+	isUnsafe := m.timers.IsUnconfirmed() || m.isRestored && (m.timers.IsResultKnown() || e.origin.IsSuspect(&m.Latest))
 	switch {
 	case now.Mono < m.getExecuteAt() || m.timers.CheckWait(now):
 		return decision.ExecutionScheduled
-	case now.Mono <= m.getExecuteNotAfter() && !m.record.WasUnsaved && !isUnsafe:
+	case now.Mono <= m.getExecuteNotAfter() && !m.Latest.WasUnsaved && !isUnsafe:
 		return decision.ExecutionDue
-	case m.isRestored && !m.record.WasUnsaved && (isUnsafe || startedAt > m.getLatestExecuteAt()-m.record.Spec.GetMaxSkew()-m.timers.GetMargin()):
+	case m.isRestored && !m.Latest.WasUnsaved && (isUnsafe || startedAt > m.getLatestExecuteAt()-m.Latest.Spec.GetMaxSkew()-m.timers.GetMargin()):
 		// Executing needs no write, so the previous process may have done it, and a rolled-back disk may lack its level K+1.
 		return decision.ExecutionUnknown
 	case m.handoverCount > 0:

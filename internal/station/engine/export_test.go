@@ -14,7 +14,7 @@ func (e *Engine) LearnLevel(now clock.Now, id decision.ID, level protocol.Level)
 }
 
 func (e *Engine) LearnAllVotes(now clock.Now, id decision.ID) {
-	e.live[id].learnVotes(now, protocol.AllMembers(len(e.live[id].record.Spec.Members)), 0)
+	e.live[id].learnVotes(now, protocol.AllMembers(len(e.live[id].Latest.Spec.Members)), 0)
 }
 
 func (e *Engine) LearnAllGo(now clock.Now, id decision.ID) { e.live[id].learnAllGo(now) }
@@ -46,9 +46,9 @@ func (e *Engine) ExtendUnsentSpec(id decision.ID, extensions codec.Fields, isSea
 	if offer.Spec.Extensions = extensions; !isSealed {
 		return
 	}
-	m.record.Spec.Extensions = extensions
+	m.Latest.Spec.Extensions = extensions
 	digest, _ := e.digestSpec(&offer.Spec)
 	for index, member := range offer.Spec.Members {
-		offer.Seals[index], _ = e.sessions.SealThreshold(member, digest[:], uint16(m.record.Threshold))
+		offer.Seals[index], _ = e.sessions.SealThreshold(member, digest[:], uint16(m.Latest.Threshold))
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"github.com/pelham-grid/gonogo/internal/base/clock"
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
 	"github.com/pelham-grid/gonogo/internal/domain/fleet"
+	"github.com/pelham-grid/gonogo/internal/overlay/network"
 )
 
 // CheckHistory is recovery.Reconciler.CheckHistory.
@@ -11,10 +12,23 @@ func (e *Engine) CheckHistory(now clock.Now, from, before decision.ID, canWait b
 	return e.reconciler.CheckHistory(e.correctClock(now), from, before, canWait)
 }
 
-func (h *host) ListRelayOnlyStations() (ids []fleet.StationID) {
-	stations := h.fleet.Stations()
+// directory implements recovery.Directory.
+type directory struct {
+	self    fleet.StationID
+	fleet   *fleet.Fleet
+	network *network.Network
+}
+
+func (d *directory) HasStation(station fleet.StationID) bool { return d.fleet.FindByID(station) != nil }
+
+func (d *directory) ListStations() []fleet.StationID {
+	return d.network.ListNeighbors(len(d.fleet.Stations()))
+}
+
+func (d *directory) ListRelayOnlyStations() (ids []fleet.StationID) {
+	stations := d.fleet.Stations()
 	for index := range stations {
-		if station := &stations[index]; station.RelayOnly && station.ID != h.self.ID {
+		if station := &stations[index]; station.RelayOnly && station.ID != d.self {
 			ids = append(ids, station.ID)
 		}
 	}

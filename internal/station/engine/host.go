@@ -4,9 +4,6 @@ import (
 	"time"
 
 	"github.com/pelham-grid/gonogo/internal/base/clock"
-	"github.com/pelham-grid/gonogo/internal/domain/decision"
-	"github.com/pelham-grid/gonogo/internal/domain/fleet"
-	"github.com/pelham-grid/gonogo/internal/domain/protocol"
 	"github.com/pelham-grid/gonogo/internal/link/transport"
 )
 
@@ -42,37 +39,4 @@ func (e *Engine) addNetworkStatus(now clock.Now, status *Status) {
 	status.IsRelay, status.BusyShare, status.RelayedDecisions = lower.IsRelay, lower.BusyShare, lower.RelayedDecisions
 	status.Peers, status.Counters.TrafficCounters = lower.Peers, lower.Counters
 	status.Uplinks, status.HasBackup = e.network.GetUplinkStatuses(now.Mono), e.self.HasBackup()
-}
-
-// host is the Engine as recovery.Host, which keeps its methods out of the API.
-type host Engine
-
-func (h *host) Emit(event decision.Event) { h.events = append(h.events, event) }
-
-func (h *host) EstimateCreationTime(now clock.Now, spec *decision.Spec) time.Duration {
-	return h.timing.EstimateCreationTime(now, spec)
-}
-
-func (h *host) IsLive(id decision.ID) bool { return h.live[id] != nil }
-
-func (h *host) HasStation(station fleet.StationID) bool { return h.fleet.FindByID(station) != nil }
-
-func (h *host) ListStations() []fleet.StationID {
-	return h.network.ListNeighbors(len(h.fleet.Stations()))
-}
-
-func (h *host) GetLiveRecord(id decision.ID) (decision.Record, bool) {
-	return (*Engine)(h).getLiveRecord(id)
-}
-
-func (h *host) LearnLiveResults(id decision.ID, switched, failed protocol.MemberSet) {
-	(*Engine)(h).deferAdvance(id, func(m *liveDecision) { m.mergeResults(switched, failed) })
-}
-
-func (h *host) RequestHandOver(id decision.ID) {
-	(*Engine)(h).deferAdvance(id, func(m *liveDecision) { m.isHandOverRequested = true })
-}
-
-func (h *host) LearnLiveFirstCutoff(id decision.ID, firstCutoff time.Duration) {
-	(*Engine)(h).deferAdvance(id, func(m *liveDecision) { m.learnFirstCutoff(firstCutoff) })
 }

@@ -55,7 +55,7 @@ func (e *Engine) acceptInvitation(now clock.Now, invitation *wire.Invitation) {
 
 // mayPredateStart reports whether an earlier process of this station may have run since the creation of id.
 func (e *Engine) mayPredateStart(now clock.Now, id decision.ID) bool {
-	return e.toMono(now, id.CreatedAt()) <= e.joinAfterMono || !id.CreatedAt().After(e.joinAfter)
+	return e.toMono(now, id.CreatedAt()) <= e.joinAfterMono || !id.CreatedAt().After(e.origin.JoinAfter)
 }
 
 // canJoin reports whether spec is current, and this station provably has not voted in it.
@@ -65,28 +65,32 @@ func (e *Engine) canJoin(now clock.Now, spec *decision.Spec) bool {
 	switch {
 	case !isMember || len(e.live) >= maxLiveDecisions || createdAt+spec.CloseAt <= now.Mono || createdAt > now.Mono+maxCreationLead:
 		return false
-	case e.mayPredateStart(now, spec.ID) || e.reconciler.IsTracked(spec.ID) || e.mayHaveOldFleet():
+	case e.mayPredateStart(now, spec.ID) || e.mayHaveOldFleet():
 		return false
-	case now.Mono <= e.joinAfterMono || e.isStartProvisional && !e.reconciler.IsCaughtUp():
+	case now.Mono <= e.joinAfterMono || e.origin.IsStartProvisional && !e.reconciler.IsCaughtUp():
 		// A slow clock dates an old decision after the start. An offer that arrives this early is old by
 		// any clock, and the catch-up after a disk loss gives the peers time to check this one.
 		return false
 	default:
 		// A clock that stepped back can make a finished decision look current.
-		return !e.reconciler.MayHaveRecord(spec.ID)
+		return !e.records.MayHaveRecord(spec.ID)
 	}
 }
 
 // restore resumes an unfinished record after a restart.
 func (e *Engine) restore(now clock.Now, record decision.Record) {
+	needsWrite := e.records.ApplyUnsavedAlarm(&record)
 	isExecutionOpen := record.Outcome == protocol.OutcomeGo && record.Execution == decision.ExecutionNone && !record.Spec.Test
 	// A record that was copied from a peer may lack the threshold or the level.
 	member := protocol.RestoreMember(record.Threshold, record.GetSchedule(), record.Durable)
 	isComplete := record.Threshold > 0 && member.CheckInvariants() == nil
-	if !isComplete || e.reconciler.IsSuspect(&record) || record.Outcome != protocol.OutcomeNone && !isExecutionOpen {
+	if !isComplete || e.origin.IsSuspect(&record) || record.Outcome != protocol.OutcomeNone && !isExecutionOpen {
 		e.timing.ObserveRecord(now, &record)
 		e.reconciler.Track(now, record)
-		return
+	} else {
+		e.addLiveDecision(now, record, true)
 	}
-	e.addLiveDecision(now, record, true)
+	if entry := e.records.GetEntry(record.Spec.ID); entry != nil && needsWrite {
+		e.records.Save(entry)
+	}
 }

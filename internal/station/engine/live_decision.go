@@ -10,7 +10,7 @@ import (
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
 	"github.com/pelham-grid/gonogo/internal/domain/protocol"
 	"github.com/pelham-grid/gonogo/internal/planning/planner"
-	"github.com/pelham-grid/gonogo/internal/station/recovery"
+	"github.com/pelham-grid/gonogo/internal/station/lifecycle"
 	"github.com/pelham-grid/gonogo/internal/station/timing"
 )
 
@@ -20,14 +20,10 @@ const closeSlack = 20 * time.Millisecond
 // liveDecision is one live decision at one member, from its offer until the group's results are known
 // or overdue. claim.go is its interface to the network.
 type liveDecision struct {
+	*lifecycle.Entry
 	engine *Engine
 	member protocol.Member
-	// record is what the next batch writes, apart from the member's durable state and unsavedResult.
-	record    decision.Record
-	selfIndex int
-	timers    *timing.Timers
-	// createdAt is that of timers, as of their last change.
-	createdAt time.Duration
+	timers *timing.Timers
 	// closedAt is when this process fixed the outcome.
 	closedAt time.Duration
 	timer    clock.Timer
@@ -45,14 +41,8 @@ type liveDecision struct {
 	start *planner.Start
 	// withholdReason is why the member does not claim its saved level, if it does not.
 	withholdReason decision.Reason
-	// unsavedResult is the controller's report until it is on disk.
-	unsavedResult timedResult
-	// hasUnsavedConflict means that record.HasConflictingResult is not yet on disk.
-	hasUnsavedConflict bool
 	// refusal is set if the route has refused the decision that this station has opened.
 	refusal *decision.Error
-
-	facts factState
 
 	// askResultsAt is the earliest time of the next direct request for results.
 	askResultsAt time.Duration
@@ -67,42 +57,57 @@ type liveDecision struct {
 	// isResultDelivered means that the route has shown that it holds this member's result.
 	isResultDelivered   bool
 	isHandOverRequested bool
-	// isRecordDirty means that more than the level has changed since the last batch.
-	isRecordDirty bool
-	isQueued      bool
-	isWriting     bool
-	isSpecSaved   bool
 
-	hasProposed, hasDecided bool
+	hasProposed bool
 	// handoverCount is the number of writes of execute that have begun and not failed.
 	handoverCount int
 }
 
 func (e *Engine) addLiveDecision(now clock.Now, record decision.Record, isRestored bool) *liveDecision {
-	m := &liveDecision{engine: e, record: record, isRestored: isRestored}
-	m.selfIndex, _ = record.Spec.FindMember(e.self.ID)
-	m.timer.Fire = m.advance
-	e.live[record.Spec.ID] = m
-	m.acquireAction()
+	m := &liveDecision{engine: e, member: protocol.NewMember(record.Threshold, record.GetSchedule()), isRestored: isRestored, hasProposed: isRestored}
 	if isRestored {
 		m.member = protocol.RestoreMember(record.Threshold, record.GetSchedule(), record.Durable)
-		m.isSpecSaved, m.hasProposed = true, true
-		m.facts.saved, m.facts.published = getGroupFacts(&record), getGroupFacts(&record)
-		m.hasDecided = record.Outcome != protocol.OutcomeNone
-	} else {
-		m.member = protocol.NewMember(record.Threshold, record.GetSchedule())
-		m.markRecordDirty()
 	}
+	m.Entry, m.timer.Fire = e.records.StartLive(record, isRestored, &m.member), m.advance
+	e.live[record.Spec.ID] = m
+	m.acquireAction()
 	m.startTimers(now)
 	m.openRoute(now)
 	m.advance(now)
 	return m
 }
 
+// applyLiveChanges takes what the table and the reconciler have done to the live entries.
+func (e *Engine) applyLiveChanges(now clock.Now) {
+	for change := range e.records.TakeLiveChanges {
+		m := e.live[change.Entry.GetID()]
+		switch change.Kind {
+		case lifecycle.ChangeSynced:
+			m.sendOffer(now)
+			m.advance(now)
+		case lifecycle.ChangeResult:
+			if m.Latest.Execution == decision.ExecutionScheduled || m.Latest.Execution == decision.ExecutionDue {
+				// The controller had its execute from the previous process.
+				m.Latest.Execution = decision.ExecutionExecuted
+				m.watchUnrecordedExecution(now)
+			}
+			m.advance(now)
+		case lifecycle.ChangeOthersResults:
+			m.watchResults(now, change.Members)
+			e.timers.Expedite(&m.timer, now.Mono)
+		case lifecycle.ChangeNeedsReconciling:
+			m.isHandOverRequested = true
+			e.timers.Expedite(&m.timer, now.Mono)
+		default:
+			e.timers.Expedite(&m.timer, now.Mono)
+		}
+	}
+}
+
 // listLive returns the live decisions in order of ID, which keeps runs deterministic.
 func (e *Engine) listLive() []*liveDecision {
 	return slices.SortedFunc(maps.Values(e.live), func(a, b *liveDecision) int {
-		return decision.CompareIDs(a.record.Spec.ID, b.record.Spec.ID)
+		return decision.CompareIDs(a.GetID(), b.GetID())
 	})
 }
 
@@ -113,12 +118,12 @@ func (m *liveDecision) getExecuteAt() time.Duration {
 
 // getLatestExecuteAt is getExecuteAt for a member that lacks level K+1.
 func (m *liveDecision) getLatestExecuteAt() time.Duration {
-	return m.createdAt + m.member.GetLatestExecuteTime()
+	return m.CreatedAt + m.member.GetLatestExecuteTime()
 }
 
 // getCloseMargin returns the planned time for the sync of the outcome.
 func (m *liveDecision) getCloseMargin() time.Duration {
-	return m.record.Spec.Deadline - m.record.Spec.CloseAt
+	return m.Latest.Spec.Deadline - m.Latest.Spec.CloseAt
 }
 
 // getCloseDelay makes a restarted member wait for getExecuteAt, since closing shows whether it is below the threshold.
@@ -131,7 +136,7 @@ func (m *liveDecision) getCloseDelay() time.Duration {
 
 // getCloseAt returns when the member fixes its outcome.
 func (m *liveDecision) getCloseAt() time.Duration {
-	return m.createdAt + m.member.GetCloseTime() + m.getCloseDelay()
+	return m.CreatedAt + m.member.GetCloseTime() + m.getCloseDelay()
 }
 
 // getUnsavedAt returns when a closed member with no outcome on disk says so. One that closed late, after a
@@ -146,14 +151,14 @@ func (m *liveDecision) closeIfDue(now clock.Now) {
 		m.cancelAtStartTimeout()
 	}
 	if !m.isAwaitingRecovery() {
-		m.member.CloseIfDue(now.Mono - m.createdAt - m.getCloseDelay())
+		m.member.CloseIfDue(now.Mono - m.CreatedAt - m.getCloseDelay())
 	}
 }
 
 // isAwaitingRecovery reports whether the member restarted below its threshold. The reconciler
 // decides such a member, after it has asked the group whether the disk lost writes.
 func (m *liveDecision) isAwaitingRecovery() bool {
-	return m.isRestored && !m.member.IsClosed() && m.member.GetSaved().Level < m.record.Threshold
+	return m.isRestored && !m.member.IsClosed() && m.member.GetSaved().Level < m.Latest.Threshold
 }
 
 // advance derives every consequence of the member's state and the time.
@@ -166,39 +171,36 @@ func (m *liveDecision) advance(now clock.Now) {
 	}
 	// A crash is inside the split bound, and running on with a broken state is not.
 	if err := m.member.CheckInvariants(); err != nil {
-		panic(fmt.Sprintf("decision %s: %v", m.record.Spec.ID, err))
+		panic(fmt.Sprintf("decision %s: %v", m.GetID(), err))
 	}
-	if m.member.IsClosed() && m.record.Outcome == protocol.OutcomeNone {
+	if m.member.IsClosed() && m.Latest.Outcome == protocol.OutcomeNone {
 		m.recordOutcome()
 		m.endReservationWait()
 		m.closedAt = now.Mono
 	}
+	m.DueAt, m.UnsavedAt = m.getExecuteAt(), m.getUnsavedAt()
 	m.recordCancellation()
 	m.publishClaim(now)
-	if !m.hasProposed && m.isSpecSaved {
+	if !m.hasProposed && m.GetSaved() != nil {
 		m.hasProposed = true
 		e.unannounced = append(e.unannounced, m)
 		e.announceWaiting(now)
 	}
-	if outcome, group := m.getPublishedResult(now); outcome != protocol.OutcomeNone {
+	if outcome, group := m.GetReleasedResult(now); outcome != protocol.OutcomeNone {
 		m.resolveGroup(group)
-		m.publishGroup(now)
 		m.advanceExecution(now, outcome)
-	} else if now.Mono >= m.getUnsavedAt() && m.member.IsClosed() && !m.record.WasUnsaved {
-		m.record.WasUnsaved, m.isRecordDirty = true, true
-		m.emitEvent(now, decision.EventUnsaved)
 	}
-	if m.isRecordDirty || !m.member.IsSaved() && !m.isWriting {
-		e.writer.enqueue(m)
-	}
+	e.records.Publish(now, m.Entry)
+	e.records.QueueWrite(m.Entry)
 	m.timers.SetProgress(now, m.getProgress())
 	m.setTimerOrRetire(now)
 }
 
 // resolveGroup replaces only uncertainty: a restarted member's record may know more than its level shows.
 func (m *liveDecision) resolveGroup(group protocol.Group) {
-	if group != protocol.GroupUncertain && m.record.Group == protocol.GroupUncertain {
-		m.record.Group, m.record.WasUncertain, m.isRecordDirty = group, true, true
+	if group != protocol.GroupUncertain && m.Latest.Group == protocol.GroupUncertain {
+		m.Latest.Group, m.Latest.WasUncertain = group, true
+		m.MarkDirty()
 	}
 }
 
@@ -209,13 +211,13 @@ func (m *liveDecision) setTimerOrRetire(now clock.Now) {
 		wakeAt = min(m.getCloseAt(), m.getNextClaimAttempt(now), m.action.wakeAt)
 	case now.Mono < m.getExecuteAt():
 		wakeAt = m.getExecuteAt()
-	case m.record.Execution == decision.ExecutionScheduled:
+	case m.Latest.Execution == decision.ExecutionScheduled:
 		wakeAt = now.Mono + claimRetryInterval
-	case m.record.Execution == decision.ExecutionDue:
+	case m.Latest.Execution == decision.ExecutionDue:
 		wakeAt = m.getExecuteNotAfter() + 1
 	case m.isGatheringResults(now):
 		wakeAt = min(m.getOverdueAt(), m.askForResults(now))
-	case !m.isQueued && !m.isWriting:
+	case !m.HasPendingWrite():
 		m.retire(now)
 		return
 	case now.Mono < m.getUnsavedAt():
@@ -224,14 +226,14 @@ func (m *liveDecision) setTimerOrRetire(now clock.Now) {
 		// A stalled disk must not delay the unconfirmed alarm.
 		wakeAt = m.getOverdueAt()
 	}
-	m.engine.timers.Set(&m.timer, wakeAt)
+	m.engine.timers.Set(&m.timer, min(wakeAt, now.FindNextTime(m.GetPublishTime())))
 }
 
 // recordOutcome fills in the record of a member that has just closed.
 func (m *liveDecision) recordOutcome() {
-	record := &m.record
+	record := &m.Latest
 	record.Durable, record.Group = m.member.GetLatest(), m.member.InferGroup()
-	m.isRecordDirty = true
+	m.MarkDirty()
 	switch {
 	case record.Outcome == protocol.OutcomeGo:
 		record.Reason = decision.ReasonThresholdReached
@@ -245,9 +247,9 @@ func (m *liveDecision) recordOutcome() {
 
 // explainTimeout returns why a member that knows of no NO closed below its threshold, and who held it up.
 func (m *liveDecision) explainTimeout() (decision.Reason, protocol.MemberSet) {
-	self, missingVotes := protocol.OnlyMember(m.selfIndex), m.getMissingVotes()
+	self, missingVotes := m.Self, m.getMissingVotes()
 	switch {
-	case m.record.Vote == protocol.VoteNone:
+	case m.Latest.Vote == protocol.VoteNone:
 		return decision.ReasonNoLocalVote, self
 	case m.withholdReason != decision.ReasonNone:
 		return m.withholdReason, self
@@ -256,8 +258,8 @@ func (m *liveDecision) explainTimeout() (decision.Reason, protocol.MemberSet) {
 		return decision.ReasonVotesMissing, 0
 	case missingVotes != 0:
 		return decision.ReasonVotesMissing, missingVotes
-	case m.progress.Seen != 0 && m.progress.Level == m.record.Level:
-		return decision.ReasonBelowThreshold, protocol.AllMembers(len(m.record.Spec.Members)) &^ m.progress.Seen &^ self
+	case m.progress.Seen != 0 && m.progress.Level == m.Latest.Level:
+		return decision.ReasonBelowThreshold, protocol.AllMembers(len(m.Latest.Spec.Members)) &^ m.progress.Seen &^ self
 	default:
 		return decision.ReasonBelowThreshold, 0
 	}
@@ -268,9 +270,9 @@ func (m *liveDecision) getMissingVotes() protocol.MemberSet {
 	if m.member.GetLatest().Level > 0 {
 		return 0
 	}
-	missing := protocol.AllMembers(len(m.record.Spec.Members)) &^ m.voted
+	missing := protocol.AllMembers(len(m.Latest.Spec.Members)) &^ m.voted
 	if m.member.GetSaved().Vote == protocol.VoteYes {
-		missing &^= protocol.OnlyMember(m.selfIndex)
+		missing &^= m.Self
 	}
 	return missing
 }
@@ -280,67 +282,31 @@ const forgetSlack = 100 * time.Millisecond
 
 // retire frees a decision whose every change is on disk.
 func (m *liveDecision) retire(now clock.Now) {
-	e, id := m.engine, m.record.Spec.ID
+	e, id := m.engine, m.GetID()
 	m.closeRoute(now)
 	delete(e.live, id)
 	e.actions.Release(m.action.Action)
-	if record := m.buildRecord(); !record.Finished {
-		e.reconciler.Track(e.correctClock(now), record)
+	if e.records.EndLive(m.Entry); !m.Latest.Finished {
+		e.reconciler.Track(e.correctClock(now), m.Latest)
 	}
 	m.releaseTimers(now)
 	forgetAt := clock.Never
-	if m.record.Execution == decision.ExecutionExecuted && now.Mono < m.getExecuteNotAfter() {
+	if m.Latest.Execution == decision.ExecutionExecuted && now.Mono < m.getExecuteNotAfter() {
 		e.executed[id], forgetAt = m, m.getExecuteNotAfter()
 		m.timer.Fire = func(clock.Now) { delete(e.executed, id) }
 	}
 	e.timers.SetWithSlack(&m.timer, forgetAt, forgetSlack)
 }
 
-func (m *liveDecision) markRecordDirty() {
-	m.isRecordDirty = true
-	m.engine.writer.enqueue(m)
-}
-
-// buildRecord returns the record as it is to be stored.
-func (m *liveDecision) buildRecord() decision.Record {
-	record := m.record
-	record.Durable = m.member.GetLatest()
-	if record.Execution == decision.ExecutionScheduled || record.Execution == decision.ExecutionDue {
-		record.Execution = decision.ExecutionNone
-	}
-	m.applyResult(&record, m.unsavedResult)
-	record.Finished = record.Outcome != protocol.OutcomeNone && recovery.IsResolved(&record)
-	if record.Finished {
-		record.Timers = decision.SavedTimers{}
-	}
-	return record
-}
-
-// buildView shows nothing but the spec and the votes until the outcome may be reported.
+// buildView adds what the route has said of the votes.
 func (m *liveDecision) buildView(now clock.Now) decision.View {
-	if outcome, _ := m.getPublishedResult(now); outcome != protocol.OutcomeNone {
-		return m.buildPublishedView()
-	}
-	view := decision.View{Spec: m.record.Spec, Vote: m.member.GetSaved().Vote, OpenedBy: m.record.OpenedBy, Status: decision.StatusUnsaved}
-	if view.Vote != protocol.VoteNone {
-		view.VotedAt = m.record.VotedAt
-	}
-	if now.Mono < m.getUnsavedAt() {
-		view.Status, view.MissingVotes = decision.StatusPending, m.record.Spec.ListMembers(m.getMissingVotes())
-		if m.member.GetLatest().Level == 0 {
-			view.Unreachable = m.record.Spec.ListMembers(m.unreachable | m.plannedUnreachable&m.getMissingVotes())
+	view := m.engine.records.Describe(now, m.Entry)
+	if view.Status == decision.StatusPending {
+		if view.MissingVotes = m.Latest.Spec.ListMembers(m.getMissingVotes()); m.member.GetLatest().Level == 0 {
+			view.Unreachable = m.Latest.Spec.ListMembers(m.unreachable | m.plannedUnreachable&m.getMissingVotes())
 		}
 	}
 	return view
-}
-
-func (m *liveDecision) emitEvent(now clock.Now, eventType decision.EventType) {
-	e := m.engine
-	event := decision.Event{Type: eventType, View: m.buildView(now)}
-	if eventType == decision.EventMissed {
-		event.Member = e.self.ID
-	}
-	e.events = append(e.events, event)
 }
 
 // announceWaiting asks the controller for its votes, once the station has caught up after a disk loss.
@@ -350,8 +316,8 @@ func (e *Engine) announceWaiting(now clock.Now) {
 	}
 	for _, m := range e.unannounced {
 		// An initiator that opened with its own NO is still told, like every initiator.
-		if !m.member.IsClosed() || !m.hasDecided && m.record.Spec.ID.Initiator() == e.self.ID {
-			m.emitEvent(now, decision.EventProposed)
+		if !m.member.IsClosed() || m.GetPhase() == lifecycle.PhaseDeciding && m.GetID().Initiator() == e.self.ID {
+			e.records.Emit(decision.Event{Type: decision.EventProposed, View: m.buildView(now)})
 		}
 	}
 	clear(e.unannounced)

@@ -56,7 +56,7 @@ func (e *Engine) drawID(now clock.Now, key string) (decision.ID, error) {
 		return decision.ID{}, fmt.Errorf("draw decision ID: %w", err)
 	}
 	id := decision.NewID(now.Wall, e.self.ID, decision.DeriveIDSuffix(key, random))
-	if id.HasKey() && (e.live[id] != nil || e.reconciler.MayHaveRecord(id)) {
+	if id.HasKey() && (e.live[id] != nil || e.records.MayHaveRecord(id)) {
 		return decision.ID{}, newUsedIDError(id)
 	}
 	return id, nil
@@ -93,7 +93,7 @@ func (c *openCall) startDecision(now clock.Now, id decision.ID, plan *planner.Pl
 	} else if m.isAwaitingReservation && request.Vote == protocol.VoteYes {
 		m.takeYes(now)
 	}
-	return c.awaitAdmission(&m.record.Spec), nil
+	return c.awaitAdmission(&m.Latest.Spec), nil
 }
 
 func (t *planParameters) buildPlanRequest(request *decision.Request) planner.Request {

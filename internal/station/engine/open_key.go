@@ -63,15 +63,15 @@ func (c *openCall) findKeyOwner(now clock.Now) (step, error) {
 	ownTag := decision.NewKeyTag(c.key.key, c.key.scope, e.self.ID)
 	var owners []*decision.Record
 	for _, m := range e.live {
-		if spec := &m.record.Spec; spec.ID.HasDigestOf(c.key.key) && (spec.GetOwnTag() == ownTag || spec.Action == request.Action && spec.Test == request.Test) {
-			owners = append(owners, &m.record)
+		if spec := &m.Latest.Spec; spec.ID.HasDigestOf(c.key.key) && (spec.GetOwnTag() == ownTag || spec.Action == request.Action && spec.Test == request.Test) {
+			owners = append(owners, &m.Latest)
 		}
 	}
 	tags, stationKey := []decision.Tag{ownTag, decision.Tag(decision.NewKeyActionID(c.key.key, request.Action, request.Test))}, ""
 	if c.key.scope == decision.KeyScopeInitiator {
 		tags, stationKey = append(tags, c.getFormat1Tag()), c.key.key
 	}
-	stored, err := e.reconciler.LoadKey(stationKey, tags, c.key.loadID)
+	stored, err := e.records.Reader.LoadKey(stationKey, tags, c.key.loadID)
 	// A faulty disk must not hide an open decision.
 	if owner := selectKeyOwner(owners); decision.GetErrorCode(err) != "" && owner != nil && owner.Group != protocol.GroupAllNoGo {
 		return c.compareRepeat(&owner.Spec), nil
@@ -83,7 +83,7 @@ func (c *openCall) findKeyOwner(now clock.Now) (step, error) {
 	for _, record := range stored.Records {
 		id := record.Spec.ID
 		if m := e.live[id]; m != nil {
-			record = &m.record
+			record = &m.Latest
 		}
 		if id == stored.BoundID {
 			bound = record
@@ -135,7 +135,7 @@ func newKeyConflictError(first decision.ID) error {
 
 // mayLackKey reports whether a first request must ask the members before it opens, because this station's disk may not show its key.
 func (c *openCall) mayLackKey(now clock.Now) bool {
-	return c.key.hasDuplicate || c.request.MayBeRepeat() && (len(c.key.format1) > 0 || c.engine.reconciler.GetDiskLoss(c.engine.correctClock(now)).IsReplacement)
+	return c.key.hasDuplicate || c.request.MayBeRepeat() && (len(c.key.format1) > 0 || c.engine.origin.GetDiskLoss(c.engine.correctClock(now)).IsReplacement)
 }
 
 func (c *openCall) getFormat1Tag() decision.Tag {
@@ -146,7 +146,7 @@ func (c *openCall) getFormat1Tag() decision.Tag {
 func (c *openCall) startLookup(now clock.Now) step {
 	e := c.engine
 	c.startRound(now, actionsync.Question{Named: c.members})
-	if e.setSearch(c.Call, nil); c.key.scope == decision.KeyScopeInitiator && e.reconciler.GetDiskLoss(e.correctClock(now)).IsReplacement {
+	if e.setSearch(c.Call, nil); c.key.scope == decision.KeyScopeInitiator && e.origin.GetDiskLoss(e.correctClock(now)).IsReplacement {
 		e.sendSpecRequest(now, c.Call, specRequest{format1Tag: c.getFormat1Tag()}, c.members)
 	}
 	return c.judgeLookup
@@ -187,7 +187,7 @@ func (c *openCall) checkFormat1Keys(now clock.Now) (step, error) {
 		return c.checkAction, nil
 	}
 	e, oldest := c.engine, c.key.format1[0]
-	isLost := e.reconciler.MayHaveErasedRecord(e.correctClock(now), oldest)
+	isLost := e.origin.MayHaveErasedRecord(e.correctClock(now), oldest)
 	if oldest.Initiator() != e.self.ID {
 		if c.search == nil || c.search.id != oldest {
 			e.startSearch(now, c.Call, oldest, nil)
@@ -246,7 +246,7 @@ func (c *openCall) mayMissRenamedMember(now clock.Now) bool {
 		return false
 	}
 	hasCentreReply := slices.ContainsFunc(e.fleet.ListCentres(), func(centre *fleet.Station) bool { return c.round.HasReply(centre.ID) })
-	return !c.hasIntactMember(0) || !hasCentreReply && !e.reconciler.GetDiskLoss(e.correctClock(now)).Until.IsZero()
+	return !c.hasIntactMember(0) || !hasCentreReply && !e.origin.GetDiskLoss(e.correctClock(now)).Until.IsZero()
 }
 
 // findRepeat returns the step that answers with the attempt of the request's key in the action's state, or nil if there is none.
@@ -280,7 +280,7 @@ func (c *openCall) fetchRepeat(attempt action.Attempt) step {
 		}
 		// The attempt may be a draft that its initiator has given up, or never will propose.
 		if c.action != nil && attempt.Rounds == 0 && attempt.Number > 0 && c.refusal == nil {
-			if attempt.HasMember(e.self.ID) && !e.reconciler.MayHaveErasedRecord(e.correctClock(now), attempt.ID) {
+			if attempt.HasMember(e.self.ID) && !e.origin.MayHaveErasedRecord(e.correctClock(now), attempt.ID) {
 				e.actions.Veto(c.action, attempt.ID, decision.ReasonRefused)
 			}
 			if repeated, _ := c.action.State().FindRepeat(c.request.IdempotencyKey, c.lineage.Number); repeated.ID != attempt.ID {
@@ -312,7 +312,7 @@ func (c *openCall) compareRepeat(spec *decision.Spec) step {
 			return nil, newKeyConflictError(spec.ID)
 		}
 		c.IsRepeat = true
-		if m := c.engine.live[spec.ID]; c.key.scope != decision.KeyScopeInitiator || c.key.key == "" || c.key.boundID == spec.ID || m != nil && m.record.IdempotencyKey == c.key.key {
+		if m := c.engine.live[spec.ID]; c.key.scope != decision.KeyScopeInitiator || c.key.key == "" || c.key.boundID == spec.ID || m != nil && m.Latest.IdempotencyKey == c.key.key {
 			return c.awaitAdmission(spec), nil
 		}
 		return c.bindKey(spec), nil
@@ -354,12 +354,10 @@ func (c *openCall) isSameRequest(now clock.Now, spec *decision.Spec) (isSame boo
 // bindKey returns the step that saves that the station has answered the key with a decision that it has not stored under that key, so that it
 // refuses the key for any other request. A faulty disk delays the answer only briefly.
 func (c *openCall) bindKey(spec *decision.Spec) step {
-	w, binding := &c.engine.writer, decision.KeyBinding{Key: c.key.key, ID: spec.ID}
-	if !slices.Contains(w.keys, binding) && len(w.keys) < maxLiveDecisions {
-		w.keys = append(w.keys, binding)
-	}
+	w, binding := c.engine.records.Writer, decision.KeyBinding{Key: c.key.key, ID: spec.ID}
+	w.BindKey(binding)
 	return func(now clock.Now) (step, error) {
-		if slices.Contains(w.keys, binding) && now.Mono < c.stepStartedAt+4*actionsync.OwnDiskTimeout {
+		if w.IsKeyUnsaved(binding) && now.Mono < c.stepStartedAt+4*actionsync.OwnDiskTimeout {
 			return nil, decision.ErrPending
 		}
 		return c.awaitAdmission(spec), nil

@@ -39,14 +39,14 @@ type actionLink struct {
 
 // acquireAction links a new live decision to its action.
 func (m *liveDecision) acquireAction() {
-	table, spec := m.engine.actions, &m.record.Spec
+	table, spec := m.engine.actions, &m.Latest.Spec
 	acquire := table.Acquire
 	if !m.isRestored && spec.Lineage.IsZero() && !spec.ID.HasKey() {
 		acquire = table.AcquireNew
 	}
 	m.action = actionLink{Action: acquire(spec.GetActionID()), attempt: action.NewAttempt(spec), refreshInterval: minStatusInterval}
 	if table.AddUnsaved(m.action.Action, action.FromSpec(spec)); m.isRestored {
-		table.AddRecord(m.action.Action, &m.record)
+		table.AddRecord(m.action.Action, &m.Latest)
 	}
 }
 
@@ -67,13 +67,13 @@ func (m *liveDecision) checkAction(now clock.Now) (mayClaim bool) {
 	if obstacle.Cause != action.CauseSwitched {
 		return true
 	}
-	switch record, outcome := &m.record, m.member.GetLatest().Outcome; {
-	case outcome == protocol.OutcomeGo && !record.HasConflictingResult:
+	switch record, outcome := &m.Latest, m.member.GetLatest().Outcome; {
+	case outcome == protocol.OutcomeGo:
 		// The others execute whatever this member does, so it executes too, with an alarm.
-		record.HasConflictingResult, m.hasUnsavedConflict, m.isRecordDirty = true, true, true
-	case outcome != protocol.OutcomeGo && outcome != protocol.OutcomeNone && record.Outcome == protocol.OutcomeNone && record.Reason == decision.ReasonNone:
+		_ = m.engine.records.MarkRepeatedSwitch(m.Entry) // A live entry needs no room.
+	case outcome != protocol.OutcomeNone && record.Outcome == protocol.OutcomeNone && record.Reason == decision.ReasonNone:
 		record.Reason, record.Note = obstacle.GetReason()
-		record.HeldUpBy = protocol.OnlyMember(m.selfIndex)
+		record.HeldUpBy = m.Self
 	}
 	return false
 }
@@ -85,7 +85,7 @@ func (m *liveDecision) checkActionBeforeLevels(now clock.Now, obstacle action.Ob
 	switch loadError := link.CheckLoaded(); {
 	case obstacle.Cause == action.CauseClosed && held.Endings == action.EndedOtherwise:
 		// The decision has ended for a reason that only the route or its timeout gives.
-	case obstacle.RequiresNo() && held.Status.IsVoid() && m.isSpecSaved && (link.voteNoAt == 0 || now.Mono < link.voteNoAt) && !link.isYesDeferred:
+	case obstacle.RequiresNo() && held.Status.IsVoid() && m.GetSaved() != nil && (link.voteNoAt == 0 || now.Mono < link.voteNoAt) && !link.isYesDeferred:
 		if link.voteNoAt == 0 {
 			link.voteNoAt = now.Mono + routeVetoTimeout
 		}
@@ -130,15 +130,15 @@ func (m *liveDecision) voteNoForObstacle(now clock.Now, obstacle action.Obstacle
 		reason, note = decision.ReasonRefused, ""
 	}
 	if reason == decision.ReasonCancelled {
-		m.record.VotedAt, m.record.CancelledBy = decision.TruncateTime(now.Wall), obstacle.Cancellations[0].Caller
+		m.Latest.VotedAt, m.Latest.CancelledBy = decision.TruncateTime(now.Wall), obstacle.Cancellations[0].Caller
 	}
 	m.voteNo(reason, note)
 }
 
 // recordCancellation adds the caller and the note of a cancellation to a record that has ended without GO.
 func (m *liveDecision) recordCancellation() {
-	if cancellation := findEndingCancellation(m.action.State(), &m.action.attempt); cancellation != nil && m.isAllNoGo() && m.record.MarkCancelled(cancellation) {
-		m.isRecordDirty = true
+	if cancellation := findEndingCancellation(m.action.State(), &m.action.attempt); cancellation != nil && m.isAllNoGo() && m.Latest.MarkCancelled(cancellation) {
+		m.MarkDirty()
 	}
 }
 

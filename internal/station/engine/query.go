@@ -28,7 +28,12 @@ func (e *Engine) Describe(now clock.Now, record *decision.Record) (decision.View
 	if m := e.refreshLive(now, record.Spec.ID); m != nil {
 		return m.buildView(now), nil
 	}
-	return e.reconciler.Describe(e.correctClock(now), record)
+	// The entry takes precedence, because the store may return a write whose sync has not completed.
+	now, entry := e.correctClock(now), e.records.GetEntry(record.Spec.ID)
+	if entry == nil {
+		entry = e.records.NewEntry(now, *record, true)
+	}
+	return e.records.Describe(now, entry), nil
 }
 
 // Inspect returns the reports known so far and asks the members that have not reported. Poll it.

@@ -27,12 +27,12 @@ func (m *liveDecision) endReservationWait() {
 // refuseReservation ends the decision with this member's NO, and fails the opening call with refusal.
 // The Answer does not wait for the write, since a member that never claims a level allows no GO.
 func (m *liveDecision) refuseReservation(now clock.Now, refusal *decision.Error) {
-	e, id := m.engine, m.record.Spec.ID
+	e, id := m.engine, m.GetID()
 	if !m.isAwaitingReservation || !m.member.CanCancel() {
 		return
 	}
 	m.isAwaitingReservation, m.refusal = false, refusal
-	m.record.IdempotencyKey, m.record.RequestDigest = "", 0
+	m.Latest.IdempotencyKey, m.Latest.RequestDigest = "", 0
 	m.voteNo(decision.ReasonRefused, "")
 	m.advance(now)
 	e.awaited = slices.DeleteFunc(e.awaited, func(other decision.ID) bool { return other == id })

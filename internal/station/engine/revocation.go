@@ -16,7 +16,7 @@ func (e *Engine) withdrawFromRevokedGroups(now clock.Now, previous *fleet.Fleet)
 		return before != nil && (after == nil || after.PublicKey != before.PublicKey)
 	}
 	for _, m := range e.listLive() {
-		if !slices.ContainsFunc(m.record.Spec.Members, isRevoked) {
+		if !slices.ContainsFunc(m.Latest.Spec.Members, isRevoked) {
 			continue
 		}
 		m.hasRevokedMember = true

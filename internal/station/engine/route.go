@@ -24,13 +24,14 @@ type routeState struct {
 }
 
 func (m *liveDecision) openRoute(now clock.Now) {
-	m.route.member = m.engine.network.AddMember(now, &m.record.Spec, m.createdAt, m)
+	m.route.member = m.engine.network.AddMember(now, &m.Latest.Spec, m.CreatedAt, m)
 }
 
-func (m *liveDecision) handleSpecSaved(now clock.Now) {
-	if offer := m.route.unsentOffer; offer != nil {
+// sendOffer follows each sync.
+func (m *liveDecision) sendOffer(now clock.Now) {
+	if offer := m.route.unsentOffer; offer != nil && m.GetSaved() != nil {
 		m.route.unsentOffer = nil
-		m.route.syncTime = now.Mono - m.createdAt - m.start.PlannedAt
+		m.route.syncTime = now.Mono - m.CreatedAt - m.start.PlannedAt
 		m.route.wait = m.engine.network.Originate(now, offer, m.start, m.route.waitedTime, m.route.syncTime)
 	}
 }
@@ -41,7 +42,7 @@ func (m *liveDecision) newRouteRefusal(now clock.Now) *decision.Error {
 		return decision.NewRetryError(decision.CodeUnavailable, "the station's disk took %v to save the decision, and the route did not accept it after that", m.route.syncTime.Round(time.Millisecond))
 	}
 	if now.Mono >= m.route.wait.ExtendedUntil {
-		return decision.NewRetryError(decision.CodeUnavailable, "the route has not answered after %v, and its links are slower than the fleet file states", (now.Mono - m.createdAt).Round(time.Millisecond))
+		return decision.NewRetryError(decision.CodeUnavailable, "the route has not answered after %v, and its links are slower than the fleet file states", (now.Mono - m.CreatedAt).Round(time.Millisecond))
 	}
 	return decision.NewRetryError(decision.CodeBusy, "a relay of the group has no capacity for another decision now")
 }
@@ -57,7 +58,7 @@ func (m *liveDecision) closeRoute(now clock.Now) {
 // publishClaim sends the member's claim to each of its relays.
 func (m *liveDecision) publishClaim(now clock.Now) {
 	var value wire.Value
-	self, route := protocol.OnlyMember(m.selfIndex), m.route.member
+	self, route := m.Self, m.route.member
 	claim := m.getClaim()
 	switch {
 	case claim.Result == decision.ResultSwitched:
@@ -67,7 +68,7 @@ func (m *liveDecision) publishClaim(now clock.Now) {
 	case claim.Kind == protocol.ClaimVoted:
 		value.Kind = wire.KindVoted
 	case claim.Kind == protocol.ClaimLevel:
-		value = wire.Value{Kind: wire.KindLevel, Level: claim.Level}.WithFirstCutoff(m.record.FirstCutoff)
+		value = wire.Value{Kind: wire.KindLevel, Level: claim.Level}.WithFirstCutoff(m.Latest.FirstCutoff)
 	case claim.Kind == protocol.ClaimAllGo:
 		value.Kind = wire.KindAllGo
 	case claim.Kind == protocol.ClaimVeto && route.GetClaim().Kind != wire.KindVeto:
@@ -81,7 +82,7 @@ func (m *liveDecision) publishClaim(now clock.Now) {
 
 // takeValue takes what a relay knows of the group.
 func (m *liveDecision) takeValue(now clock.Now, value wire.Value) {
-	all := protocol.AllMembers(len(m.record.Spec.Members))
+	all := protocol.AllMembers(len(m.Latest.Spec.Members))
 	if value.ShowsAllGo() {
 		m.learnAllGo(now)
 	}
@@ -130,7 +131,7 @@ func (e *Engine) handleNotice(now clock.Now, notice *dissemination.Notice) {
 			m.unreachable = notice.Value.Failed & m.getMissingVotes()
 			if notice.IsIsolated {
 				// The view names the other members, but they are not to blame for a NO-GO.
-				m.plannedUnreachable = m.getMissingVotes() &^ protocol.OnlyMember(m.selfIndex)
+				m.plannedUnreachable = m.getMissingVotes() &^ m.Self
 			}
 			m.confirmReservation(now)
 		}

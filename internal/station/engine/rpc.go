@@ -30,6 +30,7 @@ func (e *Engine) pollRPC(now clock.Now) {
 			e.centre.station.HandleEvent(now, &event)
 		case recovery.IsKind(event.Kind) && (!e.self.IsCentre || event.Type != rpc.EventRequest):
 			e.reconciler.HandleEvent(e.correctClock(now), &event)
+			e.applyLiveChanges(now)
 		case e.self.IsCentre:
 			e.centre.events = append(e.centre.events, event)
 		case event.Type == rpc.EventRequest:

@@ -132,7 +132,7 @@ func (s *specSearch) addReply(peer fleet.StationID, isCentre bool, body []byte) 
 func (e *Engine) answerSpecRequest(now clock.Now, request rpc.Request, body specRequest) error {
 	id := body.id
 	if id.IsZero() {
-		records, err := e.reconciler.ListTagged([]decision.Tag{body.format1Tag})
+		records, err := e.records.Reader.ListTagged([]decision.Tag{body.format1Tag})
 		if err != nil {
 			return err
 		}
@@ -143,14 +143,14 @@ func (e *Engine) answerSpecRequest(now clock.Now, request rpc.Request, body spec
 	record, err := e.findRecord(now, id)
 	if e.centre.findSpec != nil {
 		var spec *decision.Spec
-		if spec, err = e.reconciler.LoadSpec(id, e.centre.findSpec); spec != nil {
+		if spec, err = e.records.Reader.LoadSpec(id, e.centre.findSpec); spec != nil {
 			record = &decision.Record{Spec: *spec}
 		}
 	}
-	if m := e.live[id]; err != nil || e.calls.drafts[id] || m != nil && !m.isSpecSaved {
+	if m := e.live[id]; err != nil || e.calls.drafts[id] || m != nil && m.GetSaved() == nil {
 		return err
 	}
-	reply := specReply{id: id, isLost: e.reconciler.MayHaveErasedRecord(e.correctClock(now), id)}
+	reply := specReply{id: id, isLost: e.origin.MayHaveErasedRecord(e.correctClock(now), id)}
 	if peer := e.fleet.FindByID(request.Peer); record != nil && peer != nil {
 		spec := record.Spec
 		if _, isMember := spec.FindMember(peer.ID); isMember || peer.IsCentre {
@@ -167,11 +167,11 @@ func (e *Engine) answerSpecRequest(now clock.Now, request rpc.Request, body spec
 
 // findRecord returns the latest state of a decision, saved or not, or nil. The caller must not modify it.
 func (e *Engine) findRecord(now clock.Now, id decision.ID) (*decision.Record, error) {
-	if m := e.live[id]; m != nil {
-		return &m.record, nil
+	entry, err := e.records.FindEntry(e.correctClock(now), id)
+	if entry == nil {
+		return nil, err
 	}
-	record, _, err := e.reconciler.FindRecord(e.correctClock(now), id)
-	return record, err
+	return &entry.Latest, nil
 }
 
 // findSpec returns the spec of id from the station's own record, or else from its initiator, peers or a centre. It returns nil if none has it.

@@ -27,9 +27,9 @@ func (m *liveDecision) isWaitingToStart() bool {
 // for as long as level 1 can be created.
 func (m *liveDecision) getTimeoutAt() time.Duration {
 	if m.start == nil {
-		return m.createdAt + m.record.Spec.SettleAt
+		return m.CreatedAt + m.Latest.Spec.SettleAt
 	}
-	return max(m.createdAt+m.start.TimeoutAt, m.getCommitAt())
+	return max(m.CreatedAt+m.start.TimeoutAt, m.getCommitAt())
 }
 
 // hasMissedStartTimeout reports whether a paused process is about to close without the NO that would have ended its wait.
@@ -42,22 +42,22 @@ func (m *liveDecision) cancelAtStartTimeout() {
 	reason, heldUpBy := decision.ReasonVotesMissing, m.getMissingVotes()
 	switch {
 	case m.member.GetLatest().Vote == protocol.VoteNone:
-		reason, heldUpBy = decision.ReasonNoLocalVote, protocol.OnlyMember(m.selfIndex)
+		reason, heldUpBy = decision.ReasonNoLocalVote, m.Self
 	case heldUpBy == 0:
 		reason, heldUpBy = decision.ReasonUnreachable, m.unreachable
 	case m.voted == 0:
 		heldUpBy = m.unreachable // The route has reported no vote, so no other member can be blamed.
 	}
 	m.voteNo(reason, "")
-	m.record.HeldUpBy = heldUpBy
+	m.Latest.HeldUpBy = heldUpBy
 }
 
 // startSchedule chooses the first cutoff, once, with the initiator's claim of level 0.
 func (m *liveDecision) startSchedule(now clock.Now) {
-	if spec := &m.record.Spec; m.start != nil && spec.CutoffSpan > 0 {
+	if spec := &m.Latest.Spec; m.start != nil && spec.CutoffSpan > 0 {
 		// The wire and the disk hold whole milliseconds, and zero stands for no first cutoff.
-		firstCutoff := m.engine.network.GetFirstCutoff(m.start, spec, now.Mono-m.createdAt).Truncate(time.Millisecond)
-		m.learnFirstCutoff(max(min(firstCutoff, spec.SettleAt), time.Millisecond))
+		firstCutoff := m.engine.network.GetFirstCutoff(m.start, spec, now.Mono-m.CreatedAt).Truncate(time.Millisecond)
+		m.LearnFirstCutoff(max(min(firstCutoff, spec.SettleAt), time.Millisecond))
 	}
 	m.start = nil
 }

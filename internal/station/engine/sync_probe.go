@@ -42,8 +42,8 @@ func (e *Engine) recordSync(now clock.Now, elapsed time.Duration) {
 }
 
 func (e *Engine) repeatWrite(clock.Now) {
-	if !e.drain.isActive && !e.writer.isOutstanding {
-		e.writer.drainMark = decision.DrainCleared
+	if !e.drain.isActive && !e.records.Writer.IsBusy() {
+		e.records.Writer.DrainMark = decision.DrainCleared
 	}
 }
 

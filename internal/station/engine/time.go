@@ -23,18 +23,15 @@ func (e *Engine) checkStartTime(now clock.Now) {
 	if state != timing.ClockConfirmed && state != timing.ClockWrong {
 		return
 	}
-	isFirstCheck := !e.isStartDated && (offset.HasQuorum || !e.isStartProvisional)
-	isBeforeStart := state == timing.ClockConfirmed && offset.IsFresh && now.Wall.Before(e.joinAfter)
+	isFirstCheck := !e.isStartDated && (offset.HasQuorum || !e.origin.IsStartProvisional)
+	isBeforeStart := state == timing.ClockConfirmed && offset.IsFresh && now.Wall.Before(e.origin.JoinAfter)
 	if !isFirstCheck && !isBeforeStart {
 		return
 	}
 	corrected := e.correctClock(now)
 	joinAfter := corrected.Wall.Add(e.joinAfterMono - now.Mono)
-	if joinAfter.Sub(e.joinAfter).Abs() > e.settings.MaxClockError {
-		e.joinAfter = joinAfter
-	} else if !isFirstCheck {
-		return
+	if isFirstCheck || joinAfter.Sub(e.origin.JoinAfter).Abs() > e.settings.MaxClockError {
+		e.isStartDated = true
+		e.reconciler.ConfirmStart(corrected, joinAfter)
 	}
-	e.isStartDated, e.isStartProvisional = true, false
-	e.reconciler.ConfirmStart(corrected, e.joinAfter)
 }

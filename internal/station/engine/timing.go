@@ -7,6 +7,7 @@ import (
 	"github.com/pelham-grid/gonogo/internal/base/clock"
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
 	"github.com/pelham-grid/gonogo/internal/domain/protocol"
+	"github.com/pelham-grid/gonogo/internal/station/lifecycle"
 	"github.com/pelham-grid/gonogo/internal/station/timing"
 )
 
@@ -21,8 +22,8 @@ type unsavedChecks struct {
 // updateOrigin tells the Monitor what the station has learned of its start.
 func (e *Engine) updateOrigin() {
 	origin := timing.Origin{IsDated: e.isStartDated}
-	if e.reconciler.MayLackOpenDecisions() {
-		if origin.Disk = timing.DiskNew; e.reconciler.HasEarlierDisk() {
+	if e.origin.MayLackOpenDecisions() {
+		if origin.Disk = timing.DiskNew; e.origin.HasEarlierDisk() {
 			origin.Disk = timing.DiskReplaced
 		}
 	}
@@ -83,20 +84,22 @@ func (e *Engine) applyTimingOutput(now clock.Now) {
 func (e *Engine) applyTimers(now clock.Now, timers *timing.Timers) {
 	id, check := timers.GetID(), timers.GetCheck()
 	if m := cmp.Or(e.live[id], e.executed[id]); m != nil {
-		m.createdAt = timers.GetCreatedAt()
+		m.CreatedAt = timers.GetCreatedAt()
 	}
-	m := e.live[id]
-	if m != nil {
-		// The reconciler raises these alarms, and tells the other members.
+	if m := e.live[id]; m != nil {
 		m.isHandOverRequested = m.isHandOverRequested || check.Verdict >= timing.VerdictUnverifiable
-		m.saveTimeCheck()
-		m.advance(now)
+		e.records.ApplyTimeCheck(m.Entry, check)
+		if m.advance(now); check.Verdict != timing.VerdictLate {
+			return
+		}
+	} else if check.Verdict <= timing.VerdictOpen {
+		return
 	}
-	isDone := m != nil && check.Verdict != timing.VerdictLate || check.Verdict <= timing.VerdictOpen ||
-		e.live[id] == nil && e.reconciler.ApplyTimeCheck(e.correctClock(now), id, check)
+	entry, err := e.records.FindEntry(e.correctClock(now), id)
+	isDone := entry == nil && err == nil || entry != nil && e.records.ApplyTimeCheck(entry, check)
 	if unsaved := &e.unsavedChecks; !isDone && !slices.Contains(unsaved.timers, timers) {
 		unsaved.timers, unsaved.retryTimer.Fire = append(unsaved.timers, timers), e.retryTimeChecks
-		e.timers.Expedite(&unsaved.retryTimer, now.Mono+writeRetryDelay)
+		e.timers.Expedite(&unsaved.retryTimer, now.Mono+lifecycle.WriteRetryDelay)
 	}
 }
 
@@ -110,25 +113,25 @@ func (e *Engine) retryTimeChecks(now clock.Now) {
 
 // isVerifyingExecution reports whether a drain should wait, because a reboot or a pause would now raise an alarm.
 func (e *Engine) isVerifyingExecution() bool {
-	return e.reconciler.IsCheckingTime(e.now, !e.writer.isFaulty(e.now))
+	return e.reconciler.IsCheckingTime(e.now, !e.records.Writer.IsFaulty(e.now))
 }
 
 func (m *liveDecision) startTimers(now clock.Now) {
 	if m.isRestored {
 		// An open execution implies the mark.
-		m.record.IsTimeUnverified = false
-		m.timers = m.engine.timing.Resume(now, &m.record, m.getProgress())
+		m.Latest.IsTimeUnverified = false
+		m.timers = m.engine.timing.Resume(now, &m.Latest, m.getProgress())
 	} else {
-		m.timers = m.engine.timing.Start(now, &m.record.Spec)
-		m.timers.GetCheck().Apply(&m.record)
+		m.timers = m.engine.timing.Start(now, &m.Latest.Spec)
+		m.timers.GetCheck().Apply(&m.Latest)
 	}
-	m.createdAt = m.timers.GetCreatedAt()
+	m.CreatedAt = m.timers.GetCreatedAt()
 }
 
 func (m *liveDecision) getProgress() timing.Progress {
 	progress := timing.Progress{DueAge: m.member.GetLatestExecuteTime() - m.member.GetSkew(), Skew: m.member.GetSkew()}
 	switch {
-	case m.record.Group == protocol.GroupAllGo && m.record.Execution == decision.ExecutionScheduled:
+	case m.Latest.Group == protocol.GroupAllGo && m.Latest.Execution == decision.ExecutionScheduled:
 		progress.Stage = timing.StageAllGo
 	case m.member.GetLatest().Level > 0:
 		progress.Stage = timing.StageLevels
@@ -138,17 +141,10 @@ func (m *liveDecision) getProgress() timing.Progress {
 	return progress
 }
 
-// saveTimeCheck needs no write of its own while execute is due, since the end of that state has one.
-func (m *liveDecision) saveTimeCheck() {
-	if m.timers.GetCheck().Apply(&m.record) && m.record.Execution != decision.ExecutionDue {
-		m.markRecordDirty()
-	}
-}
-
 // watchExecution starts the check of a handover of execute.
 func (m *liveDecision) watchExecution(now clock.Now) {
-	if m.timers.RecordExecution(now); m.engine.live[m.record.Spec.ID] == m {
-		m.saveTimeCheck()
+	if m.timers.RecordExecution(now); m.engine.live[m.GetID()] == m {
+		m.engine.records.ApplyTimeCheck(m.Entry, m.timers.GetCheck())
 	} else {
 		m.engine.applyTimers(now, m.timers)
 	}
@@ -157,21 +153,21 @@ func (m *liveDecision) watchExecution(now clock.Now) {
 // watchUnrecordedExecution is watchExecution for a handover that an earlier process may have made.
 func (m *liveDecision) watchUnrecordedExecution(now clock.Now) {
 	if m.timers.IsRebooted() && !m.timers.HasExecuted() {
-		m.record.IsTimeUnverified = true // Without timers of this boot, the mark is an alarm.
+		m.Latest.IsTimeUnverified = true // Without timers of this boot, the mark is an alarm.
 		return
 	}
-	m.timers.AssumeExecution(now, m.record.Execution == decision.ExecutionExecuted)
-	m.saveTimeCheck()
+	m.timers.AssumeExecution(now, m.Latest.Execution == decision.ExecutionExecuted)
+	m.engine.records.ApplyTimeCheck(m.Entry, m.timers.GetCheck())
 }
 
 // watchResults takes the members whose results have just arrived. What that changes shares their write.
-func (m *liveDecision) watchResults(members protocol.MemberSet) {
-	m.timers.RecordResults(m.engine.now, members)
-	m.timers.GetCheck().Apply(&m.record)
+func (m *liveDecision) watchResults(now clock.Now, members protocol.MemberSet) {
+	m.timers.RecordResults(now, members)
+	m.timers.GetCheck().Apply(&m.Latest)
 }
 
 // releaseTimers keeps the timers for the other members' comparisons, if they may have GO.
 func (m *liveDecision) releaseTimers(now clock.Now) {
-	outcome := m.record.Outcome
-	m.timers.Release(now, outcome == protocol.OutcomeNone || outcome == protocol.OutcomeGo && !m.record.Spec.Test)
+	outcome := m.Latest.Outcome
+	m.timers.Release(now, outcome == protocol.OutcomeNone || outcome == protocol.OutcomeGo && !m.Latest.Spec.Test)
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/pelham-grid/gonogo/internal/overlay/cellhost"
 	"github.com/pelham-grid/gonogo/internal/overlay/fleetsync"
 	"github.com/pelham-grid/gonogo/internal/overlay/rpc"
+	"github.com/pelham-grid/gonogo/internal/station/lifecycle"
 )
 
 // Settings are the operator's choices.
@@ -60,6 +61,9 @@ type Config struct {
 	// HasCellWorkers means that the caller runs the cells of a wired relay; see Engine.GetCellHost. Otherwise Advance does.
 	HasCellWorkers bool
 }
+
+// UnsavedAlarm is an alarm that the caller keeps for the next process of this boot.
+type UnsavedAlarm = lifecycle.UnsavedAlarm
 
 // Answer ends the wait of every caller whose CastVote or ReportResult for the decision
 // returned while IsSaved was false.

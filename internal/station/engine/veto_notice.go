@@ -87,7 +87,7 @@ func (e *Engine) applyVetoNotice(now clock.Now, from fleet.StationID, notice *ve
 	if m != nil {
 		m.learnVeto(now, index, decision.Veto{Note: notice.note})
 	}
-	return e.amendNoGo(now, notice.id, func(record *decision.Record) (isChanged bool) {
+	return e.records.AmendNoGo(e.correctClock(now), notice.id, func(record *decision.Record) (isChanged bool) {
 		// Another veto's empty note stays empty, since this text would seem to be its reason.
 		if isChanged = record.Note == "" && notice.note != "" && record.Reason != decision.ReasonVetoed; isChanged {
 			record.Note = notice.note

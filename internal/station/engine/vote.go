@@ -41,8 +41,8 @@ func (e *Engine) CastVote(now clock.Now, id decision.ID, ballot decision.Ballot)
 	case vote == protocol.VoteYes && ballot.MaxSkew < maxSkew:
 		return newInvalidError("max_skew", "the decision lets its members switch up to %v apart, and the vote allows %v", maxSkew, ballot.MaxSkew)
 	case current == vote:
-	case current == protocol.VoteNo && m != nil && m.record.Reason != decision.ReasonVetoed:
-		return decision.NewError(decision.CodeConflict, "vote", "the station has voted %q itself, for the reason %q", current, m.record.Reason)
+	case current == protocol.VoteNo && m != nil && m.Latest.Reason != decision.ReasonVetoed:
+		return decision.NewError(decision.CodeConflict, "vote", "the station has voted %q itself, for the reason %q", current, m.Latest.Reason)
 	case current == protocol.VoteYes && m != nil && m.member.CanCancel():
 		return decision.NewError(decision.CodeConflict, "vote", "the station has already voted %q; cancel the decision instead", current)
 	case current != protocol.VoteNone:
@@ -50,17 +50,17 @@ func (e *Engine) CastVote(now clock.Now, id decision.ID, ballot decision.Ballot)
 	case m == nil || m.isRestored || m.member.IsClosed():
 		return newClosedError("vote")
 	case vote == protocol.VoteYes && now.Mono > m.getVoteBy():
-		return decision.NewError(decision.CodeTooLate, "vote", "vote_by was %s", formatTime(id.CreatedAt().Add(m.record.Spec.VoteBy)))
+		return decision.NewError(decision.CodeTooLate, "vote", "vote_by was %s", formatTime(id.CreatedAt().Add(m.Latest.Spec.VoteBy)))
 	case vote == protocol.VoteYes && !e.canVoteYes(now):
 		return decision.NewRetryError(decision.CodeUnavailable, "the station cannot vote YES: %s", e.findNotReadyReason(now))
 	case vote == protocol.VoteYes && m.action.CheckLoaded() != nil:
 		return m.action.CheckLoaded()
 	case vote == protocol.VoteYes:
 		m.takeYes(now)
-		if m.record.Reason == decision.ReasonDuplicate {
-			return decision.NewError(decision.CodeConflict, "vote", "the station votes %q: decision %s is an attempt of the same action, and may switch or have switched", protocol.VoteNo, m.record.Note)
+		if m.Latest.Reason == decision.ReasonDuplicate {
+			return decision.NewError(decision.CodeConflict, "vote", "the station votes %q: decision %s is an attempt of the same action, and may switch or have switched", protocol.VoteNo, m.Latest.Note)
 		}
-		if m.record.Reason == decision.ReasonCancelled {
+		if m.Latest.Reason == decision.ReasonCancelled {
 			return decision.NewError(decision.CodeConflict, "vote", "the station votes %q: the action has been cancelled", protocol.VoteNo)
 		}
 	default:
@@ -70,7 +70,7 @@ func (e *Engine) CastVote(now clock.Now, id decision.ID, ballot decision.Ballot)
 	return nil
 }
 
-func (m *liveDecision) getVoteBy() time.Duration { return m.createdAt + m.record.Spec.VoteBy }
+func (m *liveDecision) getVoteBy() time.Duration { return m.CreatedAt + m.Latest.Spec.VoteBy }
 
 func (e *Engine) canVoteYes(now clock.Now) bool {
 	return e.reconciler.IsCaughtUp() && e.timing.GetClockError(now) == 0
@@ -83,7 +83,7 @@ func newClosedError(field string) error {
 // loadVote returns the decision if it is live, the station's latest vote, saved or not, and the spec's max_skew.
 func (e *Engine) loadVote(now clock.Now, id decision.ID) (m *liveDecision, vote protocol.Vote, maxSkew time.Duration, err error) {
 	if m = e.refreshLive(now, id); m != nil {
-		latest := m.buildRecord()
+		latest := m.BuildRecord()
 		return m, latest.GetPublishedVote(), latest.Spec.GetMaxSkew(), nil
 	}
 	view, err := e.Get(now, id)
@@ -92,22 +92,22 @@ func (e *Engine) loadVote(now clock.Now, id decision.ID) (m *liveDecision, vote 
 
 // voteYes requires that the attempt is runnable, and an advance after it.
 func (m *liveDecision) voteYes(now clock.Now) {
-	m.record.VotedAt = decision.TruncateTime(now.Wall)
+	m.Latest.VotedAt = decision.TruncateTime(now.Wall)
 	m.member.CastVote(protocol.VoteYes)
 }
 
 // castVeto takes the NO of an open member's controller.
 func (m *liveDecision) castVeto(now clock.Now, note string) {
-	m.record.VotedAt = decision.TruncateTime(now.Wall)
+	m.Latest.VotedAt = decision.TruncateTime(now.Wall)
 	if m.voteNo(decision.ReasonVetoed, note); note != "" {
-		m.engine.startVetoNotice(now, &m.record)
+		m.engine.startVetoNotice(now, &m.Latest)
 	}
 	m.advance(now)
 }
 
 // voteNo votes NO, in place of a YES if there is one. It requires CanCancel, and an advance after it.
 func (m *liveDecision) voteNo(reason decision.Reason, note string) {
-	m.record.Reason, m.record.Note, m.record.HeldUpBy = reason, note, protocol.OnlyMember(m.selfIndex)
+	m.Latest.Reason, m.Latest.Note, m.Latest.HeldUpBy = reason, note, m.Self
 	m.member.Cancel()
 }
 

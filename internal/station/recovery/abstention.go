@@ -7,38 +7,39 @@ import (
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
 	"github.com/pelham-grid/gonogo/internal/domain/fleet"
 	"github.com/pelham-grid/gonogo/internal/domain/protocol"
+	"github.com/pelham-grid/gonogo/internal/station/lifecycle"
 )
 
 // A disk that was rolled back or replaced looks like one that never had the lost writes. So a station without a
 // record, or with an open one from an earlier process, cannot tell by itself that it never had GO.
 
 // mayCloseWithoutGo reports whether the group has had its chance to show this disk to be behind.
-func (r *Reconciler) mayCloseWithoutGo(now clock.Now, e *entry, group protocol.Group) bool {
+func (e *trackedEntry) mayCloseWithoutGo(now clock.Now, group protocol.Group) bool {
 	hasIntactAnswer := e.reported&^e.lost != 0
-	canGetAnswer := slices.ContainsFunc(e.latest.Spec.ListMembers(e.others&^e.reported), r.host.HasStation)
-	r.askCentresForLostWrites(now, e)
-	return group == protocol.GroupAllNoGo || (!canGetAnswer || hasIntactAnswer && now.Mono >= e.getAbstainAt()) && !r.isAwaitingCentres(now, e)
+	canGetAnswer := slices.ContainsFunc(e.Latest.Spec.ListMembers(e.Others&^e.reported), e.config.Directory.HasStation)
+	e.askCentresForLostWrites(now)
+	return group == protocol.GroupAllNoGo || (!canGetAnswer || hasIntactAnswer && now.Mono >= e.getAbstainAt()) && !e.isAwaitingCentres(now)
 }
 
 // askCentresForLostWrites covers a rollback of all the members that answer.
-func (r *Reconciler) askCentresForLostWrites(now clock.Now, e *entry) {
-	if !e.hasAskedForLostWrites && r.predatesStart(e.getID()) {
+func (e *trackedEntry) askCentresForLostWrites(now clock.Now) {
+	if !e.hasAskedForLostWrites && e.origin.PredatesStart(e.GetID()) {
 		e.hasAskedForLostWrites = true
-		r.queueCentreRequests(now, e.getID())
+		e.queueCentreRequests(now, e.GetID())
 	}
 }
 
 // isAwaitingCentres is first called once the members allow an abstention. A silent centre delays that beyond
-// abstainDelay only if the members were late too, as after an outage.
-func (r *Reconciler) isAwaitingCentres(now clock.Now, e *entry) bool {
-	isUnanswered := slices.ContainsFunc(r.config.Centres, func(centre fleet.StationID) bool {
-		return r.hasRequest(centre, e.getID())
+// lifecycle.AbstainDelay only if the members were late too, as after an outage.
+func (e *trackedEntry) isAwaitingCentres(now clock.Now) bool {
+	isUnanswered := slices.ContainsFunc(e.config.Centres, func(centre fleet.StationID) bool {
+		return e.hasRequest(centre, e.GetID())
 	})
 	if isUnanswered && e.centreTimeoutAt == 0 {
-		if e.centreTimeoutAt = e.getAbstainAt(); now.Mono > e.dueAt+reportTimeout {
-			e.centreTimeoutAt = now.Mono + abstainDelay
-			for _, centre := range r.config.Centres {
-				r.config.RPC.ResetBackoff(now, centre)
+		if e.centreTimeoutAt = e.getAbstainAt(); now.Mono > e.DueAt+lifecycle.ReportTimeout {
+			e.centreTimeoutAt = now.Mono + lifecycle.AbstainDelay
+			for _, centre := range e.config.Centres {
+				e.config.RPC.ResetBackoff(now, centre)
 			}
 		}
 	}
@@ -52,7 +53,7 @@ func (t *memberStateSets) addAbstentions(record *decision.Record, self fleet.Sta
 	}
 	t.abstained, t.farBelowThreshold = record.Abstained, record.FarBelowThreshold
 	addMember := func(station fleet.StationID, state protocol.Durable) {
-		member := getMember(&record.Spec, station)
+		member := lifecycle.GetMember(&record.Spec, station)
 		t.abstained |= member
 		t.farBelowThreshold |= encodeFlag(state.InferGroup(record.Threshold) == protocol.GroupAllNoGo, member)
 	}
@@ -75,43 +76,38 @@ func (t *memberStateSets) provesAllNoGo(all protocol.MemberSet) bool {
 
 // hasStartedBeforeClose reports whether this process started before a member at the threshold closes, less max_skew.
 // No earlier process has then executed, whatever a rollback has removed from the disk.
-func (r *Reconciler) hasStartedBeforeClose(now clock.Now, record *decision.Record) bool {
+func (e *trackedEntry) hasStartedBeforeClose(now clock.Now, record *decision.Record) bool {
 	spec := &record.Spec
-	if !r.hasTimersOfThisBoot(record) || r.predatesLoss(spec.ID) || record.Threshold == 0 || spec.CutoffSpan > 0 && record.FirstCutoff == 0 {
+	if !e.hasTimersOfThisBoot(record) || e.origin.PredatesLoss(spec.ID) || record.Threshold == 0 || spec.CutoffSpan > 0 && record.FirstCutoff == 0 {
 		return false
 	}
 	// A pause of the machine can stop either clock, so the earliest date counts.
-	createdAt, closeTime := min(record.Timers.CreatedAt, r.host.EstimateCreationTime(now, spec)), spec.CloseAt-record.GetLead()-spec.GetMaxSkew()
-	return r.startedAt+2*r.config.MaxClockError < createdAt+closeTime && r.config.JoinAfter.Before(spec.ID.CreatedAt().Add(closeTime))
+	createdAt, closeTime := min(record.Timers.CreatedAt, e.config.Dater.EstimateCreationTime(now, spec)), spec.CloseAt-record.GetLead()-spec.GetMaxSkew()
+	return e.origin.StartedAt+2*e.config.MaxClockError < createdAt+closeTime && e.origin.JoinAfter.Before(spec.ID.CreatedAt().Add(closeTime))
 }
 
-func (r *Reconciler) hasProvenAbstention(now clock.Now, record *decision.Record) bool {
-	return record.Outcome == protocol.OutcomeAbstained && r.hasStartedBeforeClose(now, record)
+func (e *trackedEntry) hasProvenAbstention(now clock.Now, record *decision.Record) bool {
+	return record.Outcome == protocol.OutcomeAbstained && e.hasStartedBeforeClose(now, record)
 }
 
 // getUnreportedAbstainers returns the members whose own proof proveOwnAbstention may need. No other member passes that on.
-func (r *Reconciler) getUnreportedAbstainers(now clock.Now, e *entry) protocol.MemberSet {
-	record := &e.latest
-	if record.Group != protocol.GroupUncertain || e.isRetired || now.Mono >= e.askUntil || !r.hasProvenAbstention(now, record) {
+func (e *trackedEntry) getUnreportedAbstainers(now clock.Now) protocol.MemberSet {
+	record := &e.Latest
+	if record.Group != protocol.GroupUncertain || e.isRetired || now.Mono >= e.askUntil || !e.hasProvenAbstention(now, record) {
 		return 0
 	}
-	return buildMemberStateSets(record, r.config.Self).abstained & e.others &^ e.final
+	return buildMemberStateSets(record, e.config.Self).abstained & e.Others &^ e.final
 }
 
 // proveOwnAbstention settles a group in which this station and every other member that has abstained started before the
 // close. The others cannot, so it tells them.
-func (r *Reconciler) proveOwnAbstention(now clock.Now, e *entry) {
-	record := &e.latest
+func (e *trackedEntry) proveOwnAbstention(now clock.Now) {
+	record := &e.Latest
 	if record.Outcome != protocol.OutcomeAbstained || record.Group != protocol.GroupUncertain {
 		return
 	}
-	t := buildMemberStateSets(record, r.config.Self)
-	if t.abstained &^= e.self | e.provenAbstainers; t.provesAllNoGo(e.others|e.self) && r.hasStartedBeforeClose(now, record) {
-		record.Group, e.lackGroup = protocol.GroupAllNoGo, e.others
+	t := buildMemberStateSets(record, e.config.Self)
+	if t.abstained &^= e.Self | e.provenAbstainers; t.provesAllNoGo(e.Others|e.Self) && e.hasStartedBeforeClose(now, record) {
+		record.Group, e.lackGroup = protocol.GroupAllNoGo, e.Others
 	}
-}
-
-// needsResolution reports whether every member has saved an outcome without GO, and the group is still uncertain.
-func needsResolution(record *decision.Record, self fleet.StationID) bool {
-	return record.Group == protocol.GroupUncertain && !record.Spec.Test && buildMemberStateSets(record, self).savedNoGo.Covers(protocol.AllMembers(len(record.Spec.Members)))
 }

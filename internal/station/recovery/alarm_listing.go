@@ -1,11 +1,13 @@
 package recovery
 
 import (
+	"fmt"
 	"slices"
 	"time"
 
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
 	"github.com/pelham-grid/gonogo/internal/domain/fleet"
+	"github.com/pelham-grid/gonogo/internal/station/lifecycle"
 )
 
 // A station that has lost its disk also needs each older decision with an open alarm, since its controller takes interlocks from them.
@@ -21,16 +23,16 @@ func (l *listing) isForAlarms() bool {
 }
 
 // buildAlarmPage answers request from candidates, which are in order and start at its cursor. It scans maxScannedRecords at most.
-func buildAlarmPage(request *listing, station fleet.StationID, candidates []*decision.Spec) idPage {
-	page := idPage{next: getRecentStart(request.createdUntil)}
+func buildAlarmPage(request *listing, station fleet.StationID, candidates []*decision.Spec) lifecycle.IDPage {
+	page := lifecycle.IDPage{Next: getRecentStart(request.createdUntil)}
 	for index, spec := range candidates {
-		if decision.CompareIDs(spec.ID, page.next) >= 0 {
+		if decision.CompareIDs(spec.ID, page.Next) >= 0 {
 			break
-		} else if index == maxScannedRecords || len(page.ids) == maxListedIDs {
-			page.next = spec.ID
+		} else if index == maxScannedRecords || len(page.IDs) == maxListedIDs {
+			page.Next = spec.ID
 			break
-		} else if getMember(spec, station) != 0 {
-			page.ids = append(page.ids, spec.ID)
+		} else if lifecycle.GetMember(spec, station) != 0 {
+			page.IDs = append(page.IDs, spec.ID)
 		}
 	}
 	return page
@@ -51,9 +53,9 @@ func (r *Reconciler) listAlarmedSpecs(member fleet.StationID, from decision.ID) 
 			specs = append(specs, &decision.Spec{ID: id, Members: members})
 		}
 	}
-	for id, e := range r.entries {
+	for id, e := range r.tracked {
 		if e.alarms != 0 && !e.isRetired {
-			addSpec(id, e.latest.Spec.Members)
+			addSpec(id, e.Latest.Spec.Members)
 		}
 	}
 	for id, evicted := range r.evicted {
@@ -61,4 +63,36 @@ func (r *Reconciler) listAlarmedSpecs(member fleet.StationID, from decision.ID) 
 	}
 	slices.SortFunc(specs, func(a, b *decision.Spec) int { return decision.CompareIDs(a.ID, b.ID) })
 	return specs
+}
+
+// loadListPage selects only by specs and by alarms of closed decisions, so the page reveals nothing about a live decision's threshold.
+func (r *Reconciler) loadListPage(from fleet.StationID, request listing) (lifecycle.IDPage, error) {
+	if request.isForAlarms() {
+		return buildAlarmPage(&request, from, r.listAlarmedSpecs(from, request.from)), nil
+	}
+	deadlineAfter, self := request.createdUntil.Add(-catchUpWindow), r.config.Self
+	scan := lifecycle.IDScan{From: request.from, CreatedUntil: request.createdUntil, MaxScanned: maxScannedRecords, MaxIDs: maxListedIDs}
+	scan.IsSelected = func(record *decision.Record) bool {
+		return lifecycle.GetMember(&record.Spec, from) != 0 && (record.Spec.ExecuteAt().After(deadlineAfter) || !record.Finished && lifecycle.GetAlarms(record, self) != 0)
+	}
+	page, err := r.records.Reader.ScanIDs(fmt.Sprint("catch-up ", from, request.createdUntil.UnixMilli()), scan)
+	if err == nil && page.Next.IsZero() {
+		page.Next = findOlderAlarm(&request, r.listAlarmedSpecs(from, decision.ID{}))
+	}
+	return page, err
+}
+
+func (r *Reconciler) answerListRequest(from fleet.StationID, request listing) (body []byte, err error) {
+	deadlineAfter := request.createdUntil.Add(-catchUpWindow)
+	page, err := r.loadListPage(from, request)
+	if err != nil {
+		return nil, err
+	}
+	firstLoss, found := r.peerLosses[from]
+	if !found {
+		firstLoss, r.peerLosses[from] = request.createdUntil, request.createdUntil
+	}
+	// A fleet that was running well before the loss, or has restarted, makes a replaced disk likelier than a new station.
+	hasEarlierDisk := len(page.IDs) > 0 || !firstLoss.Equal(request.createdUntil) || r.origin.GetLossTime().Before(deadlineAfter) || !r.origin.IsLostSinceStart()
+	return encodePage(listing{IDPage: page, hasEarlierDisk: hasEarlierDisk}), nil
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
 	"github.com/pelham-grid/gonogo/internal/domain/fleet"
 	"github.com/pelham-grid/gonogo/internal/domain/protocol"
+	"github.com/pelham-grid/gonogo/internal/station/lifecycle"
 )
 
 const (
@@ -93,10 +94,10 @@ func TestSilentControllerCausesNoTrafficUntilItReports(t *testing.T) {
 
 	// The announcement must survive a restart, since no member is asking any more.
 	late.isDark = true
-	if err := late.reportResult(id, switched); err != nil || late.reconciler.IsSaved(id) {
-		t.Fatalf("ReportResult = %v, and IsSaved = %v before the sync", err, late.reconciler.IsSaved(id))
+	if err := late.reportResult(id, switched); err != nil || late.isInputSaved(id) {
+		t.Fatalf("ReportResult = %v, and IsSaved = %v before the sync", err, late.isInputSaved(id))
 	}
-	if c.runFor(time.Second); !late.reconciler.IsSaved(id) {
+	if c.runFor(time.Second); !late.isInputSaved(id) {
 		t.Error("IsSaved = false after the sync")
 	}
 	late.start()
@@ -148,10 +149,9 @@ func TestMissedReachesMemberThatHasTheFailedResult(t *testing.T) {
 	spec, switcher, misser := c.newSpec(c.stations...), c.stations[0], c.stations[1]
 	c.runFor(testDeadline)
 	live := switcher.closeWithResult(newOpenRecord(spec, k+1), switched)
-	live.Failed = getMember(&spec, misser.id)
+	live.Failed = lifecycle.GetMember(&spec, misser.id)
 	live.UpdateConfirmation(false)
-	switcher.applyEngineWrite(live)
-	switcher.live[spec.ID] = true
+	switcher.startLive(live)
 	record := misser.closeWithResult(newOpenRecord(spec, k+1), failed)
 	record.Execution = decision.ExecutionMissed
 	misser.release(record)
@@ -242,7 +242,7 @@ func TestResultIsKeptWhileTheOutcomeIsUnknown(t *testing.T) {
 			witness.release(witness.closeWithResult(newOpenRecord(spec, test.witnessLevel), switched))
 			s.startOnLostDisk()
 			s.assertAnswer(spec.ID, "recovering//")
-			c.runFor(2 * unknownTimeout)
+			c.runFor(2 * lifecycle.UnknownTimeout)
 			s.assertAnswer(spec.ID, "unknown//")
 			if err := s.reportResult(spec.ID, switched); getErrorCode(err) != decision.CodeUnavailable {
 				t.Errorf("a result with no record to hold it: error = %v, expected unavailable", err)
@@ -303,26 +303,26 @@ func TestUnconfirmedClosesWhenTheMemberLeavesTheFleet(t *testing.T) {
 func TestAlarmsBeyondTheEntryLimitStayCounted(t *testing.T) {
 	c := newTestCluster(t, 2, 1)
 	s := c.stations[0]
-	for range maxAlarmOnlyEntries + 10 {
+	for range lifecycle.MaxAlarmOnlyEntries + 10 {
 		c.executeDecision(switched, noResult)
 	}
 	c.runFor(time.Minute)
 	c.executeDecision(switched, failed)
 	c.runFor(time.Minute)
-	s.assertAlarms(alarm.Counts{alarm.Unconfirmed: maxAlarmOnlyEntries + 10, alarm.Failed: 1})
-	if count := len(s.reconciler.entries); count != maxAlarmOnlyEntries || s.reconciler.CountUnresolved() != 0 {
-		t.Errorf("%d entries and %d unresolved, expected %d and 0", count, s.reconciler.CountUnresolved(), maxAlarmOnlyEntries)
+	s.assertAlarms(alarm.Counts{alarm.Unconfirmed: lifecycle.MaxAlarmOnlyEntries + 10, alarm.Failed: 1})
+	if count := len(s.reconciler.tracked); count != lifecycle.MaxAlarmOnlyEntries || s.reconciler.CountUnresolved() != 0 {
+		t.Errorf("%d entries and %d unresolved, expected %d and 0", count, s.reconciler.CountUnresolved(), lifecycle.MaxAlarmOnlyEntries)
 	}
 	s.start()
 	c.runFor(25 * time.Hour)
-	s.assertAlarms(alarm.Counts{alarm.Unconfirmed: maxAlarmOnlyEntries + 10})
+	s.assertAlarms(alarm.Counts{alarm.Unconfirmed: lifecycle.MaxAlarmOnlyEntries + 10})
 	for _, id := range slices.SortedFunc(maps.Keys(s.reconciler.evicted), decision.CompareIDs) {
 		if err := c.stations[1].reportResult(id, switched); err != nil {
 			t.Fatal(err)
 		}
 	}
 	c.runFor(time.Minute)
-	s.assertAlarms(alarm.Counts{alarm.Unconfirmed: maxAlarmOnlyEntries})
+	s.assertAlarms(alarm.Counts{alarm.Unconfirmed: lifecycle.MaxAlarmOnlyEntries})
 }
 
 func TestResultIsRefusedWithoutExecutableGo(t *testing.T) {
@@ -349,11 +349,11 @@ func TestLiveMembersGatherResultsWithoutARoute(t *testing.T) {
 	spec := c.newSpec(c.stations...)
 	c.runFor(testDeadline + time.Second)
 	for _, s := range c.stations {
-		s.disk.records[spec.ID], s.live[spec.ID] = s.closeWithResult(newOpenRecord(spec, k+1), switched), true
+		s.startLive(s.closeWithResult(newOpenRecord(spec, k+1), switched))
 	}
 	for range 4 {
 		for _, s := range c.stations {
-			s.reconciler.AskLiveResults(c.getNow(), spec.ID)
+			s.reconciler.AskLiveResults(c.getNow(), s.live[spec.ID])
 			s.advance()
 		}
 		c.runFor(roundDelay)
@@ -369,7 +369,7 @@ func TestSplitTakesALiveDecisionOver(t *testing.T) {
 	c := newTestCluster(t, 2, 1)
 	s, spec := c.stations[0], c.newSpec(c.stations...)
 	c.runFor(testDeadline)
-	s.disk.records[spec.ID], s.live[spec.ID] = s.closeWithResult(newOpenRecord(spec, k), switched), true
+	s.startLive(s.closeWithResult(newOpenRecord(spec, k), switched))
 	c.stations[1].release(closeRecord(newOpenRecord(spec, k-1)))
 	c.runFor(2 * time.Second)
 	c.stations[1].assertEventCount(spec.ID, decision.EventSplit, 1)

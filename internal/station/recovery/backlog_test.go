@@ -1,6 +1,10 @@
 package recovery
 
-import "testing"
+import (
+	"testing"
+
+	"github.com/pelham-grid/gonogo/internal/station/lifecycle"
+)
 
 // addBacklog saves decisions with an uncertain group, which a station reconciles at its next start.
 func addBacklog(c *testCluster) {
@@ -26,7 +30,7 @@ func TestOpenRecordDoesNotWaitBehindABacklog(t *testing.T) {
 		other.disk.records[spec.ID] = record
 	}
 	s.start()
-	c.runFor(reportTimeout)
+	c.runFor(lifecycle.ReportTimeout)
 	s.assertAnswer(spec.ID, "abstained/uncertain/")
 }
 
@@ -41,6 +45,6 @@ func TestOpenRecordDoesNotWaitBehindTheBacklogOfMembersWithoutARecord(t *testing
 	for _, station := range c.stations {
 		station.start()
 	}
-	c.runFor(5 * reportTimeout)
+	c.runFor(5 * lifecycle.ReportTimeout)
 	s.assertAnswer(spec.ID, "abstained/uncertain/")
 }

@@ -1,7 +1,6 @@
 package recovery
 
 import (
-	"fmt"
 	"slices"
 	"time"
 
@@ -12,9 +11,11 @@ import (
 )
 
 // catchUp lists the recent decisions of this station from other stations' disks, and starts a lookup
-// for each. Safety does not depend on its completeness: JoinAfter prevents a second vote, and
-// lostBefore prevents a guess.
+// for each. Safety does not depend on its completeness: Origin.JoinAfter prevents a second vote, and
+// the time of the loss prevents a guess.
 type catchUp struct {
+	*environment
+	finder *finder
 	// isBlocking means that the listing delays readiness.
 	isBlocking  bool
 	hasFoundAny bool
@@ -49,60 +50,60 @@ func (c *catchUp) findCursor(station fleet.StationID) int {
 	return slices.IndexFunc(c.cursors, func(cursor listCursor) bool { return cursor.station == station })
 }
 
-// IsCaughtUp reports whether the station may vote: any disk loss is recorded on disk, and the
-// listing of recent decisions is complete or has timed out.
-func (r *Reconciler) IsCaughtUp() bool {
-	return r.writes.lostBefore == writeNone && !r.catchUp.isBlocking
-}
-
-func (r *Reconciler) startCatchUp(now clock.Now) {
-	c := &r.catchUp
+// startCatchUp starts over. isBlocking delays the station's readiness.
+func (c *catchUp) startCatchUp(now clock.Now, isBlocking bool) {
 	for _, cursor := range c.cursors {
-		r.config.RPC.Cancel(cursor.call)
+		c.config.RPC.Cancel(cursor.call)
 	}
 	c.hasFoundAny, c.startedAt, c.cursors, c.neighborCount, c.unswept = false, now.Mono, nil, 0, nil
-	c.sweptCount = 0
-	r.addNeighborSources(now, firstListCount, false)
-	r.timers.Set(&c.timer, now.Mono)
+	c.sweptCount, c.isBlocking = 0, c.isBlocking || isBlocking
+	c.addNeighborSources(now, firstListCount, false)
+	c.timers.Set(&c.timer, now.Mono)
 }
 
-func (r *Reconciler) addNeighborSources(now clock.Now, count int, isLate bool) {
-	c, neighbors := &r.catchUp, r.getNeighbors()
+// repeatListing asks station again, if the catch-up has given up on it or has ended with an earlier process.
+func (c *catchUp) repeatListing(now clock.Now, station fleet.StationID) {
+	c.cursors = slices.DeleteFunc(c.cursors, func(cursor listCursor) bool {
+		return cursor.station == station && cursor.isDone && now.Mono >= cursor.silentSince+catchUpTimeout
+	})
+	c.addCursor(now, station, true)
+}
+
+func (c *catchUp) addNeighborSources(now clock.Now, count int, isLate bool) {
+	neighbors := c.getNeighbors()
 	for ; count > 0 && c.neighborCount < len(neighbors); count-- {
-		r.addListSource(now, neighbors[c.neighborCount], isLate)
+		c.addListSource(now, neighbors[c.neighborCount], isLate)
 		c.neighborCount++
 	}
 }
 
-func (r *Reconciler) addListSource(now clock.Now, station fleet.StationID, isLate bool) {
-	if len(r.catchUp.cursors) < maxListCursors {
-		r.addCursor(now, station, isLate)
+func (c *catchUp) addListSource(now clock.Now, station fleet.StationID, isLate bool) {
+	if len(c.cursors) < maxListCursors {
+		c.addCursor(now, station, isLate)
 	}
 }
 
-func (r *Reconciler) addCursor(now clock.Now, station fleet.StationID, isLate bool) {
-	c := &r.catchUp
-	if r.lostBefore.IsZero() || c.findCursor(station) >= 0 {
+func (c *catchUp) addCursor(now clock.Now, station fleet.StationID, isLate bool) {
+	if c.origin.GetLossTime().IsZero() || c.findCursor(station) >= 0 {
 		return
 	}
-	c.cursors = append(c.cursors, listCursor{station: station, from: getRecentStart(r.lostBefore), isLate: isLate, askAt: now.Mono, silentSince: now.Mono})
-	r.timers.Set(&c.timer, now.Mono)
+	c.cursors = append(c.cursors, listCursor{station: station, from: getRecentStart(c.origin.GetLossTime()), isLate: isLate, askAt: now.Mono, silentSince: now.Mono})
+	c.timers.Set(&c.timer, now.Mono)
 }
 
-func (r *Reconciler) advanceCatchUp(now clock.Now) {
-	c := &r.catchUp
+func (c *catchUp) advanceCatchUp(now clock.Now) {
 	wakeAt := clock.Never
 	for i := 0; i < len(c.cursors); i++ {
 		if cursor := &c.cursors[i]; !cursor.isDone && !cursor.isReplaced && now.Mono >= cursor.silentSince+neighborTimeout {
 			cursor.isReplaced = true
-			r.addNeighborSources(now, 1, cursor.isLate)
+			c.addNeighborSources(now, 1, cursor.isLate)
 		}
 		cursor := &c.cursors[i]
 		if cursor.isDone = cursor.isDone || now.Mono >= cursor.silentSince+catchUpTimeout; cursor.isDone {
 			continue
 		}
 		if cursor.call == 0 && now.Mono >= cursor.askAt {
-			r.requestListPage(now, cursor)
+			c.requestListPage(now, cursor)
 		}
 		if wakeAt = min(wakeAt, now.FindNextTime(cursor.silentSince+neighborTimeout, cursor.silentSince+catchUpTimeout)); cursor.call == 0 {
 			wakeAt = min(wakeAt, cursor.askAt)
@@ -115,18 +116,18 @@ func (r *Reconciler) advanceCatchUp(now clock.Now) {
 	if c.isBlocking = c.isBlocking && wakeAt != clock.Never && now.Mono < unblockAt; c.isBlocking {
 		wakeAt = min(wakeAt, unblockAt)
 	}
-	r.timers.Set(&c.timer, wakeAt)
-	r.scheduleSweep(now)
+	c.timers.Set(&c.timer, wakeAt)
+	c.scheduleSweep(now)
 }
 
-func (r *Reconciler) requestListPage(now clock.Now, cursor *listCursor) {
-	call := newPageCall(rpc.KindRecentPage, cursor.station, listing{from: cursor.from, createdUntil: r.lostBefore}, cursor.silentSince+catchUpTimeout-now.Mono)
+func (c *catchUp) requestListPage(now clock.Now, cursor *listCursor) {
+	call := newPageCall(rpc.KindRecentPage, cursor.station, listing{from: cursor.from, createdUntil: c.origin.GetLossTime()}, cursor.silentSince+catchUpTimeout-now.Mono)
 	if cursor.isLate {
 		call.Priority = rpc.PriorityBulk
 	}
 	// askAt applies if the endpoint is full, or if the page cannot be used yet.
-	cursor.call, _ = r.config.RPC.Start(now, call)
-	cursor.askAt = now.Mono + r.drawRetryDelay(now.Mono-cursor.silentSince, maxPageRetryDelay)
+	cursor.call, _ = c.config.RPC.Start(now, call)
+	cursor.askAt = now.Mono + c.drawRetryDelay(now.Mono-cursor.silentSince, maxPageRetryDelay)
 }
 
 // newPageCall returns the request for a page of station. The request is the call's owner.
@@ -135,75 +136,47 @@ func newPageCall(kind rpc.Kind, station fleet.StationID, request listing, timeou
 }
 
 // endListRequest takes the end of a call of requestListPage.
-func (r *Reconciler) endListRequest(now clock.Now, call rpc.CallID) {
-	if index := slices.IndexFunc(r.catchUp.cursors, func(cursor listCursor) bool { return cursor.call == call }); index >= 0 {
-		r.catchUp.cursors[index].call = 0
-		r.timers.Set(&r.catchUp.timer, now.Mono)
+func (c *catchUp) endListRequest(now clock.Now, call rpc.CallID) {
+	if index := slices.IndexFunc(c.cursors, func(cursor listCursor) bool { return cursor.call == call }); index >= 0 {
+		c.cursors[index].call = 0
+		c.timers.Set(&c.timer, now.Mono)
 	}
 }
 
-func (r *Reconciler) receiveListPage(now clock.Now, from fleet.StationID, page listing) {
-	c := &r.catchUp
+func (c *catchUp) receiveListPage(now clock.Now, from fleet.StationID, page listing) {
 	index := c.findCursor(from)
 	if index < 0 || c.cursors[index].isDone || c.cursors[index].from != page.from {
 		return
 	}
-	r.noteListPage(from, &page, c.cursors[index].isLate)
-	c.isFleetOlder = c.isFleetOlder || page.hasEarlierDisk
-	if len(page.ids) > 0 {
-		c.hasFoundAny = true
-		r.addNeighborSources(now, maxNeighbors, false)
+	// Suspicion counts only from the first neighbors that are asked. Later any station may have restarted, and the sweep
+	// reaches a new station while it already votes.
+	if !c.cursors[index].isLate {
+		c.origin.NoteFirstInquiry(page.hasEarlierDisk)
 	}
-	for _, id := range page.ids {
-		if !r.predatesLoss(id) || r.host.IsLive(id) {
+	c.origin.NoteEarlierDisk(len(page.IDs) > 0 || page.hasEarlierDisk && c.isCentre(from))
+	c.isFleetOlder = c.isFleetOlder || page.hasEarlierDisk
+	if len(page.IDs) > 0 {
+		c.hasFoundAny = true
+		c.addNeighborSources(now, maxNeighbors, false)
+	}
+	for _, id := range page.IDs {
+		if !c.origin.PredatesLoss(id) || c.records.IsLive(id) {
 			continue
 		}
-		if e, err := r.findEntry(now, id); err != nil || e == nil && !r.addLookupSource(now, id, from) {
+		if e, err := c.records.FindEntry(now, id); err != nil || e == nil && !c.finder.addLookupSource(now, id, from) {
 			return // The retry fetches this page again.
 		}
 	}
 	cursor := &c.cursors[index]
-	switch order := decision.CompareIDs(page.next, page.from); {
+	switch order := decision.CompareIDs(page.Next, page.from); {
 	case cursor.isAtAlarms:
-		cursor.isDone = order <= 0 || decision.CompareIDs(page.next, getRecentStart(r.lostBefore)) >= 0
-	case order < 0 && !page.next.IsZero():
+		cursor.isDone = order <= 0 || decision.CompareIDs(page.Next, getRecentStart(c.origin.GetLossTime())) >= 0
+	case order < 0 && !page.Next.IsZero():
 		cursor.isAtAlarms = true
 	default:
 		cursor.isDone = order <= 0
 	}
-	r.config.RPC.Cancel(cursor.call)
-	cursor.from, cursor.call, cursor.silentSince, cursor.askAt = page.next, 0, now.Mono, now.Mono
-	r.timers.Set(&c.timer, now.Mono)
-}
-
-// loadListPage selects only by specs and by alarms of closed decisions, so the page reveals nothing about a live decision's threshold.
-func (r *Reconciler) loadListPage(from fleet.StationID, request listing) (idPage, error) {
-	if request.isForAlarms() {
-		return buildAlarmPage(&request, from, r.listAlarmedSpecs(from, request.from)), nil
-	}
-	deadlineAfter, self := request.createdUntil.Add(-catchUpWindow), r.config.Self
-	scan := idScan{from: request.from, createdUntil: request.createdUntil, maxScanned: maxScannedRecords, maxIDs: maxListedIDs}
-	scan.isSelected = func(record *decision.Record) bool {
-		return getMember(&record.Spec, from) != 0 && (record.Spec.ExecuteAt().After(deadlineAfter) || !record.Finished && getAlarms(record, self) != 0)
-	}
-	page, err := loadResult(r, query{kind: queryListPage, id: request.from, text: fmt.Sprint(from, request.createdUntil.UnixMilli())}, scan.fetchPage)
-	if err == nil && page.next.IsZero() {
-		page.next = findOlderAlarm(&request, r.listAlarmedSpecs(from, decision.ID{}))
-	}
-	return page, err
-}
-
-func (r *Reconciler) answerListRequest(from fleet.StationID, request listing) (body []byte, err error) {
-	deadlineAfter := request.createdUntil.Add(-catchUpWindow)
-	page, err := r.loadListPage(from, request)
-	if err != nil {
-		return nil, err
-	}
-	firstLoss, found := r.peerLosses[from]
-	if !found {
-		firstLoss, r.peerLosses[from] = request.createdUntil, request.createdUntil
-	}
-	// A fleet that was running well before the loss, or has restarted, makes a replaced disk likelier than a new station.
-	hasEarlierDisk := len(page.ids) > 0 || !firstLoss.Equal(request.createdUntil) || r.lostBefore.Before(deadlineAfter) || !r.isLostSinceStart
-	return encodePage(listing{idPage: page, hasEarlierDisk: hasEarlierDisk}), nil
+	c.config.RPC.Cancel(cursor.call)
+	cursor.from, cursor.call, cursor.silentSince, cursor.askAt = page.Next, 0, now.Mono, now.Mono
+	c.timers.Set(&c.timer, now.Mono)
 }

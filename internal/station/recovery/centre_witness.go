@@ -1,7 +1,6 @@
 package recovery
 
 import (
-	"slices"
 	"sort"
 	"time"
 
@@ -10,6 +9,7 @@ import (
 	"github.com/pelham-grid/gonogo/internal/domain/fleet"
 	"github.com/pelham-grid/gonogo/internal/domain/protocol"
 	"github.com/pelham-grid/gonogo/internal/overlay/rpc"
+	"github.com/pelham-grid/gonogo/internal/station/lifecycle"
 )
 
 // A centre may hold the only copy of what a station has lost with its disk. It answers that station's requests as a member
@@ -47,7 +47,7 @@ func AnswerAtCentre(history CentreHistory, event *rpc.Event) (body []byte) {
 	answer := item{kind: itemForgotten}
 	if err != nil {
 		return nil
-	} else if view != nil && getMember(&view.Spec, request.from) != 0 {
+	} else if view != nil && lifecycle.GetMember(&view.Spec, request.from) != 0 {
 		answer.kind, answer.state = itemState, buildCentreState(view, threshold, request.from)
 	}
 	return appendItem(nil, &answer)
@@ -60,7 +60,7 @@ func listAtCentre(history CentreHistory, station fleet.StationID, request listin
 		if err != nil {
 			return nil
 		}
-		return encodePage(listing{idPage: buildAlarmPage(&request, station, alarmed)})
+		return encodePage(listing{IDPage: buildAlarmPage(&request, station, alarmed)})
 	}
 	specs, err := history.ListMemberSpecs(station, request.from, maxScannedRecords+1)
 	if err != nil {
@@ -74,17 +74,17 @@ func listAtCentre(history CentreHistory, station fleet.StationID, request listin
 	for index, spec := range specs {
 		if spec.ID.CreatedAt().After(request.createdUntil) {
 			break
-		} else if index == maxScannedRecords || len(page.ids) == maxListedIDs {
-			page.next = spec.ID
+		} else if index == maxScannedRecords || len(page.IDs) == maxListedIDs {
+			page.Next = spec.ID
 			break
 		} else if spec.ExecuteAt().After(request.createdUntil.Add(-catchUpWindow)) || history.HasAlarmCause(spec.ID) {
-			page.ids = append(page.ids, spec.ID)
+			page.IDs = append(page.IDs, spec.ID)
 		}
 		page.hasEarlierDisk = true
 	}
-	if page.next.IsZero() && page.hasEarlierDisk {
+	if page.Next.IsZero() && page.hasEarlierDisk {
 		alarmed, _ := history.ListAlarmedSpecs(raisedAt, decision.ID{}, 1) // An error must not hold back the recent decisions.
-		page.next = findOlderAlarm(&request, alarmed)
+		page.Next = findOlderAlarm(&request, alarmed)
 	}
 	return encodePage(page)
 }
@@ -148,62 +148,49 @@ func (s *memberState) getFirstCutoff(spec *decision.Spec) time.Duration {
 // SetCentres replaces Config.Centres.
 func (r *Reconciler) SetCentres(centres []fleet.StationID) { r.config.Centres = centres }
 
-func (r *Reconciler) isCentre(station fleet.StationID) bool {
-	return slices.Contains(r.config.Centres, station)
-}
-
 // askCentres requests a lost outcome or result that the members have not supplied. The request outlasts the entry.
-func (r *Reconciler) askCentres(now clock.Now, e *entry) {
-	record := &e.latest
-	isLacking := record.Outcome == protocol.OutcomeNone && (record.Finished || now.Mono >= e.dueAt+abstainDelay) ||
-		record.Result == decision.ResultNone && record.Confirmation != decision.ConfirmationNone && now.Mono >= e.overdueAt
-	if !isLacking || e.hasAskedCentres || !r.predatesLoss(e.getID()) {
+func (e *trackedEntry) askCentres(now clock.Now) {
+	record := &e.Latest
+	isLacking := record.Outcome == protocol.OutcomeNone && (record.Finished || now.Mono >= e.DueAt+lifecycle.AbstainDelay) ||
+		record.Result == decision.ResultNone && record.Confirmation != decision.ConfirmationNone && now.Mono >= e.OverdueAt
+	if !isLacking || e.hasAskedCentres || !e.origin.PredatesLoss(e.GetID()) {
 		return
 	}
 	e.hasAskedCentres = true
-	r.queueCentreRequests(now, e.getID())
-}
-
-func (r *Reconciler) queueCentreRequests(now clock.Now, id decision.ID) {
-	for _, centre := range r.config.Centres {
-		if len(r.requests) < maxCentreRequests || r.config.RPC.IsResponsive(centre) {
-			r.requestSpec(now, centre, id, specAnswerBytes)
-		}
-	}
+	e.queueCentreRequests(now, e.GetID())
 }
 
 func (r *Reconciler) receiveCentreAnswer(now clock.Now, answer *item) {
-	if e := r.entries[answer.id]; e != nil && e.centreTimeoutAt != 0 {
+	if e := r.tracked[answer.id]; e != nil && e.centreTimeoutAt != 0 {
 		r.retainEntry(now, e)
 	}
-	if answer.kind != itemState || !r.predatesStart(answer.id) || r.host.IsLive(answer.id) {
+	if answer.kind != itemState || !r.origin.PredatesStart(answer.id) || r.records.IsLive(answer.id) {
 		return
 	}
 	e, _ := r.findEntry(now, answer.id)
-	if e == nil || int(answer.state.threshold) > e.latest.Spec.Rounds {
+	if e == nil || int(answer.state.threshold) > e.Latest.Spec.Rounds {
 		return
 	}
-	record, state := &e.latest, &answer.state
+	record, state := &e.Latest, &answer.state
 	for _, set := range state.memberStateSets.listSets() {
-		*set &= e.others | e.self
+		*set &= e.Others | e.Self
 	}
-	if !r.predatesLoss(answer.id) {
+	if !r.origin.PredatesLoss(answer.id) {
 		if !provesDiskBehind(record, r.config.Self, state) {
 			return
 		}
-		r.lostBefore = answer.id.CreatedAt()
-		r.declareDiskLost(now)
+		r.declareDiskLost(now, answer.id.CreatedAt())
 		r.retainEntry(now, e)
 	}
 	if record.Threshold == 0 {
 		record.Threshold = state.threshold
 	}
-	r.learnFirstCutoff(now, e, state.getFirstCutoff(&record.Spec))
+	r.adoptFirstCutoff(now, e, state.getFirstCutoff(&record.Spec))
 	isRestored := state.echo != nil && restoreFromEcho(record, state.echo)
 	if mergeMemberStateSets(record, &state.memberStateSets) || isRestored {
-		e.isDirty = true
+		e.MarkDirty()
 		e.reopenRecord(now)
-		e.lackOutcome |= encodeFlag(isRestored, e.others)
+		e.lackOutcome |= encodeFlag(isRestored, e.Others)
 		r.retainEntry(now, e)
 	}
 }

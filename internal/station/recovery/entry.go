@@ -1,7 +1,7 @@
 package recovery
 
 import (
-	"container/list"
+	"cmp"
 	"slices"
 	"time"
 
@@ -9,217 +9,155 @@ import (
 	"github.com/pelham-grid/gonogo/internal/domain/alarm"
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
 	"github.com/pelham-grid/gonogo/internal/domain/protocol"
+	"github.com/pelham-grid/gonogo/internal/station/lifecycle"
 )
 
-// entry is a record that the Reconciler holds in memory.
-type entry struct {
-	// latest is the state to save. saved is the state on disk, and the source of everything that
-	// leaves the station. saved is nil for a record that was fetched from a peer and not yet synced.
-	latest decision.Record
-	saved  *decision.Record
-	// published is what the controller has been told.
-	published *decision.Record
-	// isDirty means that latest is in no batch yet; isQueued that the entry is in writeQueue.queued.
-	isDirty, isQueued, isWriting bool
+// trackedEntry is the reconciliation of one record: what its members have answered, and what is still to be asked.
+type trackedEntry struct {
+	*lifecycle.Entry
+	*environment
 	// isFetched means that this process got the record from a peer.
 	isFetched bool
-
-	// self is this station, and others every other member.
-	self, others protocol.MemberSet
 	// reported members sent any state; final members one whose outcome will not change; lost members one from a lost disk.
 	reported, final, lost protocol.MemberSet
 	progress              progress
 	rounds
-
-	// alarms are those of latest. They are open until alarmUntil, but for unconfirmed, which has no time limit.
-	alarms     alarm.Set
-	alarmUntil time.Duration
-	// publishAlarmAt is when the first alarm that is still not on disk is published all the same.
-	publishAlarmAt time.Duration
-	// isRetired means that the record was finished, or is to be: only a new alarm or result reopens it.
-	isRetired bool
-	// alarmOnlyEntries is the position in Reconciler.alarmOnlyEntries of an entry that only keeps an alarm open.
-	alarmOnlyEntries *list.Element
-
-	timer clock.Timer
-	// dueAt is the later of Record.EndAt and the time of loading. Nothing is written before it, and
-	// nothing is sent before discloseAt. deadlineAt is the latest execution, which shows no threshold.
-	dueAt, discloseAt, deadlineAt time.Duration
 	// hasOpenMember means that a member has answered that it has nothing to disclose yet.
 	hasOpenMember bool
-	// unsavedAt is when an outcome that is still not on disk is reported as unsaved, and overdueAt when
-	// missing results are reported as unconfirmed.
-	unsavedAt, overdueAt time.Duration
+
+	// alarms are those of Latest. They are open until alarmUntil, but for unconfirmed, which has no time limit.
+	alarms     alarm.Set
+	alarmUntil time.Duration
+	// isRetired means that the record was finished, or is to be: only a new alarm or result reopens it.
+	isRetired bool
+	timer     clock.Timer
 }
 
-// newEntry wraps record without adding it to r.entries.
-func (r *Reconciler) newEntry(now clock.Now, record decision.Record) *entry {
-	spec := &record.Spec
-	e := &entry{latest: record, saved: &record, published: &record, self: getMember(spec, r.config.Self), isRetired: record.Finished}
-	e.others = protocol.AllMembers(len(spec.Members)) &^ e.self
-	if record.Finished {
-		e.alarms = getAlarms(&record, r.config.Self)
-	}
-	r.setEntryTimes(now, e)
-	// The members stop asking after a late result, and back off while a station is down.
-	wasInterrupted := record.Confirmation == decision.ConfirmationPending && r.predatesStart(spec.ID)
-	e.owesResult = !record.Finished && record.Result != decision.ResultNone &&
-		(wasInterrupted || !record.ResultAt.Before(record.ExecuteAt().Add(r.getResultTime())))
-	if !record.Finished && record.Outcome == protocol.OutcomeAbstained && record.Group == protocol.GroupAllNoGo && record.InferGroup(record.Threshold) == protocol.GroupUncertain {
-		e.lackGroup = e.others // An earlier process may not have told them all.
-	}
+// wrapEntry does not add the result to r.tracked.
+func (r *Reconciler) wrapEntry(entry *lifecycle.Entry) *trackedEntry {
+	record := cmp.Or(entry.GetSaved(), &entry.Latest)
+	e := &trackedEntry{Entry: entry, environment: r.environment, isRetired: record.Finished, rounds: rounds{askAt: clock.Never, askUntil: entry.DueAt + exchangeTimeout}}
 	e.timer.Fire = func(now clock.Now) { r.advanceEntry(now, e) }
+	if record.Finished {
+		e.alarms = lifecycle.GetAlarms(record, r.config.Self)
+		return e
+	}
+	// The members stop asking after a late result, and back off while a station is down.
+	wasInterrupted := record.Confirmation == decision.ConfirmationPending && r.origin.PredatesStart(e.GetID())
+	e.owesResult = record.Result != decision.ResultNone && (wasInterrupted || !record.ResultAt.Before(record.ExecuteAt().Add(r.records.GetResultTime())))
+	if record.Outcome == protocol.OutcomeAbstained && record.Group == protocol.GroupAllNoGo && record.InferGroup(record.Threshold) == protocol.GroupUncertain {
+		e.lackGroup = e.Others // An earlier process may not have told them all.
+	}
 	return e
 }
 
-// getResultTime returns the time from execution to the unconfirmed alarm.
-func (r *Reconciler) getResultTime() time.Duration {
-	return decision.ExecuteWindow + r.config.ConfirmTimeout
+// updateTimes follows a change of what the times of an entry that is not yet due derive from.
+func (e *trackedEntry) updateTimes(now clock.Now) {
+	e.Times = e.records.EstimateTimes(now, &e.Latest)
+	e.askAt, e.askUntil = clock.Never, e.DueAt+exchangeTimeout
 }
 
-func (r *Reconciler) setEntryTimes(now clock.Now, e *entry) {
-	record, spec := &e.latest, &e.latest.Spec
-	createdAt := now.ToMono(spec.ID.CreatedAt())
-	if r.isOpenSinceBeforeStart(record) {
-		createdAt = r.host.EstimateCreationTime(now, spec)
-	}
-	// The decision exists, so it is not in the future, even if the wall clock is years behind.
-	e.deadlineAt = min(createdAt, now.Mono+2*r.config.MaxClockError) + spec.Deadline
-	executeAt := e.deadlineAt - record.GetLead()
-	endAt := executeAt
-	// The level on an old disk may be lower than the claimed one, and then ends while the group still creates levels.
-	if !r.IsSuspect(record) {
-		endAt -= record.ExecuteAt().Sub(record.EndAt())
-	}
-	e.dueAt, e.discloseAt = max(endAt, now.Mono), max(endAt+r.config.MaxClockError, now.Mono)
-	e.unsavedAt, e.askAt, e.askUntil = e.dueAt+reportTimeout, clock.Never, e.dueAt+exchangeTimeout
-	r.setOverdueTime(now, e, executeAt)
-}
-
-func (r *Reconciler) setOverdueTime(now clock.Now, e *entry, executeAt time.Duration) {
-	e.overdueAt = max(executeAt+r.getResultTime(), now.Mono)
-	if !e.latest.Finished {
-		e.overdueAt = max(e.overdueAt, r.startedAt+abstainDelay)
-	}
-}
-
-// learnFirstCutoff moves the times of a record that never got level 1 from the latest ones to its group's.
-func (r *Reconciler) learnFirstCutoff(now clock.Now, e *entry, firstCutoff time.Duration) {
-	if record := &e.latest; firstCutoff == 0 || record.FirstCutoff != 0 || record.Group == protocol.GroupAllNoGo {
+// adoptFirstCutoff moves the times of a record that never got level 1 from the latest ones to its group's.
+func (r *Reconciler) adoptFirstCutoff(now clock.Now, e *trackedEntry, firstCutoff time.Duration) {
+	if record := &e.Latest; firstCutoff == 0 || record.FirstCutoff != 0 || record.Group == protocol.GroupAllNoGo {
 		return
 	}
-	if r.host.IsLive(e.getID()) {
-		r.host.LearnLiveFirstCutoff(e.getID(), firstCutoff)
+	if e.IsLive() {
+		e.LearnFirstCutoff(firstCutoff)
+		r.records.NoteChange(lifecycle.Change{Entry: e.Entry, Kind: lifecycle.ChangeOther})
 		return
 	}
-	e.latest.FirstCutoff, e.isDirty = firstCutoff, true
-	if now.Mono < e.dueAt {
-		r.setEntryTimes(now, e)
+	e.Latest.FirstCutoff = firstCutoff
+	e.MarkDirty()
+	if now.Mono < e.DueAt {
+		e.updateTimes(now)
 	}
 	r.retainEntry(now, e)
 }
 
 // getAbstainAt returns when a restarted member stops waiting for reports that could show its disk to be behind.
 // A member that is still open may be many levels ahead, so its answer extends the wait.
-func (e *entry) getAbstainAt() time.Duration {
+func (e *trackedEntry) getAbstainAt() time.Duration {
 	if e.hasOpenMember && e.reported == 0 {
-		return max(e.dueAt, e.deadlineAt) + abstainDelay
+		return max(e.DueAt, e.DeadlineAt) + lifecycle.AbstainDelay
 	}
-	return e.dueAt + abstainDelay
+	return e.DueAt + lifecycle.AbstainDelay
 }
 
-// isOpenSinceBeforeStart reports whether the group may still be creating levels, according to record.
-func (r *Reconciler) isOpenSinceBeforeStart(record *decision.Record) bool {
-	return record.Outcome == protocol.OutcomeNone && !record.Finished && r.predatesStart(record.Spec.ID)
-}
-
-// RetimeOpenRecords applies a change in the results of Host.EstimateCreationTime.
+// RetimeOpenRecords applies a change in the results of Dater.EstimateCreationTime.
 func (r *Reconciler) RetimeOpenRecords(now clock.Now) {
-	var waiting []*entry
-	for _, e := range r.entries {
-		if now.Mono < e.dueAt || now.Mono < e.overdueAt && e.latest.Outcome == protocol.OutcomeGo && r.predatesStart(e.getID()) {
+	var waiting []*trackedEntry
+	for _, e := range r.tracked {
+		if now.Mono < e.DueAt || now.Mono < e.OverdueAt && e.Latest.Outcome == protocol.OutcomeGo && r.origin.PredatesStart(e.GetID()) {
 			waiting = append(waiting, e)
 		}
 	}
 	// Sorting keeps the order of the timers deterministic.
-	slices.SortFunc(waiting, func(a, b *entry) int { return decision.CompareIDs(a.getID(), b.getID()) })
+	slices.SortFunc(waiting, func(a, b *trackedEntry) int { return decision.CompareIDs(a.GetID(), b.GetID()) })
 	for _, e := range waiting {
-		if now.Mono < e.dueAt {
-			r.setEntryTimes(now, e)
+		if now.Mono < e.DueAt {
+			e.updateTimes(now)
 		} else {
-			r.setOverdueTime(now, e, min(now.ToMono(e.latest.ExecuteAt()), now.Mono))
+			e.OverdueAt = r.records.GetOverdueTime(now, &e.Latest, min(now.ToMono(e.Latest.ExecuteAt()), now.Mono))
 		}
 		r.timers.Set(&e.timer, now.Mono)
 	}
 }
 
-func (e *entry) getID() decision.ID { return e.latest.Spec.ID }
-
 // advanceEntry draws all conclusions that e allows, then queues its write and its requests.
-func (r *Reconciler) advanceEntry(now clock.Now, e *entry) {
-	if now.Mono < e.dueAt {
-		wakeAt := e.dueAt
-		if e.latest.FirstCutoff != 0 && r.IsSuspect(&e.latest) {
+func (r *Reconciler) advanceEntry(now clock.Now, e *trackedEntry) {
+	if now.Mono < e.DueAt {
+		wakeAt := e.DueAt
+		if e.Latest.FirstCutoff != 0 && r.origin.IsSuspect(&e.Latest) {
 			wakeAt = now.Mono + minRetryDelay // dueAt is T(K), which no timer may show.
 		}
 		r.timers.Set(&e.timer, wakeAt)
 		return
 	}
-	r.settleRecord(now, e)
-	r.askCentres(now, e)
-	r.queueWrite(e)
-	if !e.isDirty && !e.isWriting && e.latest.Finished && now.Mono >= e.inspectUntil {
+	e.settleRecord(now)
+	e.askCentres(now)
+	r.records.QueueWrite(e.Entry)
+	if !e.HasPendingWrite() && e.Latest.Finished && now.Mono >= e.inspectUntil {
 		r.removeEntry(now, e)
 		return
 	}
-	r.advanceRounds(now, e)
-	r.updateRequests(now, e)
-	r.publishRecord(now, e)
-	if r.isUnsaved(now, e) && !e.latest.WasUnsaved {
-		e.latest.WasUnsaved, e.isDirty = true, true
-		r.queueWrite(e)
-		r.host.Emit(decision.Event{Type: decision.EventUnsaved, View: r.describeEntry(now, e)})
-	}
+	e.advanceRounds(now)
+	e.updateRequests(now)
+	r.records.Publish(now, e.Entry)
 	recheckAt := clock.Never
 	if e.alarms.Has(alarm.Unconfirmed) {
 		// The record may expire, or the missing member may leave the fleet.
 		recheckAt = now.Mono + minAlarmLifetime
 	}
 	r.timers.Set(&e.timer, now.FindNextTime(e.askAt, e.askUntil, e.inspectUntil,
-		e.getAbstainAt(), e.centreTimeoutAt, e.unsavedAt, e.overdueAt, e.publishAlarmAt, e.alarmUntil, recheckAt))
+		e.getAbstainAt(), e.centreTimeoutAt, e.UnsavedAt, e.OverdueAt, e.GetPublishTime(), e.alarmUntil, recheckAt))
 }
 
-// isUnsaved is false after a disk loss, because unsaved would deny an outcome that was once saved.
-func (r *Reconciler) isUnsaved(now clock.Now, e *entry) bool {
-	return !r.predatesLoss(e.getID()) && now.Mono >= e.unsavedAt && e.latest.Outcome != protocol.OutcomeNone &&
-		(e.saved == nil || getOutcome(e.saved) == protocol.OutcomeNone)
-}
-
-func (r *Reconciler) settleRecord(now clock.Now, e *entry) {
-	record := &e.latest
+func (e *trackedEntry) settleRecord(now clock.Now) {
+	record := &e.Latest
 	before := *record
 	record.WasUncertain = record.WasUncertain || record.Group == protocol.GroupUncertain
 	if record.Outcome == protocol.OutcomeNone {
-		r.settleOutcome(now, e)
+		e.settleOutcome(now)
 		if record.Outcome != protocol.OutcomeNone {
-			// A process that was paused past abstainDelay still gets the planned time for the sync.
-			e.unsavedAt = max(e.unsavedAt, now.Mono+reportTimeout-abstainDelay)
+			// A process that was paused past lifecycle.AbstainDelay still gets the planned time for the sync.
+			e.UnsavedAt = max(e.UnsavedAt, now.Mono+lifecycle.ReportTimeout-lifecycle.AbstainDelay)
 			e.isRetired = false
 		}
 	}
-	if group := inferGroup(record, r.config.Self); record.Outcome != protocol.OutcomeNone || group == protocol.GroupSplit {
+	if group := inferGroup(record, e.config.Self); record.Outcome != protocol.OutcomeNone || group == protocol.GroupSplit {
 		record.Group = group
 	}
-	r.proveOwnAbstention(now, e)
+	e.proveOwnAbstention(now)
 	if record.Outcome == protocol.OutcomeGo && !record.Spec.Test {
-		r.settleExecution(now, e)
+		e.settleExecution(now)
 	}
-	r.settleUnverifiedTimerMembers(e)
-	r.raiseAlarms(now, e)
-	isIdle := r.getAwaitedMembers(now, e) == 0 && record.Confirmation != decision.ConfirmationPending && !r.isVerifyingTime(record) &&
-		record.UnverifiedTimerMembers == 0 && (record.Outcome != protocol.OutcomeNone || r.predatesLoss(e.getID()))
-	record.Finished = isIdle && r.getOpenAlarms(now, e) == 0
-	r.setAlarmOnly(e, isIdle && !record.Finished)
+	e.settleUnverifiedTimerMembers()
+	e.raiseAlarms(now)
+	isIdle := e.getAwaitedMembers(now) == 0 && record.Confirmation != decision.ConfirmationPending && !e.isVerifyingTime(record) &&
+		record.UnverifiedTimerMembers == 0 && (record.Outcome != protocol.OutcomeNone || e.origin.PredatesLoss(e.GetID()))
+	record.Finished = isIdle && e.getOpenAlarms(now) == 0
+	e.records.SetAlarmOnly(e.Entry, isIdle && !record.Finished)
 	if record.Finished {
 		record.Timers = decision.SavedTimers{}
 	}
@@ -228,30 +166,30 @@ func (r *Reconciler) settleRecord(now clock.Now, e *entry) {
 	}
 	if buildOwnReport(record, 0) != buildOwnReport(&before, 0) || record.Outcome != before.Outcome ||
 		record.Missed != before.Missed || record.Confirmation != before.Confirmation || record.Finished != before.Finished {
-		e.isDirty = true
+		e.MarkDirty()
 	}
 }
 
-func (r *Reconciler) settleOutcome(now clock.Now, e *entry) {
-	record := &e.latest
-	group, t := inferGroup(record, r.config.Self), buildMemberStateSets(record, r.config.Self)
+func (e *trackedEntry) settleOutcome(now clock.Now) {
+	record := &e.Latest
+	group, t := inferGroup(record, e.config.Self), buildMemberStateSets(record, e.config.Self)
 	switch {
-	case getOutcome(record) == protocol.OutcomeGo:
+	case lifecycle.GetOutcome(record) == protocol.OutcomeGo:
 		record.Outcome, record.Reason = protocol.OutcomeGo, decision.ReasonThresholdReached
-	case r.predatesLoss(e.getID()):
+	case e.origin.PredatesLoss(e.GetID()):
 		switch {
-		case group == protocol.GroupAllGo || t.savedGo&e.self != 0:
+		case group == protocol.GroupAllGo || t.savedGo&e.Self != 0:
 			record.Durable = protocol.Durable{Vote: protocol.VoteYes, Level: record.Threshold, Outcome: protocol.OutcomeGo}
 			record.Reason = decision.ReasonRecovered
-		case group == protocol.GroupAllNoGo || t.savedNoGo&e.self != 0:
+		case group == protocol.GroupAllNoGo || t.savedNoGo&e.Self != 0:
 			record.Outcome, record.Reason = protocol.OutcomeNoGo, decision.ReasonRecovered
 		}
-	case !r.mayCloseWithoutGo(now, e, group):
-	case e.isFetched && !r.predatesStart(e.getID()):
+	case !e.mayCloseWithoutGo(now, group):
+	case e.isFetched && !e.origin.PredatesStart(e.GetID()):
 		// By the wall clocks, which prove nothing of the group, the station was running and the proposal never arrived.
 		// An open record on disk is from an earlier process, even if a slow clock dates it after the start.
 		record.Outcome, record.Reason = protocol.OutcomeNoGo, decision.ReasonNoLocalVote
-	case r.wasDrainedDuring(e.getID()) && record.Vote == protocol.VoteNone:
+	case e.origin.WasDrainedDuring(e.GetID()) && record.Vote == protocol.VoteNone:
 		// The station did not crash: it had declined to vote.
 		record.Outcome, record.Reason = protocol.OutcomeNoGo, decision.ReasonDraining
 	default:
@@ -260,28 +198,30 @@ func (r *Reconciler) settleOutcome(now clock.Now, e *entry) {
 }
 
 // settleExecution requires GO in a decision that is no test.
-func (r *Reconciler) settleExecution(now clock.Now, e *entry) {
-	record := &e.latest
-	restoreExecution(record, e.self)
-	record.CountOwnResult(r.config.Self)
-	if record.Switched&record.Failed&e.self != 0 && !record.HasConflictingResult {
+func (e *trackedEntry) settleExecution(now clock.Now) {
+	record := &e.Latest
+	restoreExecution(record, e.Self)
+	record.CountOwnResult(e.config.Self)
+	if record.Switched&record.Failed&e.Self != 0 && !record.HasConflictingResult {
 		// The disk lost the first result, so the station accepted another.
-		e.setConflictingResult(now)
+		record.HasConflictingResult = true
+		e.MarkDirty()
+		e.reopenRecord(now)
 	}
-	r.raiseTimeUnverified(now, e)
+	e.raiseTimeUnverified(now)
 	if record.Execution == decision.ExecutionNone {
 		// Executing needs no write, so an earlier process may have done it without a trace.
 		record.Execution = decision.ExecutionUnknown
-		if record.GetEarliestExecuteAt().After(r.config.JoinAfter) {
+		if record.GetEarliestExecuteAt().After(e.origin.JoinAfter) {
 			record.Execution = decision.ExecutionMissed
 		}
 	}
 	isConfirmable := record.Spec.GathersResults() || record.Confirmation != decision.ConfirmationNone
 	// A member that has missed execute may still report that it has switched.
 	isFinal := record.Confirmation == decision.ConfirmationCompleted ||
-		record.Confirmation == decision.ConfirmationFailed && record.GetMissed(r.config.Self)&(record.Switched|record.FarBelowThreshold) == 0
+		record.Confirmation == decision.ConfirmationFailed && record.GetMissed(e.config.Self)&(record.Switched|record.FarBelowThreshold) == 0
 	if isConfirmable && !isFinal {
-		record.Missed = record.GetMissed(r.config.Self)
-		record.UpdateConfirmation(now.Mono >= e.overdueAt)
+		record.Missed = record.GetMissed(e.config.Self)
+		record.UpdateConfirmation(now.Mono >= e.OverdueAt)
 	}
 }

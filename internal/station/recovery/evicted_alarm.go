@@ -7,6 +7,7 @@ import (
 	"github.com/pelham-grid/gonogo/internal/domain/alarm"
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
 	"github.com/pelham-grid/gonogo/internal/domain/fleet"
+	"github.com/pelham-grid/gonogo/internal/station/lifecycle"
 )
 
 // maxEvictedAlarms is over twice a station's decisions in a day at the fleet's mean rate. Their records stay in the log.
@@ -22,20 +23,20 @@ type evictedAlarm struct {
 
 // evictAlarmOnlyEntries frees the oldest alarm-only entries beyond the limit.
 func (r *Reconciler) evictAlarmOnlyEntries(now clock.Now) {
-	for element := r.alarmOnlyEntries.Front(); element != nil && r.alarmOnlyEntries.Len() > maxAlarmOnlyEntries; {
-		e := element.Value.(*entry)
-		if element = element.Next(); e.isDirty || e.isWriting || now.Mono < e.inspectUntil {
+	for entry := range r.records.ListExcessAlarmOnly {
+		e := r.tracked[entry.GetID()]
+		if e.HasPendingWrite() || now.Mono < e.inspectUntil {
 			continue
 		}
-		if r.setAlarmOnly(e, false); len(r.evicted) >= maxEvictedAlarms {
+		if r.records.SetAlarmOnly(e.Entry, false); len(r.evicted) >= maxEvictedAlarms {
 			e.isRetired = true
 			r.timers.Set(&e.timer, now.Mono)
 			continue
 		}
-		id, evicted := e.getID(), &evictedAlarm{open: r.getOpenAlarms(now, e), alarms: e.alarms, alarmUntil: e.alarmUntil, members: e.latest.Spec.Members}
+		id, evicted := e.GetID(), &evictedAlarm{open: e.getOpenAlarms(now), alarms: e.alarms, alarmUntil: e.alarmUntil, members: e.Latest.Spec.Members}
 		// The entry returns when an alarm may have ended. addEntry stops the timer.
 		evicted.timer.Fire = func(now clock.Now) {
-			r.timers.Set(&evicted.timer, now.Mono+resultLifetime/2)
+			r.timers.Set(&evicted.timer, now.Mono+lifecycle.ResultLifetime/2)
 			if e, err := r.findEntry(now, id); e != nil {
 				r.retainEntry(now, e)
 			} else if err == nil {

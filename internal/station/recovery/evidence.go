@@ -7,48 +7,20 @@ import (
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
 	"github.com/pelham-grid/gonogo/internal/domain/fleet"
 	"github.com/pelham-grid/gonogo/internal/domain/protocol"
+	"github.com/pelham-grid/gonogo/internal/station/lifecycle"
 )
 
 // This file holds the inference rules, as pure functions of saved state.
 
-// IsResolved reports whether a station has no work left on record: its outcome and execution are
-// settled, the group is unanimous, and no result is missing and no alarm open.
-func IsResolved(record *decision.Record) bool {
-	return record.Outcome != protocol.OutcomeNone && isUnanimous(record.Group) && !record.HasConflictingResult &&
-		(record.Confirmation == decision.ConfirmationNone || record.Confirmation == decision.ConfirmationCompleted) &&
-		record.Execution != decision.ExecutionMissed && !record.IsTimeUnverified && record.UnverifiedTimerMembers == 0 &&
-		!lacksExecution(&record.Spec, record.Outcome, record.Execution)
-}
-
-func isUnanimous(group protocol.Group) bool {
-	return group == protocol.GroupAllGo || group == protocol.GroupAllNoGo
-}
-
-func isGroupKnown(group protocol.Group) bool {
-	return isUnanimous(group) || group == protocol.GroupSplit
-}
-
-func lacksExecution(spec *decision.Spec, outcome protocol.Outcome, execution decision.Execution) bool {
-	return outcome == protocol.OutcomeGo && !spec.Test && execution == decision.ExecutionNone
-}
-
 func isExecutionKnown(execution decision.Execution) bool {
 	return execution == decision.ExecutionExecuted || execution == decision.ExecutionMissed
-}
-
-// getOutcome applies the rule that a saved level of at least K is GO without a further write.
-func getOutcome(record *decision.Record) protocol.Outcome {
-	if record.Outcome == protocol.OutcomeNone && record.Threshold > 0 && record.Level >= record.Threshold {
-		return protocol.OutcomeGo
-	}
-	return record.Outcome
 }
 
 func buildOwnReport(record *decision.Record, self fleet.StationID) decision.MemberReport {
 	report := decision.MemberReport{
 		Station: self, Durable: record.Durable, Group: record.Group, Execution: record.Execution, VotedAt: record.VotedAt,
 	}
-	if report.Outcome = getOutcome(record); report.Outcome == protocol.OutcomeGo {
+	if report.Outcome = lifecycle.GetOutcome(record); report.Outcome == protocol.OutcomeGo {
 		report.Result, report.ResultAt = record.Result, record.ResultAt
 	}
 	return report
@@ -77,7 +49,7 @@ func mergeReport(record *decision.Record, report decision.MemberReport) bool {
 		if isExecutionKnown(stored.Execution) && report.Execution != decision.ExecutionMissed || report.Execution == decision.ExecutionNone {
 			report.Execution = stored.Execution
 		}
-		if isGroupKnown(stored.Group) && report.Group != protocol.GroupSplit || report.Group == protocol.GroupNone {
+		if lifecycle.IsGroupKnown(stored.Group) && report.Group != protocol.GroupSplit || report.Group == protocol.GroupNone {
 			report.Group = stored.Group
 		}
 		report.Result = cmp.Or(stored.Result, report.Result)
@@ -123,7 +95,7 @@ func inferGroup(record *decision.Record, self fleet.StationID) protocol.Group {
 
 // provesDiskBehind reports whether a member's state implies a write that record lacks.
 func provesDiskBehind(record *decision.Record, self fleet.StationID, state *memberState) bool {
-	own, member := buildOwnReport(record, self), getMember(&record.Spec, self)
+	own, member := buildOwnReport(record, self), lifecycle.GetMember(&record.Spec, self)
 	switch {
 	case state.hasAllVotes && own.Vote == protocol.VoteNone:
 		return true
@@ -145,10 +117,10 @@ func provesDiskBehind(record *decision.Record, self fleet.StationID, state *memb
 // restoreFromEcho fills what a disk loss removed from record with a member's copy of this station's
 // own report, and returns whether record changed.
 func restoreFromEcho(record *decision.Record, echo *decision.MemberReport) (changed bool) {
-	if getOutcome(record) == protocol.OutcomeNone && echo.Outcome != protocol.OutcomeNone {
+	if lifecycle.GetOutcome(record) == protocol.OutcomeNone && echo.Outcome != protocol.OutcomeNone {
 		record.Durable, record.Reason, changed = echo.Durable, decision.ReasonRecovered, true
 	}
-	if getOutcome(record) == protocol.OutcomeGo && !isExecutionKnown(record.Execution) && isExecutionKnown(echo.Execution) {
+	if lifecycle.GetOutcome(record) == protocol.OutcomeGo && !isExecutionKnown(record.Execution) && isExecutionKnown(echo.Execution) {
 		setRestoredExecution(record, echo.Execution)
 		changed = true
 	}

@@ -8,6 +8,7 @@ import (
 
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
 	"github.com/pelham-grid/gonogo/internal/domain/protocol"
+	"github.com/pelham-grid/gonogo/internal/station/lifecycle"
 )
 
 // trueResult is what each member of a decision saved before any disk was lost.
@@ -47,9 +48,9 @@ func startRandomDecision(c *testCluster) trueResult {
 	result.spec.CommitAt, result.results = time.Second, make([]decision.Result, len(result.members))
 	for i, s := range result.members {
 		record := newOpenRecord(result.spec, result.levels[i])
-		s.disk.records[record.Spec.ID], s.live[record.Spec.ID] = record, true
+		s.startLive(record)
 		c.schedule(testDeadline, func() {
-			if s.live[record.Spec.ID] {
+			if s.live[record.Spec.ID] != nil {
 				reports := []decision.Result{decision.ResultNone, decision.ResultFailed, decision.ResultSwitched}
 				closed := s.closeWithResult(record, reports[min(c.random.IntN(16), 2)])
 				result.results[i] = closed.Result
@@ -132,7 +133,7 @@ func checkMember(t *testing.T, result *trueResult, index int, lostOwnDisk, anyLo
 	if !anyLostDisk && slices.Max(result.levels) == k-1 && slices.ContainsFunc(result.members, hasAbstained) && !slices.ContainsFunc(result.members, isProven) {
 		group = protocol.GroupUncertain
 	}
-	if record.Group != group && (isGroupKnown(record.Group) || !anyLostDisk) {
+	if record.Group != group && (lifecycle.IsGroupKnown(record.Group) || !anyLostDisk) {
 		t.Errorf("station %d, levels %v: group = %q, expected %q", s.id, result.levels, record.Group, group)
 	}
 	hasSwitched := result.results[index] == decision.ResultSwitched
@@ -177,7 +178,7 @@ func checkLateConfirmation(c *testCluster, result *trueResult) {
 		if s.disk.records[id].Confirmation != decision.ConfirmationUnconfirmed {
 			continue
 		}
-		if e := s.reconciler.entries[id]; !hasUnknown || e == nil {
+		if e := s.reconciler.tracked[id]; !hasUnknown || e == nil {
 			c.t.Errorf("station %d, levels %v, results %q: unconfirmed, with the entry %+v", s.id, result.levels, result.results, e)
 		} else {
 			e.isRetired = true

@@ -25,45 +25,43 @@ const (
 )
 
 // advanceSweep adds the next station's cursor.
-func (r *Reconciler) advanceSweep(now clock.Now) {
-	c := &r.catchUp
-	if r.isCentre(r.config.Self) {
+func (c *catchUp) advanceSweep(now clock.Now) {
+	if c.isCentre(c.config.Self) {
 		return
 	}
 	if c.unswept == nil {
-		stations := slices.Clone(r.host.ListStations())
-		if !r.isSweepFast() {
+		stations := slices.Clone(c.config.Directory.ListStations())
+		if !c.isSweepFast() {
 			// The nearest stations are the likeliest to be as new as this one. The shuffle spreads the requests of a new fleet.
 			slices.Reverse(stations)
-			rand.New(rand.NewPCG(uint64(r.config.Self), 0)).Shuffle(len(stations)/2, func(a, b int) { stations[a], stations[b] = stations[b], stations[a] })
+			rand.New(rand.NewPCG(uint64(c.config.Self), 0)).Shuffle(len(stations)/2, func(a, b int) { stations[a], stations[b] = stations[b], stations[a] })
 		}
-		c.unswept = append([]fleet.StationID{}, slices.Concat(r.config.Centres, stations)...)
+		c.unswept = append([]fleet.StationID{}, slices.Concat(c.config.Centres, stations)...)
 	}
 	var activeCount int
 	for _, cursor := range c.cursors {
 		activeCount += encodeFlag(!cursor.isDone && now.Mono < cursor.silentSince+neighborTimeout, 1)
 	}
 	// Requests for the decisions that have been found go first.
-	if len(c.unswept) > 0 && !c.isBlocking && activeCount < sweepConcurrency && !r.isBudgetSpent() {
-		r.addCursor(now, c.unswept[0], true)
+	if len(c.unswept) > 0 && !c.isBlocking && activeCount < sweepConcurrency && !c.isBudgetSpent() {
+		c.addCursor(now, c.unswept[0], true)
 		c.unswept, c.sweptCount = c.unswept[1:], c.sweptCount+1
 	}
-	r.scheduleSweep(now)
+	c.scheduleSweep(now)
 }
 
-func (r *Reconciler) isSweepFast() bool { return r.hasEarlierDisk || r.catchUp.isFleetOlder }
+func (c *catchUp) isSweepFast() bool { return c.origin.HasEarlierDisk() || c.isFleetOlder }
 
-func (r *Reconciler) scheduleSweep(now clock.Now) {
-	c := &r.catchUp
+func (c *catchUp) scheduleSweep(now clock.Now) {
 	if c.unswept != nil && len(c.unswept) == 0 {
 		return
 	}
 	sweepAt := now.Mono + sweepInterval
-	if !r.isSweepFast() {
-		if sweepAt = now.Mono + firstBootSweepInterval; c.sweptCount >= len(r.config.Centres) {
+	if !c.isSweepFast() {
+		if sweepAt = now.Mono + firstBootSweepInterval; c.sweptCount >= len(c.config.Centres) {
 			sweepAt = max(sweepAt, c.startedAt+firstBootSweepDelay)
 		}
 	}
-	c.sweepTimer.Fire = r.advanceSweep
-	r.timers.Expedite(&c.sweepTimer, sweepAt)
+	c.sweepTimer.Fire = c.advanceSweep
+	c.timers.Expedite(&c.sweepTimer, sweepAt)
 }

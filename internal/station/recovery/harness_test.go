@@ -18,6 +18,7 @@ import (
 	"github.com/pelham-grid/gonogo/internal/domain/protocol"
 	"github.com/pelham-grid/gonogo/internal/link/scheduler"
 	"github.com/pelham-grid/gonogo/internal/overlay/rpc"
+	"github.com/pelham-grid/gonogo/internal/station/lifecycle"
 	"github.com/pelham-grid/gonogo/internal/storage/store"
 )
 
@@ -89,24 +90,24 @@ type sentMessage struct {
 	payload  string
 }
 
-// testStation is a Host with a disk. Its reconciler is nil while it is down.
+// testStation is a table of records and a reconciler, with a disk. Its reconciler is nil while it is down.
 type testStation struct {
 	cluster       *testCluster
 	id            fleet.StationID
 	disk          *testDisk
+	records       *lifecycle.Table
 	reconciler    *Reconciler
 	endpoint      checkedEndpoint
 	budget        scheduler.ControlBudget
-	live          map[decision.ID]bool
+	live          map[decision.ID]*lifecycle.Entry
 	events        []decision.Event
 	writeCount    int
 	isDark        bool
 	syncError     error
-	isSyncing     bool
 	hasFailedSync bool
 	wakeTimer     clock.Timer
 	// read is outstanding. It does not complete while isReadStalled.
-	read          *Read
+	read          *lifecycle.Read
 	isReadStalled bool
 	// retryCount counts the signals to repeat a call.
 	retryCount    int
@@ -130,7 +131,7 @@ type testCluster struct {
 func newTestCluster(t *testing.T, stationCount int, seed uint64) *testCluster {
 	c := &testCluster{t: t, random: rand.New(rand.NewPCG(seed, 1))}
 	for i := range stationCount {
-		s := &testStation{cluster: c, id: fleet.StationID(i + 1), disk: newTestDisk(), live: map[decision.ID]bool{}}
+		s := &testStation{cluster: c, id: fleet.StationID(i + 1), disk: newTestDisk(), live: map[decision.ID]*lifecycle.Entry{}}
 		s.budget.SetRate(c.getNow(), testControlRate, testControlBurstBytes)
 		s.wakeTimer.Fire = func(clock.Now) { s.advance() }
 		c.stations = append(c.stations, s)
@@ -212,13 +213,44 @@ func (c *testCluster) decide(levels ...protocol.Level) decision.ID {
 
 // release saves record and hands it over, as the engine does when a decision stops being live.
 func (s *testStation) release(record decision.Record) {
-	record.Finished = IsResolved(&record)
+	record.Finished = lifecycle.IsResolved(&record)
 	s.applyEngineWrite(record)
-	delete(s.live, record.Spec.ID)
+	s.endLive(record.Spec.ID)
 	if s.reconciler != nil && !record.Finished {
 		s.reconciler.Track(s.cluster.getNow(), record)
 		s.advance()
 	}
+}
+
+// startLive saves record, and gives it a live entry.
+func (s *testStation) startLive(record decision.Record) {
+	s.applyEngineWrite(record)
+	entry := s.records.StartLive(record, true, new(protocol.RestoreMember(record.Threshold, record.GetSchedule(), record.Durable)))
+	if s.live[record.Spec.ID] = entry; record.Outcome != protocol.OutcomeNone {
+		s.records.Publish(s.cluster.getNow(), entry)
+	}
+}
+
+func (s *testStation) endLive(id decision.ID) {
+	if entry := s.live[id]; entry != nil {
+		s.records.EndLive(entry)
+		delete(s.live, id)
+	}
+}
+
+// applyLiveChanges saves the other members' results at once, and counts the requests for reconciliation.
+func (s *testStation) applyLiveChanges() {
+	for change := range s.records.TakeLiveChanges {
+		record, latest := s.disk.records[change.Entry.GetID()], &change.Entry.Latest
+		record.Switched, record.Failed = latest.Switched, latest.Failed
+		if s.disk.records[record.Spec.ID] = record; change.Kind == lifecycle.ChangeNeedsReconciling {
+			s.handOverCount++
+		}
+	}
+}
+
+func (s *testStation) isInputSaved(id decision.ID) bool {
+	return s.records.GetEntry(id) == nil || s.records.GetEntry(id).IsInputSaved()
 }
 
 // start starts or restarts the station on its disk.
@@ -228,9 +260,11 @@ func (s *testStation) start() {
 	getDistance := func(other *testStation) int { return max(int(other.id)-int(s.id), int(s.id)-int(other.id)) }
 	slices.SortStableFunc(others, func(a, b *testStation) int { return cmp.Compare(getDistance(a), getDistance(b)) })
 	config := Config{
-		Self: s.id, ConfirmTimeout: testConfirmTimeout, Recovered: decision.Recovered{DiskLost: s.disk.isLost, LostBefore: s.disk.lostBefore, HistoryGap: s.disk.historyGap},
-		JoinAfter: c.getNow().Wall.Add(2 * testClockError), MaxClockError: testClockError, Retention: testRetention,
-		Random: rand.New(rand.NewPCG(c.random.Uint64(), 2)),
+		Config: lifecycle.Config{
+			Self: s.id, ConfirmTimeout: testConfirmTimeout, Recovered: decision.Recovered{DiskLost: s.disk.isLost, LostBefore: s.disk.lostBefore, HistoryGap: s.disk.historyGap},
+			MaxClockError: testClockError, Retention: testRetention, Dater: s,
+		},
+		Directory: s, Random: rand.New(rand.NewPCG(c.random.Uint64(), 2)),
 	}
 	s.endpoint = checkedEndpoint{rpc.New(s.id, config.Random), s, map[rpc.CallID]fleet.StationID{}, map[rpc.Request]decision.ID{}}
 	config.RPC = s.endpoint
@@ -240,7 +274,8 @@ func (s *testStation) start() {
 	clear(s.live)
 	// An alarm that a faulty disk kept from being saved is raised again.
 	s.events = slices.DeleteFunc(s.events, func(event decision.Event) bool { return !s.isOnDisk(&event) })
-	s.reconciler, s.isSyncing, s.read = New(c.getNow(), config, s), false, nil
+	config.Records = lifecycle.New(c.getNow(), config.Config)
+	s.records, s.reconciler, s.read = config.Records, New(c.getNow(), config), nil
 	for _, record := range s.disk.RecoverState().Unfinished {
 		s.reconciler.Track(c.getNow(), record)
 	}
@@ -262,52 +297,57 @@ func (s *testStation) advance() {
 	if reconciler == nil {
 		return
 	}
+	if s.records.Reader.TakeRetrySignal(c.getNow()) {
+		s.retryCount++
+		reconciler.ResumeMessages(c.getNow())
+	}
 	s.endpoint.Advance(c.getNow())
 	s.handleEvents()
+	s.records.Advance(c.getNow())
 	reconciler.Advance(c.getNow())
-	if read := reconciler.TakeRead(c.getNow()); read != nil {
+	for _, event := range s.records.TakeEvents() {
+		s.checkEvent(event)
+	}
+	if read := s.records.Reader.TakeRead(c.getNow()); read != nil {
 		// The result is fixed first, so that later writes can make it stale.
 		read.Run(s.disk)
 		s.read = read
 		s.scheduleReadCompletion(read)
 	}
-	if reconciler.TakeRetrySignal() {
-		s.retryCount++
-	}
-	wakeAt := min(s.sendPackets(c.getNow()), reconciler.GetWakeTime())
+	wakeAt := min(s.sendPackets(c.getNow()), reconciler.GetWakeTime(), s.records.GetWakeTime(c.getNow()))
 	if wakeAt <= c.mono {
 		c.t.Fatalf("station %d: Advance at %v returned wakeAt %v", s.id, c.mono, wakeAt)
 	}
 	c.timers.Set(&s.wakeTimer, min(wakeAt, s.endpoint.GetWakeTime()))
-	if s.isSyncing {
+	batch := s.records.BuildBatch(c.getNow())
+	if batch == nil {
 		return
 	}
-	var batch decision.Batch
-	if reconciler.AppendWrites(&batch); len(batch.Records) == 0 && batch.LostBefore.IsZero() {
+	if reconciler.AppendWrites(batch); s.records.StartBatch(c.getNow()) == nil {
 		return
 	}
-	s.isSyncing = true
 	c.schedule(testSyncDelay, func() {
 		if s.reconciler != reconciler {
 			return
 		}
 		if s.syncError == nil {
-			s.applyBatch(&batch)
+			s.applyBatch(batch)
 		}
-		s.isSyncing, s.hasFailedSync = false, s.syncError != nil
-		reconciler.CompleteSync(c.getNow(), s.syncError)
+		s.hasFailedSync = s.syncError != nil
+		s.records.CompleteSync(c.getNow(), s.syncError)
+		reconciler.CompleteSync(c.getNow(), batch, s.syncError)
 		s.advance()
 	})
 }
 
-func (s *testStation) scheduleReadCompletion(read *Read) {
+func (s *testStation) scheduleReadCompletion(read *lifecycle.Read) {
 	s.cluster.schedule(testReadDelay, func() {
 		switch {
 		case s.read != read || s.reconciler == nil:
 		case s.isReadStalled:
 			s.scheduleReadCompletion(read)
 		default:
-			s.reconciler.CompleteRead(s.cluster.getNow())
+			s.records.Reader.CompleteRead(s.cluster.getNow())
 			s.advance()
 		}
 	})
@@ -342,17 +382,17 @@ func (s *testStation) inspectDecision(id decision.ID) (decision.Inspection, erro
 func (s *testStation) applyEngineWrite(record decision.Record) {
 	s.disk.records[record.Spec.ID] = record
 	if s.reconciler != nil {
-		s.reconciler.reads.invalidateResults(&decision.Batch{Records: []decision.Record{record}})
+		s.records.Reader.InvalidateResults(&decision.Batch{Records: []decision.Record{record}})
 	}
 }
 
 func (s *testStation) applyBatch(batch *decision.Batch) {
 	for _, record := range batch.Records {
 		id := record.Spec.ID
-		if before := s.disk.records[id]; getOutcome(&before) != protocol.OutcomeNone && getOutcome(&before) != record.Outcome {
-			s.cluster.t.Errorf("station %d: outcome of %s changed from %q to %q", s.id, id, getOutcome(&before), record.Outcome)
+		if before := s.disk.records[id]; lifecycle.GetOutcome(&before) != protocol.OutcomeNone && lifecycle.GetOutcome(&before) != record.Outcome {
+			s.cluster.t.Errorf("station %d: outcome of %s changed from %q to %q", s.id, id, lifecycle.GetOutcome(&before), record.Outcome)
 		}
-		if s.live[id] {
+		if s.live[id] != nil {
 			s.cluster.t.Errorf("station %d: wrote live decision %s", s.id, id)
 		}
 		s.writeCount++
@@ -397,6 +437,7 @@ func (s *testStation) handleEvents() {
 			s.endpoint.requested[event.Request] = decision.ID(event.Body)
 		}
 		s.reconciler.HandleEvent(s.cluster.getNow(), &event)
+		s.applyLiveChanges()
 	}
 }
 
@@ -474,7 +515,7 @@ func (s *testStation) checkStateIsSaved(event *rpc.Event) {
 		saved.VotedAt, saved.ResultAt = time.Time{}, time.Time{}
 	}
 	savedMemberStateSets := buildMemberStateSets(&record, s.id)
-	if s.live[it.id] {
+	if s.live[it.id] != nil {
 		// The request that this answers may have added results.
 		savedMemberStateSets.savedGo, savedMemberStateSets.switched = savedMemberStateSets.savedGo&it.state.memberStateSets.savedGo, savedMemberStateSets.switched&it.state.memberStateSets.switched
 	}
@@ -488,12 +529,12 @@ func (s *testStation) checkStateIsSaved(event *rpc.Event) {
 	}
 }
 
-// Emit checks that the event's content is on disk. Only a faulty disk excuses an alarm from that.
-func (s *testStation) Emit(event decision.Event) {
+// checkEvent checks that the event's content is on disk. Only a faulty disk excuses an alarm from that.
+func (s *testStation) checkEvent(event decision.Event) {
 	s.events = append(s.events, event)
 	isAlarm := slices.Contains([]decision.EventType{decision.EventSplit, decision.EventMissed, decision.EventFailed, decision.EventUnconfirmed}, event.Type)
 	record := s.disk.records[event.View.Spec.ID]
-	if event.View.Status.IsSaved() && getOutcome(&record) != protocol.Outcome(event.View.Status) || !s.isOnDisk(&event) && (!isAlarm || !s.hasFailedSync) {
+	if event.View.Status.IsSaved() && lifecycle.GetOutcome(&record) != protocol.Outcome(event.View.Status) || !s.isOnDisk(&event) && (!isAlarm || !s.hasFailedSync) {
 		s.cluster.t.Errorf("station %d: event %+v precedes its write; the disk has %+v", s.id, event, record)
 	}
 }
@@ -517,23 +558,6 @@ func (s *testStation) isOnDisk(event *decision.Event) bool {
 func (s *testStation) EstimateCreationTime(now clock.Now, spec *decision.Spec) time.Duration {
 	return now.ToMono(spec.ID.CreatedAt())
 }
-
-func (s *testStation) IsLive(id decision.ID) bool { return s.live[id] }
-
-func (s *testStation) GetLiveRecord(id decision.ID) (decision.Record, bool) {
-	record := s.disk.records[id]
-	return record, s.live[id] && record.Outcome != protocol.OutcomeNone
-}
-
-func (s *testStation) LearnLiveResults(id decision.ID, switched, failed protocol.MemberSet) {
-	record := s.disk.records[id]
-	record.Switched, record.Failed = record.Switched|switched, record.Failed|failed
-	s.disk.records[id] = record
-}
-
-func (s *testStation) RequestHandOver(decision.ID) { s.handOverCount++ }
-
-func (s *testStation) LearnLiveFirstCutoff(decision.ID, time.Duration) {}
 
 func (s *testStation) HasStation(station fleet.StationID) bool {
 	return station >= 1 && int(station) <= len(s.cluster.stations) && !s.cluster.stations[station-1].isRemoved
@@ -593,9 +617,9 @@ func (c *testCluster) assertIdle() {
 	}
 	for _, s := range c.stations {
 		r := s.reconciler
-		if len(r.entries)+len(r.lookups)+len(r.requests)+r.timers.Len() != 0 || s.endpoint.GetWakeTime() != clock.Never || r.CountUnresolved() != 0 || r.confirmedLookupCount != 0 {
+		if len(r.tracked)+len(r.finder.lookups)+len(r.requests)+r.timers.Len() != 0 || s.endpoint.GetWakeTime() != clock.Never || r.CountUnresolved() != 0 || r.finder.confirmedLookupCount != 0 {
 			c.t.Errorf("station %d is not idle: %d entries (%d unresolved), %d lookups, %d requests, %d timers",
-				s.id, len(r.entries), r.CountUnresolved(), len(r.lookups), len(r.requests), r.timers.Len())
+				s.id, len(r.tracked), r.CountUnresolved(), len(r.finder.lookups), len(r.requests), r.timers.Len())
 		}
 		for id, record := range s.disk.records {
 			if !record.Finished {

@@ -33,15 +33,20 @@ const (
 var errHistoryIncomplete = errors.New("the history of the station is incomplete")
 
 type historyCheck struct {
-	gap decision.HistoryGap
+	*environment
+	catchUp *catchUp
+	// isStored is false without Recovered.HistoryGap. The check then does nothing.
+	isStored bool
+	gap      decision.HistoryGap
 	// savedGap is the last one that a batch has confirmed.
 	savedGap         decision.HistoryGap
 	isClockConfirmed bool
 	// isLossSuspected means that isHistoryLossSuspected has been true.
 	isLossSuspected bool
 	// cursors has the centres, the stations, nearest first, and then the relay_only ones. It is rebuilt if isFleetCurrent is false.
-	cursors        []*historyCursor
-	isFleetCurrent bool
+	cursors             []*historyCursor
+	firstRelayOnlyIndex int
+	isFleetCurrent      bool
 	// nextIndex is where the search for a due cursor starts, so that none starves the others.
 	nextIndex int
 	// A request at the rate of a first boot's sweep waits for slowRequestAt, and any other for fastRequestAt.
@@ -81,83 +86,77 @@ func (c *historyCursor) isListing(now clock.Now) bool {
 }
 
 // findListingCursor returns the index of a node whose further pages an export needs, or -1.
-func (r *Reconciler) findListingCursor(now clock.Now) int {
-	if r.hasCentreListing() {
+func (h *historyCheck) findListingCursor(now clock.Now) int {
+	if h.hasCentreListing() {
 		return -1
 	}
-	return slices.IndexFunc(r.history.cursors, func(cursor *historyCursor) bool { return cursor.isListing(now) })
+	return slices.IndexFunc(h.cursors, func(cursor *historyCursor) bool { return cursor.isListing(now) })
 }
 
-// startHistoryCheck does nothing without Recovered.HistoryGap.
-func (r *Reconciler) startHistoryCheck(now clock.Now) {
-	recovered := &r.config.Recovered
-	if recovered.HistoryGap == nil {
-		return
+func newHistoryCheck(now clock.Now, env *environment, catchUp *catchUp) *historyCheck {
+	// In a new fleet, each station starts at a different node.
+	h := &historyCheck{environment: env, catchUp: catchUp, slowRequestAt: now.Mono + firstBootSweepInterval, nextIndex: int(env.config.Self)}
+	if gap := env.config.Recovered.HistoryGap; gap != nil {
+		h.gap, h.savedGap, h.isStored = *gap, *gap, true
 	}
-	r.history = &historyCheck{gap: *recovered.HistoryGap, savedGap: *recovered.HistoryGap, slowRequestAt: now.Mono + firstBootSweepInterval}
-	// In a new fleet, each station then starts at a different node.
-	r.history.nextIndex, r.history.timer.Fire = int(r.config.Self), r.advanceHistoryCheck
-	r.wakeHistoryCheck(now)
+	h.timer.Fire = h.advanceHistoryCheck
+	h.wakeHistoryCheck(now)
+	return h
 }
 
-func (r *Reconciler) isHistoryCheckOpen() bool {
-	return r.history != nil && !r.history.gap.IsClosed && !r.isCentre(r.config.Self)
+func (h *historyCheck) isHistoryCheckOpen() bool {
+	return h.isStored && !h.gap.IsClosed && !h.isCentre(h.config.Self)
 }
 
-func (r *Reconciler) wakeHistoryCheck(now clock.Now) {
-	if r.isHistoryCheckOpen() {
-		r.timers.Expedite(&r.history.timer, now.Mono)
+func (h *historyCheck) wakeHistoryCheck(now clock.Now) {
+	if h.isHistoryCheckOpen() {
+		h.timers.Expedite(&h.timer, now.Mono)
 	}
 }
 
 // reopenHistoryGap follows a peer's proof of a rollback, which may be of any age.
-func (r *Reconciler) reopenHistoryGap(now clock.Now) {
-	if h := r.history; h != nil {
-		h.gap.AddLoss(time.Time{})
-		h.cursors, h.isFleetCurrent = nil, false
-		r.wakeHistoryCheck(now)
-	}
+func (h *historyCheck) reopenHistoryGap(now clock.Now) {
+	h.gap.AddLoss(time.Time{})
+	h.cursors = nil
+	h.changeHistoryFleet(now)
 }
 
-func (r *Reconciler) confirmHistoryClock(now clock.Now) {
-	if r.history != nil {
-		r.history.isClockConfirmed = true
-		r.wakeHistoryCheck(now)
-	}
+func (h *historyCheck) confirmHistoryClock(now clock.Now) {
+	h.isClockConfirmed = true
+	h.wakeHistoryCheck(now)
 }
 
-func (r *Reconciler) changeHistoryFleet(now clock.Now) {
-	if r.history != nil {
-		r.history.isFleetCurrent = false
-		r.wakeHistoryCheck(now)
-	}
+func (h *historyCheck) changeHistoryFleet(now clock.Now) {
+	h.isFleetCurrent = false
+	h.wakeHistoryCheck(now)
 }
 
-func (r *Reconciler) isHistoryLossSuspected() bool {
-	return r.history.gap.IsLossProven || r.isSweepFast()
+func (h *historyCheck) isHistoryLossSuspected() bool {
+	return h.gap.IsLossProven || h.catchUp.isSweepFast()
 }
 
 // noteHistorySuspicion ends the slow pace of a first boot.
-func (r *Reconciler) noteHistorySuspicion(now clock.Now) {
-	if h := r.history; h != nil && !h.isLossSuspected && r.isHistoryLossSuspected() {
+func (h *historyCheck) noteHistorySuspicion(now clock.Now) {
+	if !h.isLossSuspected && h.isHistoryLossSuspected() {
 		h.isLossSuspected = true
-		r.wakeHistoryCheck(now)
+		h.wakeHistoryCheck(now)
 	}
 }
 
-func (r *Reconciler) appendHistoryGap(batch *decision.Batch) {
-	if h := r.history; h != nil && (h.gap != h.savedGap || !batch.LostBefore.IsZero()) {
-		batch.LostBefore, batch.HistoryGap = r.lostBefore, new(h.gap)
+func (h *historyCheck) appendHistoryGap(batch *decision.Batch) {
+	if h.isStored && (h.gap != h.savedGap || !batch.LostBefore.IsZero()) {
+		batch.LostBefore, batch.HistoryGap = h.origin.GetLossTime(), new(h.gap)
 	}
 }
 
-func (r *Reconciler) updateHistoryCursors() {
-	h, previous := r.history, map[fleet.StationID]*historyCursor{}
+func (h *historyCheck) updateHistoryCursors() {
+	previous := map[fleet.StationID]*historyCursor{}
 	for _, cursor := range h.cursors {
 		previous[cursor.station] = cursor
 	}
-	h.cursors, h.isFleetCurrent = nil, true
-	for _, station := range slices.Concat(r.config.Centres, r.host.ListStations(), r.host.ListRelayOnlyStations()) {
+	stations := slices.Concat(h.config.Centres, h.config.Directory.ListStations())
+	h.cursors, h.firstRelayOnlyIndex, h.isFleetCurrent = nil, len(stations), true
+	for _, station := range slices.Concat(stations, h.config.Directory.ListRelayOnlyStations()) {
 		cursor := previous[station]
 		if cursor == nil {
 			cursor = &historyCursor{station: station, from: decision.GetLowestID(h.gap.From)}
@@ -167,21 +166,21 @@ func (r *Reconciler) updateHistoryCursors() {
 }
 
 // hasCentreListing reports whether a centre has listed the whole gap, with no decision that the station lacks.
-func (r *Reconciler) hasCentreListing() bool {
-	cursors := r.history.cursors
-	return slices.ContainsFunc(cursors[:min(len(r.config.Centres), len(cursors))], func(cursor *historyCursor) bool { return cursor.isDone })
+func (h *historyCheck) hasCentreListing() bool {
+	cursors := h.cursors
+	return slices.ContainsFunc(cursors[:min(len(h.config.Centres), len(cursors))], func(cursor *historyCursor) bool { return cursor.isDone })
 }
 
 // lacksRecord returns decision.ErrPending until the record is read. Any other error counts as a lack.
-func (r *Reconciler) lacksRecord(now clock.Now, id decision.ID) (isLacking bool, err error) {
-	gap := &r.history.gap
-	if !id.IsZero() && !r.host.IsLive(id) && !r.isExpired(now, id) {
-		record, err := r.loadRecord(id)
+func (h *historyCheck) lacksRecord(now clock.Now, id decision.ID) (isLacking bool, err error) {
+	gap := &h.gap
+	if !id.IsZero() && !h.records.IsLive(id) && !h.origin.IsExpired(now, id) {
+		record, err := h.records.Reader.LoadRecord(id)
 		if errors.Is(err, decision.ErrPending) {
 			return false, err
 		}
 		// A decision can name a station before its first boot, but not have its vote or come from it.
-		if (id.Initiator() == r.config.Self || record != nil && record.Vote == protocol.VoteYes) && r.predatesLoss(id) {
+		if (id.Initiator() == h.config.Self || record != nil && record.Vote == protocol.VoteYes) && h.origin.PredatesLoss(id) {
 			gap.IsLossProven = true
 		}
 		isLacking = record == nil
@@ -192,49 +191,47 @@ func (r *Reconciler) lacksRecord(now clock.Now, id decision.ID) (isLacking bool,
 	return isLacking, nil
 }
 
-func (r *Reconciler) advanceHistoryCheck(now clock.Now) {
-	if !r.isHistoryCheckOpen() {
+func (h *historyCheck) advanceHistoryCheck(now clock.Now) {
+	if !h.isHistoryCheckOpen() {
 		return
 	}
-	h := r.history
 	if !h.isFleetCurrent {
-		r.updateHistoryCursors()
+		h.updateHistoryCursors()
 	}
 	if h.isClockConfirmed && h.gap.Until.IsZero() {
-		h.gap.Until = slices.MaxFunc([]time.Time{r.lostBefore, r.config.JoinAfter}, time.Time.Compare).Round(0)
+		h.gap.Until = slices.MaxFunc([]time.Time{h.origin.GetLossTime(), h.origin.JoinAfter}, time.Time.Compare).Round(0)
 	}
-	if h.isClockConfirmed && now.Wall.Sub(h.gap.Until) > r.config.Retention {
-		r.closeHistoryGap()
+	if h.isClockConfirmed && now.Wall.Sub(h.gap.Until) > h.config.Retention {
+		h.closeHistoryGap()
 		return
 	}
 	if slices.ContainsFunc(h.cursors, func(cursor *historyCursor) bool { return !cursor.isDone }) {
-		r.timers.Set(&h.timer, r.requestHistoryPage(now))
+		h.timers.Set(&h.timer, h.requestHistoryPage(now))
 		return
 	}
 	// The node that listed MissingID may have lost it since, or have left the fleet.
-	switch isLacking, err := r.lacksRecord(now, h.gap.MissingID); {
+	switch isLacking, err := h.lacksRecord(now, h.gap.MissingID); {
 	case err != nil:
-		r.timers.Set(&h.timer, now.Mono+sweepInterval)
+		h.timers.Set(&h.timer, now.Mono+sweepInterval)
 	case isLacking:
-		r.timers.Set(&h.timer, now.Mono+maxRoundDelay)
+		h.timers.Set(&h.timer, now.Mono+maxRoundDelay)
 	default:
-		r.closeHistoryGap()
+		h.closeHistoryGap()
 	}
 }
 
-func (r *Reconciler) closeHistoryGap() {
-	r.history.gap, r.history.cursors = decision.HistoryGap{IsClosed: true}, nil
+func (h *historyCheck) closeHistoryGap() {
+	h.gap, h.cursors = decision.HistoryGap{IsClosed: true}, nil
 }
 
 // requestHistoryPage sends at most one request, and returns when to call it again.
-func (r *Reconciler) requestHistoryPage(now clock.Now) (wakeAt time.Duration) {
-	h := r.history
-	if r.isBudgetSpent() {
+func (h *historyCheck) requestHistoryPage(now clock.Now) (wakeAt time.Duration) {
+	if h.isBudgetSpent() {
 		return now.Mono + sweepInterval // Requests for decisions go first.
 	}
-	isUrgent := r.isHistoryLossSuspected() || now.Mono < h.refreshUntil
+	isUrgent := h.isHistoryLossSuspected() || now.Mono < h.refreshUntil
 	// A station that is new in an old fleet makes the others scan their whole archives. That is not urgent once a centre has answered.
-	isScanUrgent := h.gap.IsLossProven || !r.hasCentreListing()
+	isScanUrgent := h.gap.IsLossProven || !h.hasCentreListing()
 	wakeAt = now.Mono + maxRoundDelay
 	for offset := range len(h.cursors) {
 		index := (h.nextIndex + offset) % len(h.cursors)
@@ -242,29 +239,29 @@ func (r *Reconciler) requestHistoryPage(now clock.Now) (wakeAt time.Duration) {
 		if cursor.isDone {
 			continue
 		}
-		isFast := (isUrgent || index < len(r.config.Centres)) && cursor.isAskedWithin(now, historyRetryPeriod) && (isScanUrgent || !cursor.hasAnswered || cursor.isRecheckDue())
+		isFast := (isUrgent || index < len(h.config.Centres)) && cursor.isAskedWithin(now, historyRetryPeriod) && (isScanUrgent || !cursor.hasAnswered || cursor.isRecheckDue())
 		askAt := max(cursor.askAt, h.fastRequestAt)
 		if !isFast {
 			askAt = max(askAt, h.slowRequestAt)
 		}
-		if !isUrgent && index >= len(r.config.Centres)+firstListCount {
-			askAt = max(askAt, r.startedAt+firstBootSweepDelay)
+		if !isUrgent && index >= len(h.config.Centres)+firstListCount {
+			askAt = max(askAt, h.origin.StartedAt+firstBootSweepDelay)
 		}
 		if now.Mono < askAt {
 			wakeAt = min(wakeAt, askAt)
 			continue
 		}
-		if oldest := decision.GetLowestID(now.Wall.Add(-r.config.Retention)); !cursor.isAsked && h.isClockConfirmed && decision.CompareIDs(cursor.from, oldest) < 0 {
+		if oldest := decision.GetLowestID(now.Wall.Add(-h.config.Retention)); !cursor.isAsked && h.isClockConfirmed && decision.CompareIDs(cursor.from, oldest) < 0 {
 			cursor.from = oldest
 		}
 		// The request is sent once, since the repeats to all silent nodes share the pace of the sweep.
 		call := newPageCall(rpc.KindHistoryPage, cursor.station, listing{from: cursor.from, createdUntil: h.gap.Until}, historyRetryPeriod)
 		call.RetryInterval, call.ReplyBytes = historyRetryPeriod, encodeFlag(cursor.hasAnswered, pageBytes)
-		_, _ = r.config.RPC.Start(now, call) // A full endpoint equals a loss.
+		_, _ = h.config.RPC.Start(now, call) // A full endpoint equals a loss.
 		if !cursor.isAsked {
 			cursor.isAsked, cursor.wasEverAsked, cursor.firstAskedAt = true, true, now.Mono
 		}
-		cursor.askAt = now.Mono + r.drawRetryDelay(now.Mono-cursor.firstAskedAt, maxRoundDelay)
+		cursor.askAt = now.Mono + h.drawRetryDelay(now.Mono-cursor.firstAskedAt, maxRoundDelay)
 		if h.nextIndex, h.fastRequestAt = index+1, now.Mono+sweepInterval; !isFast {
 			h.slowRequestAt = now.Mono + firstBootSweepInterval
 		}
@@ -276,11 +273,10 @@ func (r *Reconciler) requestHistoryPage(now clock.Now) (wakeAt time.Duration) {
 	return wakeAt
 }
 
-func (r *Reconciler) receiveHistoryPage(now clock.Now, from fleet.StationID, page listing) error {
-	if !r.isHistoryCheckOpen() {
+func (h *historyCheck) receiveHistoryPage(now clock.Now, from fleet.StationID, page listing) error {
+	if !h.isHistoryCheckOpen() {
 		return nil
 	}
-	h := r.history
 	index := slices.IndexFunc(h.cursors, func(cursor *historyCursor) bool {
 		return cursor.station == from && cursor.from == page.from && cursor.isAsked && !cursor.isDone
 	})
@@ -288,8 +284,8 @@ func (r *Reconciler) receiveHistoryPage(now clock.Now, from fleet.StationID, pag
 		return nil
 	}
 	var lackedIDs []decision.ID
-	for _, id := range page.ids {
-		if isLacking, err := r.lacksRecord(now, id); err != nil {
+	for _, id := range page.IDs {
+		if isLacking, err := h.lacksRecord(now, id); err != nil {
 			return err
 		} else if isLacking && h.gap.ContainsID(id) {
 			lackedIDs = append(lackedIDs, id)
@@ -297,78 +293,72 @@ func (r *Reconciler) receiveHistoryPage(now clock.Now, from fleet.StationID, pag
 	}
 	cursor := h.cursors[index]
 	if cursor.hasAnswered, cursor.lackedID = true, cmp.Or(lackedIDs...); len(lackedIDs) > 0 {
-		r.noteLackedID(now, cursor, cursor.lackedID)
+		h.noteLackedID(now, cursor, cursor.lackedID)
 	} else {
-		next, found := h.gap.FindNextID(page.next)
-		cursor.isDone = !found || decision.CompareIDs(page.next, page.from) <= 0
+		next, found := h.gap.FindNextID(page.Next)
+		cursor.isDone = !found || decision.CompareIDs(page.Next, page.from) <= 0
 		cursor.from, cursor.isAsked, cursor.askAt = next, false, now.Mono
 	}
-	r.wakeHistoryCheck(now)
+	h.wakeHistoryCheck(now)
 	return nil
 }
 
-func (r *Reconciler) noteLackedID(now clock.Now, cursor *historyCursor, id decision.ID) {
-	gap := &r.history.gap
-	if !r.predatesLoss(id) {
+func (h *historyCheck) noteLackedID(now clock.Now, cursor *historyCursor, id decision.ID) {
+	gap := &h.gap
+	if !h.origin.PredatesLoss(id) {
 		return
 	}
-	if r.lostBefore.Sub(id.CreatedAt()) > catchUpWindow && (gap.MissingID.IsZero() || r.isExpired(now, gap.MissingID)) {
+	if h.origin.GetLossTime().Sub(id.CreatedAt()) > catchUpWindow && (gap.MissingID.IsZero() || h.origin.IsExpired(now, gap.MissingID)) {
 		gap.MissingID = id
 	}
-	// The catch-up may have given up on this node, or have ended with an earlier process.
-	if c := &r.catchUp; !cursor.hasRepeatedCatchUp {
+	if !cursor.hasRepeatedCatchUp {
 		cursor.hasRepeatedCatchUp = true
-		c.cursors = slices.DeleteFunc(c.cursors, func(listed listCursor) bool {
-			return listed.station == cursor.station && listed.isDone && now.Mono >= listed.silentSince+catchUpTimeout
-		})
-		r.addCursor(now, cursor.station, true)
+		h.catchUp.repeatListing(now, cursor.station)
 	}
 }
 
-// addRelayOnlySources adds the relay_only stations that have listed a lacked ID, since the search of the fleet omits them.
-func (r *Reconciler) addRelayOnlySources(now clock.Now, l *lookup) {
-	if !r.isHistoryCheckOpen() || !r.predatesLoss(l.id) {
-		return
+// listRelayOnlySources returns the relay_only stations that have listed a lacked ID, since the search of the fleet for id omits them.
+func (h *historyCheck) listRelayOnlySources(id decision.ID) (sources []fleet.StationID) {
+	if !h.isHistoryCheckOpen() || !h.origin.PredatesLoss(id) {
+		return nil
 	}
-	relays := r.host.ListRelayOnlyStations()
-	for _, cursor := range r.history.cursors {
-		if !cursor.lackedID.IsZero() && slices.Contains(relays, cursor.station) {
-			r.addSource(now, l, cursor.station)
+	for _, cursor := range h.cursors[min(h.firstRelayOnlyIndex, len(h.cursors)):] {
+		if !cursor.lackedID.IsZero() {
+			sources = append(sources, cursor.station)
 		}
 	}
+	return sources
 }
 
 // noteFetchedID exempts the export that follows a get of MissingID from historyRefreshInterval.
-func (r *Reconciler) noteFetchedID(id decision.ID) {
-	if r.history != nil && id == r.history.gap.MissingID {
-		r.history.refreshUntil = 0
+func (h *historyCheck) noteFetchedID(id decision.ID) {
+	if id == h.gap.MissingID {
+		h.refreshUntil = 0
 	}
 }
 
 // extendExportSweep reports whether a node has yet to be asked or is still listing, within maxExportSweep. If so, the refresh lasts for another historyRefreshPeriod,
 // and continues with that node or with a centre that is due.
-func (r *Reconciler) extendExportSweep(now clock.Now) bool {
-	h := r.history
+func (h *historyCheck) extendExportSweep(now clock.Now) bool {
 	index := slices.IndexFunc(h.cursors, func(cursor *historyCursor) bool { return !cursor.wasEverAsked })
 	if index < 0 {
-		index = r.findListingCursor(now)
+		index = h.findListingCursor(now)
 	}
 	if index < 0 || now.Mono >= h.exportSweepDeadline {
 		return false
 	}
-	if centreIndex := slices.IndexFunc(h.cursors[:min(index, len(r.config.Centres))], func(cursor *historyCursor) bool {
+	if centreIndex := slices.IndexFunc(h.cursors[:min(index, len(h.config.Centres))], func(cursor *historyCursor) bool {
 		return !cursor.isDone && now.Mono >= cursor.askAt && cursor.isAskedWithin(now, historyRetryPeriod)
 	}); centreIndex >= 0 {
 		index = centreIndex
 	}
 	h.refreshUntil, h.exportSweepUntil, h.nextIndex = now.Mono+historyRefreshPeriod, now.Mono+time.Second, index
-	r.wakeHistoryCheck(now)
+	h.wakeHistoryCheck(now)
 	return true
 }
 
 // refreshHistoryCheck asks the nodes that have yet to complete their listing again, nearest first.
-func (r *Reconciler) refreshHistoryCheck(now clock.Now) {
-	h := r.history
+func (h *historyCheck) refreshHistoryCheck(now clock.Now) {
 	if h.refreshUntil != 0 && now.Mono < h.refreshUntil-historyRefreshPeriod+historyRefreshInterval {
 		return
 	}
@@ -376,23 +366,26 @@ func (r *Reconciler) refreshHistoryCheck(now clock.Now) {
 	for _, cursor := range h.cursors {
 		cursor.isAsked, cursor.askAt = false, now.Mono
 	}
-	r.wakeHistoryCheck(now)
+	h.wakeHistoryCheck(now)
 }
 
 // CheckHistory fails if the station may lack a decision of its own that another node holds, with an ID from from to below before.
 // A zero before is no limit. The error wraps decision.ErrHistoryCheckPending while the answers that are due may end it.
 // A caller that repeats the call for historyRefreshPeriod after the last decision.ErrHistorySweepPending sets canWait.
 func (r *Reconciler) CheckHistory(now clock.Now, from, before decision.ID, canWait bool) error {
-	if !r.isHistoryCheckOpen() {
+	return r.history.checkRange(now, from, before, canWait)
+}
+
+func (h *historyCheck) checkRange(now clock.Now, from, before decision.ID, canWait bool) error {
+	if !h.isHistoryCheckOpen() {
 		return nil
 	}
-	h := r.history
-	gap := r.getReportedGap(now)
+	gap := h.getReportedGap(now)
 	if first, found := gap.FindNextID(from); !found || !before.IsZero() && decision.CompareIDs(first, before) >= 0 {
 		return nil
 	}
 	if canWait {
-		r.refreshHistoryCheck(now)
+		h.refreshHistoryCheck(now)
 		if index := slices.IndexFunc(h.cursors, (*historyCursor).isRecheckDue); index >= 0 {
 			h.nextIndex = index
 		}
@@ -405,16 +398,16 @@ func (r *Reconciler) CheckHistory(now clock.Now, from, before decision.ID, canWa
 	}
 	// Without proof, a silent node does not count: a new fleet has stations that are not installed yet. So an export waits
 	// only until each has been asked and for historyRefreshPeriod, and a list is incomplete meanwhile only if the catch-up has found a decision.
-	isAwaited := r.isLostSinceStart && r.catchUp.hasFoundAny && !r.hasCentreListing()
-	isRefreshing, needsEveryNode := canWait && now.Mono < h.refreshUntil, r.isSweepFast() || !r.hasCentreListing()
+	isAwaited := h.origin.IsLostSinceStart() && h.catchUp.hasFoundAny && !h.hasCentreListing()
+	isRefreshing, needsEveryNode := canWait && now.Mono < h.refreshUntil, h.catchUp.isSweepFast() || !h.hasCentreListing()
 	if canWait {
 		isAwaited = isRefreshing // A centre lacks the decisions that have yet to be reported.
 	}
 	var cause error
 	switch {
-	case canWait && needsEveryNode && !gap.IsLossProven && lackedID.IsZero() && r.extendExportSweep(now):
+	case canWait && needsEveryNode && !gap.IsLossProven && lackedID.IsZero() && h.extendExportSweep(now):
 		cause = decision.ErrHistorySweepPending
-	case canWait && !gap.IsLossProven && lackedID.IsZero() && r.findListingCursor(now) >= 0:
+	case canWait && !gap.IsLossProven && lackedID.IsZero() && h.findListingCursor(now) >= 0:
 		cause = fmt.Errorf("%w: its disk is new, and other nodes are still searching their archives for its decisions; repeat the export", errHistoryIncomplete)
 	case !gap.IsLossProven && lackedID.IsZero() && (!isPending || !isAwaited):
 		return nil
@@ -430,11 +423,11 @@ func (r *Reconciler) CheckHistory(now clock.Now, from, before decision.ID, canWa
 
 // getReportedGap gives a gap with no end the latest time that the start may have had, by the present clock and the listed IDs.
 // A small fleet with a dead station never confirms a clock.
-func (r *Reconciler) getReportedGap(now clock.Now) decision.HistoryGap {
-	gap := r.history.gap
+func (h *historyCheck) getReportedGap(now clock.Now) decision.HistoryGap {
+	gap := h.gap
 	if gap.Until.IsZero() {
-		times := []time.Time{r.lostBefore, r.config.JoinAfter, now.Wall.Add(r.startedAt - now.Mono + 2*r.config.MaxClockError)}
-		for _, cursor := range r.history.cursors {
+		times := []time.Time{h.origin.GetLossTime(), h.origin.JoinAfter, now.Wall.Add(h.origin.StartedAt - now.Mono + 2*h.config.MaxClockError)}
+		for _, cursor := range h.cursors {
 			times = append(times, cursor.lackedID.CreatedAt())
 		}
 		gap.Until = slices.MaxFunc(times, time.Time.Compare)

@@ -25,7 +25,7 @@ func (s *testStation) startWithHistoryGap(gap decision.HistoryGap, records ...de
 
 func (s *testStation) restartWithConfirmedClock() {
 	s.start()
-	s.reconciler.ConfirmStart(s.cluster.getNow(), s.reconciler.config.JoinAfter)
+	s.reconciler.ConfirmStart(s.cluster.getNow(), s.records.Origin.JoinAfter)
 	s.advance()
 }
 
@@ -137,7 +137,7 @@ func TestHistoryCheckDoesNotTrustAnUnconfirmedClock(t *testing.T) {
 		if c.wallOffset = 0; isRestarted {
 			station.restartWithConfirmedClock()
 		} else {
-			station.reconciler.ConfirmStart(c.getNow(), station.reconciler.config.JoinAfter.Add(time.Hour))
+			station.reconciler.ConfirmStart(c.getNow(), station.records.Origin.JoinAfter.Add(time.Hour))
 		}
 		c.runFor(time.Hour)
 		require.ErrorIs(t, station.checkWholeHistory(), errHistoryIncomplete, "the check")
@@ -332,7 +332,7 @@ func TestRollbackThatAPeerProvesReopensTheHistoryGap(t *testing.T) {
 	delete(station.disk.records, id)
 	station.restartWithConfirmedClock()
 	require.NoError(t, station.checkWholeHistory())
-	station.reconciler.declareDiskLost(c.getNow())
+	station.reconciler.declareDiskLost(c.getNow(), time.Time{})
 	station.advance()
 	c.runFor(time.Second)
 	require.ErrorIs(t, station.checkWholeHistory(), errHistoryIncomplete, "the check")

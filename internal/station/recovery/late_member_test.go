@@ -23,7 +23,7 @@ func TestLateMemberIsUnreportedUntilItsResultArrives(t *testing.T) {
 			s.release(s.closeWithResult(newOpenRecord(spec, k+1), decision.ResultSwitched))
 		}
 		c.runFor(time.Second)
-		require.True(t, late.reconciler.ApplyTimeCheck(c.getNow(), spec.ID, timing.Check{Verdict: timing.VerdictLate}), "ApplyTimeCheck")
+		require.True(t, late.records.ApplyTimeCheck(late.records.GetEntry(spec.ID), timing.Check{Verdict: timing.VerdictLate}), "ApplyTimeCheck")
 		late.advance()
 		c.runFor(time.Minute)
 		c.stations[1].start()

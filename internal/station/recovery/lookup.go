@@ -8,6 +8,7 @@ import (
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
 	"github.com/pelham-grid/gonogo/internal/domain/fleet"
 	"github.com/pelham-grid/gonogo/internal/overlay/rpc"
+	"github.com/pelham-grid/gonogo/internal/station/lifecycle"
 )
 
 // lookup fetches the spec of a decision that this station has no record of. It ends as an entry.
@@ -38,108 +39,113 @@ type lookup struct {
 	widenedAt, askAt, askedSince, expireAt time.Duration
 }
 
-func (r *Reconciler) getSearchOrder(l *lookup) []fleet.StationID {
-	if !l.isFleetWide {
-		return r.getNeighbors()
-	}
-	return r.stations
+// finder holds the lookups of a station.
+type finder struct {
+	*environment
+	lookups map[decision.ID]*lookup
+	// confirmedLookupCount is the number of lookups that a peer started.
+	confirmedLookupCount int
+	// stations holds Directory.ListStations, from the first search of the fleet.
+	stations []fleet.StationID
 }
 
-func (r *Reconciler) getNeighbors() []fleet.StationID {
-	return r.config.Neighbors[:min(len(r.config.Neighbors), maxNeighbors)]
+func (f *finder) getSearchOrder(l *lookup) []fleet.StationID {
+	if !l.isFleetWide {
+		return f.getNeighbors()
+	}
+	return f.stations
 }
 
 // isSearched reports whether every station of the search has been asked, and isExhausted whether all have denied.
-func (r *Reconciler) isSearched(l *lookup) bool {
-	return l.isWidened && l.searchedCount >= len(r.getSearchOrder(l))
+func (f *finder) isSearched(l *lookup) bool {
+	return l.isWidened && l.searchedCount >= len(f.getSearchOrder(l))
 }
 
-func (r *Reconciler) isExhausted(l *lookup) bool { return r.isSearched(l) && len(l.sources) == 0 }
+func (f *finder) isExhausted(l *lookup) bool { return f.isSearched(l) && len(l.sources) == 0 }
 
-func (r *Reconciler) addSource(now clock.Now, l *lookup, station fleet.StationID) {
-	if station != r.config.Self && r.host.HasStation(station) && !slices.Contains(l.sources, station) && len(l.sources) < maxLookupSources {
+func (f *finder) addSource(now clock.Now, l *lookup, station fleet.StationID) {
+	if station != f.config.Self && f.config.Directory.HasStation(station) && !slices.Contains(l.sources, station) && len(l.sources) < maxLookupSources {
 		l.sources = append(l.sources, station)
-		r.askSource(now, l, station)
+		f.askSource(now, l, station)
 	}
 }
 
 // askSource expects no spec in a wider search, in which most stations have no record.
-func (r *Reconciler) askSource(now clock.Now, l *lookup, station fleet.StationID) {
-	r.requestSpec(now, station, l.id, encodeFlag(!l.isWidened, specAnswerBytes))
+func (f *finder) askSource(now clock.Now, l *lookup, station fleet.StationID) {
+	f.requestSpec(now, station, l.id, encodeFlag(!l.isWidened, specAnswerBytes))
 }
 
 // expediteLookup repeats the request to source as an urgent one. The open record of source waits for this station's state.
-func (r *Reconciler) expediteLookup(now clock.Now, l *lookup, source fleet.StationID) {
+func (f *finder) expediteLookup(now clock.Now, l *lookup, source fleet.StationID) {
 	if !l.isExpedited && slices.Contains(l.sources, source) {
 		l.isExpedited = true
-		r.cancelRequest(source, l.id)
-		r.sendRequest(now, source, newSpecRequest(l.id), rpc.PriorityUrgent, urgentRequestTime, specAnswerBytes)
+		f.cancelRequest(source, l.id)
+		f.sendRequest(now, source, newSpecRequest(l.id), rpc.PriorityUrgent, urgentRequestTime, specAnswerBytes)
 	}
 }
 
-func (r *Reconciler) newLookup(now clock.Now, id decision.ID) *lookup {
+func (f *finder) newLookup(now clock.Now, id decision.ID) *lookup {
 	l := &lookup{id: id, silentSince: now.Mono, askAt: now.Mono, askedSince: now.Mono}
-	l.timer.Fire = func(now clock.Now) { r.advanceLookup(now, l) }
-	r.lookups[id] = l
-	r.timers.Set(&l.timer, now.Mono)
+	l.timer.Fire = func(now clock.Now) { f.advanceLookup(now, l) }
+	f.lookups[id] = l
+	f.timers.Set(&l.timer, now.Mono)
 	return l
 }
 
-// startClientLookup returns nil if clients already have maxClientLookups.
-func (r *Reconciler) startClientLookup(now clock.Now, id decision.ID) *lookup {
-	l := r.lookups[id]
+// startClientLookup asks the initiator and sources first. It returns nil if clients already have maxClientLookups.
+func (f *finder) startClientLookup(now clock.Now, id decision.ID, sources []fleet.StationID) *lookup {
+	l := f.lookups[id]
 	if l == nil {
-		if len(r.lookups)-r.confirmedLookupCount >= maxClientLookups {
+		if len(f.lookups)-f.confirmedLookupCount >= maxClientLookups {
 			return nil
 		}
-		l = r.newLookup(now, id)
-		r.addSource(now, l, id.Initiator())
-		r.addRelayOnlySources(now, l)
+		l = f.newLookup(now, id)
+		for _, source := range append([]fleet.StationID{id.Initiator()}, sources...) {
+			f.addSource(now, l, source)
+		}
 	}
-	if !l.isFleetWide && (id.Initiator() == r.config.Self || r.predatesLoss(id)) {
-		r.searchFleet(now, l)
+	if !l.isFleetWide && (id.Initiator() == f.config.Self || f.origin.PredatesLoss(id)) {
+		f.searchFleet(now, l)
 	}
 	l.expireAt = max(l.expireAt, now.Mono+clientLookupTimeout)
 	return l
 }
 
-func (r *Reconciler) searchFleet(now clock.Now, l *lookup) {
-	if r.stations == nil {
-		r.stations = r.host.ListStations()
+func (f *finder) searchFleet(now clock.Now, l *lookup) {
+	if f.stations == nil {
+		f.stations = f.config.Directory.ListStations()
 	}
 	l.isFleetWide, l.searchedCount = true, 0
-	r.timers.Set(&l.timer, now.Mono)
+	f.timers.Set(&l.timer, now.Mono)
 }
 
 // addLookupSource records that source has a record of id that includes this station. It returns false
 // if peers already have maxPeerLookups.
-func (r *Reconciler) addLookupSource(now clock.Now, id decision.ID, source fleet.StationID) bool {
-	l := r.lookups[id]
+func (f *finder) addLookupSource(now clock.Now, id decision.ID, source fleet.StationID) bool {
+	l := f.lookups[id]
 	if l == nil || !l.isConfirmed {
-		if r.confirmedLookupCount >= maxPeerLookups {
+		if f.confirmedLookupCount >= maxPeerLookups {
 			return false
 		}
-		if l != nil {
-			r.removeLookup(l)
-		}
-		l = r.newLookup(now, id)
+		f.removeLookup(id)
+		l = f.newLookup(now, id)
 		l.isConfirmed = true
-		r.confirmedLookupCount++
+		f.confirmedLookupCount++
 	}
 	l.expireAt = now.Mono + exchangeTimeout
-	if r.isCentre(source) {
+	if f.isCentre(source) {
 		source = id.Initiator() // A member has the whole spec. The wider search includes the centres.
 	}
 	// Every member may ask, and a few of them suffice.
-	if r.countResponsiveSources(l) < targetCount {
-		r.addSource(now, l, source)
+	if f.countResponsiveSources(l) < targetCount {
+		f.addSource(now, l, source)
 	}
 	return true
 }
 
-func (r *Reconciler) countResponsiveSources(l *lookup) (count int) {
+func (f *finder) countResponsiveSources(l *lookup) (count int) {
 	for _, station := range l.sources {
-		if r.config.RPC.IsResponsive(station) {
+		if f.config.RPC.IsResponsive(station) {
 			count++
 		}
 	}
@@ -148,139 +154,171 @@ func (r *Reconciler) countResponsiveSources(l *lookup) (count int) {
 
 // isQueuedAtResponsiveSource reports whether l only waits behind other requests. A wider search would
 // lengthen that backlog.
-func (r *Reconciler) isQueuedAtResponsiveSource(l *lookup) bool {
+func (f *finder) isQueuedAtResponsiveSource(l *lookup) bool {
 	return slices.ContainsFunc(l.sources, func(station fleet.StationID) bool {
-		return r.config.RPC.IsResponsive(station) && r.hasRequest(station, l.id)
+		return f.config.RPC.IsResponsive(station) && f.hasRequest(station, l.id)
 	})
 }
 
-func (r *Reconciler) removeLookup(l *lookup) {
-	delete(r.lookups, l.id)
-	r.timers.Set(&l.timer, clock.Never)
-	if l.isConfirmed {
-		r.confirmedLookupCount--
-	}
-	r.dropSources(l)
+// isSearching reports whether the station may still get a record of id.
+func (f *finder) isSearching(id decision.ID) bool {
+	return f.lookups[id] != nil && !f.isExhausted(f.lookups[id])
 }
 
-func (r *Reconciler) dropSources(l *lookup) {
+// removeLookup ends the lookup of id, if there is one.
+func (f *finder) removeLookup(id decision.ID) {
+	l := f.lookups[id]
+	if l == nil {
+		return
+	}
+	delete(f.lookups, id)
+	f.timers.Set(&l.timer, clock.Never)
+	if l.isConfirmed {
+		f.confirmedLookupCount--
+	}
+	f.dropSources(l)
+}
+
+func (f *finder) dropSources(l *lookup) {
 	for _, station := range l.sources {
-		r.cancelRequest(station, l.id)
+		f.cancelRequest(station, l.id)
 	}
 	l.sources = nil
 }
 
-func (r *Reconciler) advanceLookup(now clock.Now, l *lookup) {
+func (f *finder) advanceLookup(now clock.Now, l *lookup) {
 	if now.Mono >= l.expireAt {
-		r.removeLookup(l)
+		f.removeLookup(l.id)
 		return
 	}
 	searchAt := clock.Never
 	if !l.isForeign {
-		searchAt = r.extendSearch(now, l)
+		searchAt = f.extendSearch(now, l)
 	}
-	if l.isForeign || r.isExhausted(l) {
+	if l.isForeign || f.isExhausted(l) {
 		l.expireAt = min(l.expireAt, now.Mono+clientLookupTimeout)
 	}
 	if now.Mono >= l.askAt {
 		for _, station := range l.sources {
-			r.askSource(now, l, station)
+			f.askSource(now, l, station)
 		}
-		l.askAt = now.Mono + r.drawRetryDelay(now.Mono-l.askedSince, maxRoundDelay)
+		l.askAt = now.Mono + f.drawRetryDelay(now.Mono-l.askedSince, maxRoundDelay)
 	}
-	r.timers.Set(&l.timer, now.FindNextTime(l.askAt, l.expireAt, searchAt))
+	f.timers.Set(&l.timer, now.FindNextTime(l.askAt, l.expireAt, searchAt))
 }
 
 // extendSearch keeps maxNeighbors stations under way, and returns when to call it again. Silent
 // stations stay sources, and do not hold the search up.
-func (r *Reconciler) extendSearch(now clock.Now, l *lookup) time.Duration {
+func (f *finder) extendSearch(now clock.Now, l *lookup) time.Duration {
 	isWaiting := len(l.sources) > 0 && now.Mono < l.silentSince+widenDelay
 	if isWaiting && (!l.isWidened || l.silentSince > l.widenedAt) {
 		return l.silentSince + widenDelay
 	}
 	if !l.isWidened {
-		if r.isQueuedAtResponsiveSource(l) {
+		if f.isQueuedAtResponsiveSource(l) {
 			return now.Mono + minRetryDelay
 		}
 		l.isWidened, l.widenedAt = true, now.Mono
 		if l.isConfirmed {
-			r.addSource(now, l, l.id.Initiator())
+			f.addSource(now, l, l.id.Initiator())
 		}
-		for _, centre := range r.config.Centres {
-			if r.predatesStart(l.id) { // Every member may have been rolled back.
-				r.addSource(now, l, centre)
+		for _, centre := range f.config.Centres {
+			if f.origin.PredatesStart(l.id) { // Every member may have been rolled back.
+				f.addSource(now, l, centre)
 			}
 		}
 	}
-	order := r.getSearchOrder(l)
-	for l.searchedCount < len(order) && len(l.sources) < maxLookupSources && r.countResponsiveSources(l) < maxNeighbors {
+	order := f.getSearchOrder(l)
+	for l.searchedCount < len(order) && len(l.sources) < maxLookupSources && f.countResponsiveSources(l) < maxNeighbors {
 		if station := order[l.searchedCount]; station != l.id.Initiator() {
-			r.addSource(now, l, station)
+			f.addSource(now, l, station)
 		}
 		l.searchedCount, l.expireAt = l.searchedCount+1, max(l.expireAt, now.Mono+clientLookupTimeout)
 	}
-	if r.isSearched(l) {
+	if f.isSearched(l) {
 		return clock.Never
 	}
 	return now.Mono + minRetryDelay
 }
 
-func (r *Reconciler) receiveLookupAnswer(now clock.Now, l *lookup, from fleet.StationID, answer *item) {
+// receiveLookupAnswer takes an answer without a state from one of l.sources.
+func (f *finder) receiveLookupAnswer(now clock.Now, l *lookup, from fleet.StationID, answer *item) {
 	index := slices.Index(l.sources, from)
-	if index < 0 {
-		return
-	}
 	isFromInitiator := from == l.id.Initiator() && !l.isConfirmed
 	switch {
-	case answer.kind == itemState:
-		if answer.state.spec != nil && r.addFetchedSpec(now, from, &answer.state) && !l.isConfirmed {
-			// The catch-up missed this decision, so its members may hold more that it missed.
-			r.addListSource(now, from, !r.predatesLoss(l.id))
-		}
-		return
 	case answer.kind == itemLater:
 		l.silentSince = now.Mono + answer.retryAfter
 		if answer.retryAfter > 0 {
-			l.askAt, l.askedSince = l.silentSince+r.drawJitter(pollJitter), l.silentSince
+			l.askAt, l.askedSince = l.silentSince+f.drawJitter(pollJitter), l.silentSince
 		}
 	case answer.kind == itemNotMember, answer.kind == itemNoRecord && isFromInitiator:
 		// The initiator saves a decision before it proposes it.
 		l.isForeign = true
-		r.dropSources(l)
+		f.dropSources(l)
 	default:
 		l.sources, l.hasDenial = slices.Delete(l.sources, index, index+1), true
 		if isFromInitiator && !l.isFleetWide {
-			r.searchFleet(now, l)
+			f.searchFleet(now, l)
 		}
 	}
-	r.timers.Set(&l.timer, now.Mono)
+	f.timers.Set(&l.timer, now.Mono)
 }
 
-// addFetchedSpec adds an entry that has no vote, level or outcome, and reports whether it did. A zero
-// threshold is fetched later.
-func (r *Reconciler) addFetchedSpec(now clock.Now, from fleet.StationID, state *memberState) bool {
-	spec, id := state.spec, state.spec.ID
-	if getMember(spec, r.config.Self) == 0 || getMember(spec, from) == 0 && !r.isCentre(from) {
+// restartLookupAtCentres reports whether it did, which it does once for a lookup. A centre supplies a decision that no member
+// has closed only once it is resolved, so an earlier denial no longer holds.
+func (f *finder) restartLookupAtCentres(now clock.Now, id decision.ID) bool {
+	l := f.lookups[id]
+	if l == nil || l.isForResolution || len(f.config.Centres) == 0 {
 		return false
 	}
-	// The engine may have joined the decision since the lookup started.
-	existing, err := r.findEntry(now, id)
-	if err != nil {
-		return false
+	if !l.isConfirmed { // It may have ended as foreign.
+		f.removeLookup(l.id)
+		l = f.newLookup(now, id)
+		f.addSource(now, l, id.Initiator())
 	}
-	if existing != nil || r.host.IsLive(id) {
-		if l := r.lookups[id]; l != nil {
-			r.removeLookup(l)
+	l.isForResolution, l.expireAt = true, max(l.expireAt, now.Mono+clientLookupTimeout)
+	for _, centre := range f.config.Centres {
+		f.addSource(now, l, centre)
+	}
+	return true
+}
+
+// isFetchingUninvited reports whether this process has not got the proposal of id, which a member has shown to include this station.
+func (f *finder) isFetchingUninvited(id decision.ID) bool {
+	l := f.lookups[id]
+	return l != nil && l.isConfirmed && !l.isForeign && !f.isExhausted(l) && !f.origin.PredatesStart(id) && !f.origin.IsLossTimeProvisional()
+}
+
+// describeMissing answers for an ID without a record. A new lookup also asks sources.
+func (f *finder) describeMissing(now clock.Now, id decision.ID, sources []fleet.StationID) (decision.View, error) {
+	view := decision.View{Spec: decision.Spec{ID: id}, Status: decision.StatusRecovering}
+	notFound := decision.NewError(decision.CodeNotFound, "id", "this station is not a known member of decision %s", id)
+	if f.origin.IsExpired(now, id) {
+		view.Status = decision.StatusExpired
+		return view, nil
+	}
+	if !f.origin.PredatesStart(id) && !f.origin.IsLossTimeProvisional() {
+		if f.isFetchingUninvited(id) {
+			return view, nil
 		}
-		return false
+		return decision.View{}, notFound
 	}
-	e := r.newEntry(now, decision.Record{Spec: *spec, Threshold: state.threshold, FirstCutoff: state.firstCutoff})
-	if now.Mono < e.dueAt && !r.predatesStart(id) {
-		// By this station's clock the engine can still join it.
-		return false
+	l := f.startClientLookup(now, id, sources)
+	if l == nil {
+		return decision.View{}, lifecycle.NewBusyError("looked up", maxClientLookups)
 	}
-	e.saved, e.published, e.isDirty, e.isFetched = nil, nil, true, true
-	r.noteEarlierDisk(r.predatesLoss(id))
-	r.noteFetchedID(id)
-	return r.retainEntry(now, e)
+	isSilent := now.Mono >= l.silentSince+lifecycle.UnknownTimeout
+	switch {
+	case l.isForeign:
+		return decision.View{}, notFound
+	case f.origin.PredatesLoss(id):
+		if isSilent || f.isExhausted(l) {
+			view.Status, view.Reason = decision.StatusUnknown, decision.ReasonDiskLost
+		}
+	case f.origin.IsLossTimeProvisional():
+		// The answer stays recovering until ConfirmStart shows whether id predates the loss.
+	case f.isExhausted(l) || isSilent && l.isFleetWide && l.hasDenial && f.isSearched(l):
+		return decision.View{}, notFound
+	}
+	return view, nil
 }

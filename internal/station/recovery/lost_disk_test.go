@@ -148,7 +148,7 @@ func TestClockBeforeAnEarlierLossLosesNoDisk(t *testing.T) {
 	c.wallOffset = -24 * time.Hour
 	s.start()
 	c.wallOffset = 0
-	if s.reconciler.ConfirmStart(c.getNow(), c.getNow().Wall.Add(2*testClockError)); s.reconciler.IsSuspect(&record) {
+	if s.reconciler.ConfirmStart(c.getNow(), c.getNow().Wall.Add(2*testClockError)); s.records.Origin.IsSuspect(&record) {
 		t.Error("IsSuspect = true for a record on a current disk")
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
 	"github.com/pelham-grid/gonogo/internal/domain/fleet"
 	"github.com/pelham-grid/gonogo/internal/domain/protocol"
+	"github.com/pelham-grid/gonogo/internal/station/lifecycle"
 )
 
 // memberStateSets is what is known of every member's disk. Its facts stay true and merge by union, so any member
@@ -35,31 +36,12 @@ func (t *memberStateSets) listSets() []*protocol.MemberSet {
 		&t.abstained, &t.farBelowThreshold}
 }
 
-func getMember(spec *decision.Spec, station fleet.StationID) protocol.MemberSet {
-	if index, isMember := spec.FindMember(station); isMember {
-		return protocol.OnlyMember(index)
-	}
-	return 0
-}
-
 // buildMemberStateSets sums everything that record shows, the state of the station self included.
 func buildMemberStateSets(record *decision.Record, self fleet.StationID) memberStateSets {
-	t := memberStateSets{savedGo: record.SavedGo, savedNoGo: record.SavedNoGo, missed: record.GetMissed(self), switched: record.Switched, failed: record.Failed}
-	t.conflicting = record.Conflicting | encodeFlag(record.HasConflictingResult, getMember(&record.Spec, self))
-	t.timeUnverified = record.TimeUnverifiedBy
-	t.savedGo |= t.missed | t.switched | t.failed
-	addOutcome := func(station fleet.StationID, outcome protocol.Outcome) {
-		if outcome == protocol.OutcomeGo {
-			t.savedGo |= getMember(&record.Spec, station)
-		} else if outcome != protocol.OutcomeNone {
-			t.savedNoGo |= getMember(&record.Spec, station)
-		}
-	}
+	t := memberStateSets{missed: record.GetMissed(self), switched: record.Switched, failed: record.Failed, timeUnverified: record.TimeUnverifiedBy}
+	t.savedGo, t.savedNoGo = lifecycle.GetSavedOutcomes(record, self)
+	t.conflicting = record.Conflicting | encodeFlag(record.HasConflictingResult, lifecycle.GetMember(&record.Spec, self))
 	t.addAbstentions(record, self)
-	addOutcome(self, getOutcome(record))
-	for i := range record.Reports {
-		addOutcome(record.Reports[i].Station, record.Reports[i].Outcome)
-	}
 	return t
 }
 

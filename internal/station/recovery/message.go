@@ -12,6 +12,7 @@ import (
 	"github.com/pelham-grid/gonogo/internal/domain/fleet"
 	"github.com/pelham-grid/gonogo/internal/domain/protocol"
 	"github.com/pelham-grid/gonogo/internal/overlay/rpc"
+	"github.com/pelham-grid/gonogo/internal/station/lifecycle"
 )
 
 // message is a decoded request or reply. It has an item for rpc.KindDecisionState, and otherwise a list. A decoder
@@ -80,7 +81,7 @@ type listing struct {
 	from decision.ID
 	// createdUntil is set in a request.
 	createdUntil time.Time
-	idPage
+	lifecycle.IDPage
 	// hasEarlierDisk, in a page, means that the requester has probably had a disk before.
 	hasEarlierDisk bool
 }
@@ -202,8 +203,8 @@ func encodePageRequest(request listing) []byte {
 }
 
 func encodePage(page listing) []byte {
-	out := append([]byte{byte(len(page.ids)<<1) | encodeFlag(page.hasEarlierDisk, byte(1))}, page.next[:]...)
-	for _, id := range page.ids {
+	out := append([]byte{byte(len(page.IDs)<<1) | encodeFlag(page.hasEarlierDisk, byte(1))}, page.Next[:]...)
+	for _, id := range page.IDs {
 		out = append(out, id[:]...)
 	}
 	return out
@@ -223,9 +224,9 @@ func decodeMessage(event *rpc.Event) (message, error) {
 		m.item = readItem(&reader, event.Owner.(stateRequest).id)
 	default:
 		header := reader.ReadUint8()
-		m.list.from, m.list.hasEarlierDisk, m.list.next = event.Owner.(*listing).from, header&1 != 0, readID(&reader)
+		m.list.from, m.list.hasEarlierDisk, m.list.Next = event.Owner.(*listing).from, header&1 != 0, readID(&reader)
 		for range header >> 1 {
-			m.list.ids = append(m.list.ids, readID(&reader))
+			m.list.IDs = append(m.list.IDs, readID(&reader))
 		}
 	}
 	return m, reader.Err()

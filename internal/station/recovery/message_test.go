@@ -12,6 +12,7 @@ import (
 	"github.com/pelham-grid/gonogo/internal/domain/fleet"
 	"github.com/pelham-grid/gonogo/internal/domain/protocol"
 	"github.com/pelham-grid/gonogo/internal/overlay/rpc"
+	"github.com/pelham-grid/gonogo/internal/station/lifecycle"
 )
 
 // buildEvent returns the event that decodes to m.
@@ -57,7 +58,7 @@ func buildSampleMessages(id decision.ID) []message {
 		{kind: state, item: item{id: id, kind: itemNotMember}},
 		{kind: state, item: item{id: id, needsTimes: true, state: fullest}},
 		{kind: rpc.KindRecentPage, isRequest: true, list: listing{from: id, createdUntil: testEpoch}},
-		{kind: rpc.KindRecentPage, list: listing{from: id, idPage: idPage{next: id, ids: slices.Repeat([]decision.ID{id}, maxListedIDs)}, hasEarlierDisk: true}},
+		{kind: rpc.KindRecentPage, list: listing{from: id, IDPage: lifecycle.IDPage{Next: id, IDs: slices.Repeat([]decision.ID{id}, maxListedIDs)}, hasEarlierDisk: true}},
 	}
 }
 

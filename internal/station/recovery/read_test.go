@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
+	"github.com/pelham-grid/gonogo/internal/station/lifecycle"
 )
 
 func TestStalledReadDelaysOnlyTheCallsThatNeedIt(t *testing.T) {
@@ -13,7 +14,7 @@ func TestStalledReadDelaysOnlyTheCallsThatNeedIt(t *testing.T) {
 	s, oldID := c.stations[0], c.decide(k+1, k+1, k+1)
 	s.isReadStalled = true
 	startedAt := c.mono
-	if s.assertAnswer(oldID, "unavailable"); c.mono-startedAt > readTimeout+time.Millisecond {
+	if s.assertAnswer(oldID, "unavailable"); c.mono-startedAt > lifecycle.ReadTimeout+time.Millisecond {
 		t.Errorf("the refusal took %v", c.mono-startedAt)
 	}
 	id := c.decide(k, k, k)
@@ -40,13 +41,14 @@ func TestReadThatAWriteOvertakesIsRepeated(t *testing.T) {
 	s.assertAnswer(spec.ID, "go/all_go/executed")
 }
 
-// applyEngineBatch saves record as the engine does, in a batch that passes through the Reconciler.
+// applyEngineBatch saves record as a live decision does, in a batch of the table.
 func (s *testStation) applyEngineBatch(record decision.Record) {
-	record.Finished = IsResolved(&record)
-	batch := decision.Batch{Records: []decision.Record{record}}
-	s.reconciler.AppendWrites(&batch)
-	s.applyBatch(&batch)
-	s.reconciler.CompleteSync(s.cluster.getNow(), nil)
+	record.Finished = lifecycle.IsResolved(&record)
+	now := s.cluster.getNow()
+	batch := s.records.BuildBatch(now)
+	batch.Records = append(batch.Records, record)
+	s.applyBatch(s.records.StartBatch(now))
+	s.records.CompleteSync(now, nil)
 }
 
 func TestFinishedDecisionIsKnownAfterAnyStepOfTheClock(t *testing.T) {
@@ -60,17 +62,17 @@ func TestFinishedDecisionIsKnownAfterAnyStepOfTheClock(t *testing.T) {
 			if restarts {
 				s.start()
 			}
-			c.runFor(resultLifetime)
+			c.runFor(lifecycle.ResultLifetime)
 			s.advance()
 			c.runFor(time.Second)
 			spec := c.newSpec(c.stations...)
-			if s.reconciler.MayHaveRecord(spec.ID) {
+			if s.records.MayHaveRecord(spec.ID) {
 				t.Errorf("offset %v: MayHaveRecord = true for a new decision", offset)
 			}
 			s.applyEngineBatch(closeRecord(newOpenRecord(spec, k+1)))
 			finished = append(finished, spec.ID)
 			for _, id := range finished {
-				if !s.reconciler.MayHaveRecord(id) {
+				if !s.records.MayHaveRecord(id) {
 					t.Errorf("offset %v: MayHaveRecord = false for the decision of %v", offset, id.CreatedAt())
 				}
 			}

@@ -8,6 +8,7 @@ import (
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
 	"github.com/pelham-grid/gonogo/internal/domain/fleet"
 	"github.com/pelham-grid/gonogo/internal/domain/protocol"
+	"github.com/pelham-grid/gonogo/internal/station/lifecycle"
 )
 
 const k = testThreshold
@@ -128,7 +129,7 @@ func TestOpenRecordOnCurrentDiskAbstains(t *testing.T) {
 				other.release(closeRecord(newOpenRecord(spec, k-1)))
 			}
 			s.assertAnswer(spec.ID, "recovering//")
-			c.runFor(reportTimeout)
+			c.runFor(lifecycle.ReportTimeout)
 			s.assertAnswer(spec.ID, test.expected)
 			if test.syncError != nil {
 				s.assertEventCount(spec.ID, decision.EventUnsaved, 1)
@@ -190,7 +191,7 @@ func TestLostOutcomeIsNeverReportedAsUnsaved(t *testing.T) {
 	s, id := c.stations[0], c.decide(k+1, k+1)
 	s.syncError = errDiskFull
 	s.startOnLostDisk()
-	c.runFor(2 * reportTimeout)
+	c.runFor(2 * lifecycle.ReportTimeout)
 	s.assertAnswer(id, "recovering//")
 	s.assertEventCount(id, decision.EventUnsaved, 0)
 	s.syncError = nil
@@ -215,7 +216,7 @@ func TestGoWithWindowAfterDiskLossIsMissed(t *testing.T) {
 	c := newTestCluster(t, 4, 1)
 	s, spec := c.stations[3], c.newSpec(c.stations...)
 	for _, other := range c.stations[:3] {
-		other.disk.records[spec.ID], other.live[spec.ID] = newOpenRecord(spec, k+1), true
+		other.startLive(newOpenRecord(spec, k+1))
 	}
 	c.runFor(testDeadline / 2)
 	s.startOnLostDisk()
@@ -246,19 +247,20 @@ func TestPeerExposesUndetectedRollback(t *testing.T) {
 				s.disk.records[id] = older
 			}
 			// The other members are still inside their execution window.
-			c.stations[0].live[id], c.stations[2].live[id] = true, true
+			c.stations[0].startLive(c.stations[0].disk.records[id])
+			c.stations[2].startLive(c.stations[2].disk.records[id])
 			s.start()
 			s.assertAnswer(id, "recovering//")
-			if s.reconciler.IsSuspect(&older) {
+			if s.records.Origin.IsSuspect(&older) {
 				t.Error("IsSuspect = true before any evidence")
 			}
 			c.runFor(decision.ExecuteWindow)
-			clear(c.stations[0].live)
-			clear(c.stations[2].live)
+			c.stations[0].endLive(id)
+			c.stations[2].endLive(id)
 			c.assertIdle()
 			s.assertAnswer(id, "go/all_go/unknown")
-			if !s.reconciler.IsSuspect(&older) || s.disk.lostBefore.IsZero() {
-				t.Errorf("IsSuspect = %v and LostBefore = %v after the evidence", s.reconciler.IsSuspect(&older), s.disk.lostBefore)
+			if !s.records.Origin.IsSuspect(&older) || s.disk.lostBefore.IsZero() {
+				t.Errorf("IsSuspect = %v and LostBefore = %v after the evidence", s.records.Origin.IsSuspect(&older), s.disk.lostBefore)
 			}
 		})
 	}
@@ -285,7 +287,7 @@ func TestGetWithoutRecord(t *testing.T) {
 	initiator, s := c.stations[0], c.stations[2]
 	foreignID := c.decide(0, 0)
 	spec := c.newSpec(initiator, s)
-	initiator.disk.records[spec.ID], initiator.live[spec.ID] = newOpenRecord(spec, 0), true
+	initiator.startLive(newOpenRecord(spec, 0))
 	inventedID, ownInventedID := c.newSpec(initiator).ID, c.newSpec(s).ID
 	s.start()
 	for _, id := range []decision.ID{foreignID, spec.ID, inventedID, ownInventedID} {
@@ -297,7 +299,7 @@ func TestGetWithoutRecord(t *testing.T) {
 	}
 	s.assertAnswer(spec.ID, "recovering//")
 	initiator.release(closeRecord(newOpenRecord(spec, 0)))
-	c.runFor(reportTimeout)
+	c.runFor(lifecycle.ReportTimeout)
 	s.assertAnswer(spec.ID, "abstained/all_no_go/")
 	s.assertAnswer(decision.NewID(testEpoch.Add(-testRetention), initiator.id, [decision.IDRandomBytes]byte{}), "expired//")
 	c.assertIdle()
@@ -312,7 +314,7 @@ func TestGetRecoversDecisionOlderThanCatchUp(t *testing.T) {
 			s.isDark = true
 			s.startOnLostDisk()
 			s.assertAnswer(id, "recovering//")
-			c.runFor(unknownTimeout)
+			c.runFor(lifecycle.UnknownTimeout)
 			s.assertAnswer(id, "unknown//")
 			s.isDark = false
 			c.runFor(10 * time.Second)
@@ -332,7 +334,7 @@ func TestNothingDependsOnThresholdBeforeDeadline(t *testing.T) {
 		record := newOpenRecord(c.newSpec(c.stations...), k)
 		record.Threshold = threshold
 		id := record.Spec.ID
-		c.stations[0].disk.records[id], c.stations[0].live[id] = record, true
+		c.stations[0].startLive(record)
 		c.stations[1].disk.records[id] = record
 		c.stations[1].start()
 		c.stations[2].startOnLostDisk(record)
@@ -521,13 +523,13 @@ func TestRequestsStopAfterExchangeTimeout(t *testing.T) {
 func TestOverflowStaysOnDiskUntilThereIsRoom(t *testing.T) {
 	c := newTestCluster(t, 2, 1)
 	s := c.stations[0]
-	for range maxEntries + 200 {
+	for range lifecycle.MaxEntries + 200 {
 		spec := c.newSpec(c.stations...)
 		s.release(closeRecord(newOpenRecord(spec, k)))
 		c.stations[1].release(closeRecord(newOpenRecord(spec, k+1)))
 	}
-	if count := len(s.reconciler.entries); count != maxTrackedEntries {
-		t.Errorf("%d entries, expected %d", count, maxTrackedEntries)
+	if count := len(s.reconciler.tracked); count != lifecycle.MaxTrackedEntries {
+		t.Errorf("%d entries, expected %d", count, lifecycle.MaxTrackedEntries)
 	}
 	c.assertIdle()
 }
@@ -549,7 +551,7 @@ func TestLookupsAreBounded(t *testing.T) {
 		s.assertAnswer(id, "recovering//")
 	}
 	s.assertAnswer(ids[maxClientLookups], "busy")
-	if count := len(s.reconciler.lookups); count != maxPeerLookups+maxClientLookups {
+	if count := len(s.reconciler.finder.lookups); count != maxPeerLookups+maxClientLookups {
 		t.Errorf("%d lookups, expected %d", count, maxPeerLookups+maxClientLookups)
 	}
 	c.runFor(2 * clientLookupTimeout)

@@ -21,12 +21,12 @@ func TestRecoveredGoAlwaysShowsItsTimeOfExecution(t *testing.T) {
 	member.release(closeRecord(record))
 	member.isDark = true
 	s.startOnLostDisk()
-	for s.reconciler.entries[spec.ID] == nil {
+	for s.reconciler.tracked[spec.ID] == nil {
 		s.reconciler.RecoverRecord(c.getNow(), &spec, member.id)
 		s.advance()
 		c.runFor(100 * time.Millisecond)
 	}
-	request := member.reconciler.buildStateItem(c.getNow(), member.reconciler.newEntry(c.getNow(), closeRecord(record)), s.id, &item{})
+	request := member.reconciler.wrapEntry(member.records.NewEntry(c.getNow(), closeRecord(record), true)).buildStateItem(c.getNow(), s.id, &item{})
 	s.receiveRequest(member.id, request)
 	c.runFor(time.Second)
 	member.isDark = false

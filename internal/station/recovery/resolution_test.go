@@ -8,6 +8,7 @@ import (
 	"github.com/pelham-grid/gonogo/internal/domain/alarm"
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
 	"github.com/pelham-grid/gonogo/internal/domain/fleet"
+	"github.com/pelham-grid/gonogo/internal/station/lifecycle"
 )
 
 func TestAlarmsAfterALateResultOrAResolution(t *testing.T) {
@@ -28,7 +29,7 @@ func TestAlarmsAfterALateResultOrAResolution(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			test.record.Spec.Members = []fleet.StationID{1, 2}
 			test.record.UpdateConfirmation(true)
-			require.Equal(t, test.expected, getAlarms(&test.record, 1), "alarms")
+			require.Equal(t, test.expected, lifecycle.GetAlarms(&test.record, 1), "alarms")
 		})
 	}
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
 	"github.com/pelham-grid/gonogo/internal/domain/protocol"
+	"github.com/pelham-grid/gonogo/internal/station/lifecycle"
 )
 
 func TestConflictingResultWithAFullTableIsSavedOrBusy(t *testing.T) {
@@ -20,7 +21,7 @@ func TestConflictingResultWithAFullTableIsSavedOrBusy(t *testing.T) {
 		s.release(record)
 		ids = append(ids, record.Spec.ID)
 	}
-	for range maxEntries {
+	for range lifecycle.MaxEntries {
 		s.release(s.closeWithResult(newOpenRecord(c.newSpec(c.stations...), k), decision.ResultSwitched))
 	}
 	c.runFor(testDeadline + time.Second)

@@ -7,6 +7,7 @@ import (
 	"github.com/pelham-grid/gonogo/internal/domain/alarm"
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
 	"github.com/pelham-grid/gonogo/internal/domain/protocol"
+	"github.com/pelham-grid/gonogo/internal/station/lifecycle"
 )
 
 // rounds is the schedule of one entry's requests. Every exchange carries both members' tallies, so a
@@ -43,100 +44,100 @@ type rounds struct {
 }
 
 // getMissingMembers returns the members of which this station needs to know more. Any member can supply that.
-func (r *Reconciler) getMissingMembers(now clock.Now, e *entry) (missing protocol.MemberSet) {
-	record := &e.latest
+func (e *trackedEntry) getMissingMembers(now clock.Now) (missing protocol.MemberSet) {
+	record := &e.Latest
 	isActive := !e.isRetired && now.Mono < e.askUntil
-	t := buildMemberStateSets(record, r.config.Self)
+	t := buildMemberStateSets(record, e.config.Self)
 	switch {
-	case !isActive && (record.Outcome != protocol.OutcomeNone || r.predatesLoss(e.getID()) || r.isExpired(now, e.getID())):
+	case !isActive && (record.Outcome != protocol.OutcomeNone || e.origin.PredatesLoss(e.GetID()) || e.origin.IsExpired(now, e.GetID())):
 	case record.Outcome == protocol.OutcomeNone:
 		// Any member may hold the only proof. One that is itself recovering holds none that the others lack.
-		missing = e.others &^ (e.final | e.lost)
-	case !isUnanimous(record.Group):
+		missing = e.Others &^ (e.final | e.lost)
+	case !lifecycle.IsUnanimous(record.Group):
 		// In a split this reaches the members that have no record of the decision.
-		missing = e.others &^ (t.savedGo | t.savedNoGo | e.progress.unknown)
+		missing = e.Others &^ (t.savedGo | t.savedNoGo | e.progress.unknown)
 	}
 	if isActive && record.Outcome == protocol.OutcomeGo && record.Threshold == 0 && record.Spec.CutoffSpan > 0 {
 		// The time of execution depends on the threshold, which a member's request does not carry.
-		missing |= e.others &^ e.lost
+		missing |= e.Others &^ e.lost
 	}
-	if isActive && record.Confirmation != decision.ConfirmationNone && !t.getAccounted().Covers(e.self) && e.reported == 0 && r.predatesStart(e.getID()) {
-		missing |= e.others // They may hold a result of this station that a rollback has removed.
+	if isActive && record.Confirmation != decision.ConfirmationNone && !t.getAccounted().Covers(e.Self) && e.reported == 0 && e.origin.PredatesStart(e.GetID()) {
+		missing |= e.Others // They may hold a result of this station that a rollback has removed.
 	}
 	// A member without GO needs the results of a split too, as the proof for a retry.
 	needsResults := record.Confirmation != decision.ConfirmationNone ||
 		record.Group == protocol.GroupSplit && record.Outcome != protocol.OutcomeNone && !record.Spec.Test && record.Spec.GathersResults()
-	if isActive && needsResults || r.getOpenAlarms(now, e).Has(alarm.Unconfirmed) {
-		missing |= e.others &^ (t.getAccounted() | e.progress.silent | e.progress.unknown)
+	if isActive && needsResults || e.getOpenAlarms(now).Has(alarm.Unconfirmed) {
+		missing |= e.Others &^ (t.getAccounted() | e.progress.silent | e.progress.unknown)
 	}
 	return missing
 }
 
 // getUnnotifiedMembers returns the members that lack a change at this station and may not ask for it: a late
 // result, a missed execution, or an abstention that contradicts a group that they take for unanimous.
-func (e *entry) getUnnotifiedMembers(now clock.Now) protocol.MemberSet {
-	record := &e.latest
+func (e *trackedEntry) getUnnotifiedMembers(now clock.Now) protocol.MemberSet {
+	record := &e.Latest
 	switch {
 	case e.isRetired || now.Mono >= e.askUntil:
 		return 0
 	case record.Group == protocol.GroupSplit && record.Outcome == protocol.OutcomeAbstained, record.Execution == decision.ExecutionMissed,
-		record.TimeUnverifiedBy&e.self != 0:
+		record.TimeUnverifiedBy&e.Self != 0:
 		// An informed member may have only this station's result, which shows none of these.
-		return e.others&^e.acknowledged | e.lackOutcome
+		return e.Others&^e.acknowledged | e.lackOutcome
 	case e.owesResult && record.Outcome == protocol.OutcomeGo:
-		return e.others&^(e.acknowledged|e.progress.informed) | e.lackOutcome
+		return e.Others&^(e.acknowledged|e.progress.informed) | e.lackOutcome
 	default:
 		return e.lackOutcome | e.lackGroup
 	}
 }
 
 // getUnwarnedMembers returns the members that could vote in a retry without knowing of this station's conflicting result.
-func (e *entry) getUnwarnedMembers(now clock.Now) protocol.MemberSet {
-	return encodeFlag(e.latest.HasConflictingResult && !e.isRetired && now.Mono < e.askUntil, e.others&^e.warned)
+func (e *trackedEntry) getUnwarnedMembers(now clock.Now) protocol.MemberSet {
+	return encodeFlag(e.Latest.HasConflictingResult && !e.isRetired && now.Mono < e.askUntil, e.Others&^e.warned)
 }
 
 // isAcknowledgedBy reports whether state shows the change that getUnnotifiedMembers is about.
-func (e *entry) isAcknowledgedBy(state *memberState) bool {
+func (e *trackedEntry) isAcknowledgedBy(state *memberState) bool {
 	t := &state.memberStateSets
-	hasResult := (t.switched|t.failed)&e.self != 0
+	hasResult := (t.switched|t.failed)&e.Self != 0
 	switch {
-	case e.latest.Outcome == protocol.OutcomeAbstained:
+	case e.Latest.Outcome == protocol.OutcomeAbstained:
 		return state.report.Group == protocol.GroupSplit
-	case e.latest.TimeUnverifiedBy&^t.timeUnverified&e.self != 0:
+	case e.Latest.TimeUnverifiedBy&^t.timeUnverified&e.Self != 0:
 		return false
-	case e.latest.Execution == decision.ExecutionMissed:
-		return t.missed&e.self != 0 && (hasResult || e.latest.Result == decision.ResultNone)
-	case e.latest.Result == decision.ResultNone:
-		return t.timeUnverified&e.self != 0
+	case e.Latest.Execution == decision.ExecutionMissed:
+		return t.missed&e.Self != 0 && (hasResult || e.Latest.Result == decision.ResultNone)
+	case e.Latest.Result == decision.ResultNone:
+		return t.timeUnverified&e.Self != 0
 	default:
 		return hasResult
 	}
 }
 
-func (e *entry) getUninspectedMembers(now clock.Now) protocol.MemberSet {
+func (e *trackedEntry) getUninspectedMembers(now clock.Now) protocol.MemberSet {
 	if now.Mono >= e.inspectUntil {
 		return 0
 	}
-	return e.others &^ e.inspected
+	return e.Others &^ e.inspected
 }
 
 // getAwaitedMembers returns the members that keep the record from being finished.
-func (r *Reconciler) getAwaitedMembers(now clock.Now, e *entry) protocol.MemberSet {
-	return r.getMissingMembers(now, e) | e.getUnnotifiedMembers(now) | e.getUnwarnedMembers(now) | r.getUnreportedAbstainers(now, e)
+func (e *trackedEntry) getAwaitedMembers(now clock.Now) protocol.MemberSet {
+	return e.getMissingMembers(now) | e.getUnnotifiedMembers(now) | e.getUnwarnedMembers(now) | e.getUnreportedAbstainers(now)
 }
 
 // restartRounds makes the next round due after delay at the latest, and ends the backoff.
-func (e *entry) restartRounds(now clock.Now, delay time.Duration) {
-	e.askedSince = max(now.Mono, e.discloseAt)
+func (e *trackedEntry) restartRounds(now clock.Now, delay time.Duration) {
+	e.askedSince = max(now.Mono, e.DiscloseAt)
 	if e.askAt != clock.Never {
 		e.askAt = min(e.askAt, e.askedSince+delay)
 	}
 }
 
 // advanceRounds drops the targets that have become needless, and starts a round if one is due.
-func (r *Reconciler) advanceRounds(now clock.Now, e *entry) {
-	missing, direct := r.getMissingMembers(now, e), e.getUnnotifiedMembers(now)|e.getUnwarnedMembers(now)|e.getUninspectedMembers(now)
-	direct |= r.getUnreportedAbstainers(now, e)
+func (e *trackedEntry) advanceRounds(now clock.Now) {
+	missing, direct := e.getMissingMembers(now), e.getUnnotifiedMembers(now)|e.getUnwarnedMembers(now)|e.getUninspectedMembers(now)
+	direct |= e.getUnreportedAbstainers(now)
 	if missing == 0 {
 		e.targets &= direct
 	}
@@ -145,9 +146,9 @@ func (r *Reconciler) advanceRounds(now clock.Now, e *entry) {
 		return
 	}
 	if e.askAt == clock.Never {
-		e.askedSince = max(now.Mono, e.discloseAt)
+		e.askedSince = max(now.Mono, e.DiscloseAt)
 		e.askAt, e.initiatorUntil = e.askedSince, e.askedSince+initiatorTime
-		if e.getID().Initiator() == r.config.Self && direct == 0 && !r.predatesStart(e.getID()) {
+		if e.GetID().Initiator() == e.config.Self && direct == 0 && !e.origin.PredatesStart(e.GetID()) {
 			// The members that need the initiator report first, and the rest then hold the proof.
 			e.askAt += minRetryDelay
 		}
@@ -155,43 +156,31 @@ func (r *Reconciler) advanceRounds(now clock.Now, e *entry) {
 	if now.Mono < e.askAt {
 		return
 	}
-	e.targets = direct | r.chooseTargets(now, e, missing)
-	e.askAt = now.Mono + r.addJitter(min(max(now.Mono-e.askedSince, e.getRoundDelay()), maxRoundDelay))
+	e.targets = direct | e.chooseTargets(now, missing)
+	e.askAt = now.Mono + e.addJitter(min(max(now.Mono-e.askedSince, e.getRoundDelay()), maxRoundDelay))
 }
 
 // getRoundDelay is shorter while a controller waits for the outcome.
-func (e *entry) getRoundDelay() time.Duration {
-	if e.latest.Outcome == protocol.OutcomeNone {
+func (e *trackedEntry) getRoundDelay() time.Duration {
+	if e.Latest.Outcome == protocol.OutcomeNone {
 		return minRetryDelay
 	}
 	return roundDelay
 }
 
-func (r *Reconciler) chooseTargets(now clock.Now, e *entry, missing protocol.MemberSet) protocol.MemberSet {
-	initiator := getMember(&e.latest.Spec, e.getID().Initiator())
+func (e *trackedEntry) chooseTargets(now clock.Now, missing protocol.MemberSet) protocol.MemberSet {
+	initiator := lifecycle.GetMember(&e.Latest.Spec, e.GetID().Initiator())
 	switch {
 	case missing == 0:
 		return 0
-	case e.latest.Outcome == protocol.OutcomeNone || initiator == e.self && now.Mono < e.initiatorUntil:
-		return r.drawMembers(missing, targetCount)
+	case e.Latest.Outcome == protocol.OutcomeNone || initiator == e.Self && now.Mono < e.initiatorUntil:
+		return e.drawMembers(missing, targetCount)
 	case now.Mono < e.initiatorUntil:
 		return initiator
 	}
 	// A silent member stays a target, since its probes serve all decisions. The last target is any
 	// member, which may reach one that this station cannot.
-	targets := r.drawMembers(e.targets&missing, 1)
-	targets |= r.drawMembers(missing&^targets, targetCount-1-targets.Count())
-	return targets | r.drawMembers(e.others&^targets, 1)
-}
-
-// drawMembers returns a uniformly random subset of up to count members.
-func (r *Reconciler) drawMembers(members protocol.MemberSet, count int) (drawn protocol.MemberSet) {
-	remaining := members.Count()
-	for index := range members.Indexes() {
-		if r.config.Random.IntN(remaining) < count-drawn.Count() {
-			drawn |= protocol.OnlyMember(index)
-		}
-		remaining--
-	}
-	return drawn
+	targets := e.drawMembers(e.targets&missing, 1)
+	targets |= e.drawMembers(missing&^targets, targetCount-1-targets.Count())
+	return targets | e.drawMembers(e.Others&^targets, 1)
 }

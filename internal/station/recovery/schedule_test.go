@@ -25,8 +25,7 @@ func (c *testCluster) startEarliestDecision() decision.Record {
 		return record
 	}
 	for _, s := range c.stations[:2] {
-		s.applyEngineWrite(newRecord(testThreshold + 1))
-		s.live[spec.ID] = true
+		s.startLive(newRecord(testThreshold + 1))
 		c.schedule(earlyExecutionTime, func() { s.release(closeRecord(newRecord(testThreshold + 1))) })
 	}
 	return newRecord(1)

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/pelham-grid/gonogo/internal/domain/protocol"
+	"github.com/pelham-grid/gonogo/internal/station/lifecycle"
 )
 
 type trafficCase struct {
@@ -29,7 +30,7 @@ func measureTraffic(t *testing.T, test trafficCase, memberCount int, seed uint64
 		c.schedule(testDeadline+30*time.Second, func() { s.isDark = false })
 	}
 	id := c.decide(append(slices.Repeat([]protocol.Level{test.level}, memberCount-1), test.lastLevel)...)
-	for slices.ContainsFunc(c.stations, func(s *testStation) bool { return !isGroupKnown(s.disk.records[id].Group) }) {
+	for slices.ContainsFunc(c.stations, func(s *testStation) bool { return !lifecycle.IsGroupKnown(s.disk.records[id].Group) }) {
 		if elapsed += 100 * time.Millisecond; elapsed > 10*time.Minute {
 			t.Fatalf("seed %d: the group is uncertain after %v", seed, elapsed)
 		}

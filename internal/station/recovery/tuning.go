@@ -4,19 +4,11 @@ import (
 	"time"
 
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
+	"github.com/pelham-grid/gonogo/internal/station/lifecycle"
 )
 
-// Times to an answer.
+// Lifetimes.
 const (
-	// abstainDelay is how long a restarted station asks before it abstains, or reports overdue results as
-	// unconfirmed. It leaves 500 ms of reportTimeout for the sync.
-	abstainDelay = 1500 * time.Millisecond
-	// reportTimeout is the time by which an open record on a current disk is ABSTAINED or unsaved.
-	reportTimeout = 2 * time.Second
-	// unknownTimeout is how long a restarted station asks before it reports a lost outcome as unknown.
-	unknownTimeout = 5 * time.Second
-	// alarmSyncTimeout is how long an alarm waits for its write, far above a healthy sync.
-	alarmSyncTimeout = 500 * time.Millisecond
 	// alarmLifetime is how long a split, missed or failed alarm stays open. No later message can end
 	// its cause, and a day spans every shift of the operators.
 	alarmLifetime = 24 * time.Hour
@@ -83,10 +75,6 @@ const (
 
 // Reads of the archive.
 const (
-	// readTimeout is the age of an outstanding read at which the disk counts as stalled.
-	readTimeout = 2 * time.Second
-	// resultLifetime is how long the result of a read waits for the repeated call.
-	resultLifetime = time.Second
 	// maxScannedRecords keeps one scan from delaying the reads behind it.
 	maxScannedRecords    = 256
 	overflowScanInterval = 100 * time.Millisecond
@@ -94,25 +82,14 @@ const (
 
 // Limits of memory.
 const (
-	// maxTrackedEntries limits the entries that Track and the overflow scan add.
-	maxTrackedEntries = 2048
-	// maxEntries leaves room for the records that a client or a peer needs now, or that may soon raise an alarm.
-	maxEntries = maxTrackedEntries + 256
-	// maxAlarmOnlyEntries leaves half of the table to the decisions that have work to do.
-	maxAlarmOnlyEntries = maxTrackedEntries / 2
 	// Clients and peers have separate limits, so that neither can exclude the other.
 	maxClientLookups = 256
 	maxPeerLookups   = 1024
 	// maxLookupSources lets a search pass two dark towers, and ends it if this station is the dark one.
 	maxLookupSources = 128
 	maxListCursors   = 4 * maxNeighbors
-	maxReadJobs      = 4096
 	// maxHeldMessages covers 256 packets of requests that wait for a read.
 	maxHeldMessages = 4096
 	// From maxCentreRequests outstanding requests on, a silent centre gets no further one.
-	maxCentreRequests = 2 * maxEntries
-	// maxRecentIDs covers MaxDeadline at 18 decisions a second, five times a storm's mean for one station.
-	maxRecentIDs = 1 << 16
-	// maxBatchRecords keeps a backlog from delaying the levels that share its sync.
-	maxBatchRecords = 128
+	maxCentreRequests = 2 * lifecycle.MaxEntries
 )

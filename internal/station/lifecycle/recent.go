@@ -1,4 +1,4 @@
-package recovery
+package lifecycle
 
 import (
 	"errors"
@@ -8,6 +8,9 @@ import (
 	"github.com/pelham-grid/gonogo/internal/base/clock"
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
 )
+
+// maxRecentIDs covers MaxDeadline at 18 decisions a second, five times a storm's mean for one station.
+const maxRecentIDs = 1 << 16
 
 // recentIndex holds every stored ID in a range around the present, so that joining a decision needs no
 // read. The range is read again only after a step of the clock.
@@ -29,15 +32,15 @@ func (x *recentIndex) findID(id decision.ID) (index int, found bool) {
 	return slices.BinarySearchFunc(x.ids, id, decision.CompareIDs)
 }
 
-// MayHaveRecord is false only if the station has no record of id, apart from a live one. A wall clock
+// MayHaveRecord is false only if the station has no record of id. A wall clock
 // that stepped back can make a finished decision look current, and the station must not vote in it again.
-func (r *Reconciler) MayHaveRecord(id decision.ID) bool {
-	_, found := r.recent.findID(id)
-	return found || !r.recent.coversID(id) || r.IsTracked(id)
+func (t *Table) MayHaveRecord(id decision.ID) bool {
+	_, found := t.recent.findID(id)
+	return found || !t.recent.coversID(id) || t.entries[id] != nil
 }
 
 // HasRecentIDs reports whether the first scan has ended. Until then MayHaveRecord is true of every ID.
-func (r *Reconciler) HasRecentIDs() bool { return r.recent.isLoaded }
+func (t *Table) HasRecentIDs() bool { return t.recent.isLoaded }
 
 // addID also forgets the IDs that are too old to join.
 func (x *recentIndex) addID(now clock.Now, id decision.ID) {
@@ -56,28 +59,28 @@ func (x *recentIndex) addID(now clock.Now, id decision.ID) {
 }
 
 // refreshRecent starts or finishes a scan if the index does not cover the present.
-func (r *Reconciler) refreshRecent(now clock.Now) {
-	x := &r.recent
+func (t *Table) refreshRecent(now clock.Now) {
+	x := &t.recent
 	if x.loadFrom.IsZero() {
 		if now.Mono < x.loadAt || x.coversID(decision.GetLowestID(now.Wall)) {
 			return
 		}
 		// The initiator makes the ID differ from zero at any time.
-		x.loadFrom = decision.NewID(now.Wall.Add(-time.Minute), r.config.Self, [decision.IDRandomBytes]byte{})
+		x.loadFrom = decision.NewID(now.Wall.Add(-time.Minute), t.config.Self, [decision.IDRandomBytes]byte{})
 	}
-	scan := idScan{from: x.loadFrom, maxScanned: maxRecentIDs / 2, maxIDs: maxRecentIDs / 2}
-	page, err := loadResult(r, query{kind: queryRecent, id: scan.from}, scan.fetchPage)
+	scan := IDScan{From: x.loadFrom, MaxScanned: maxRecentIDs / 2, MaxIDs: maxRecentIDs / 2}
+	page, err := t.Reader.ScanIDs("recent", scan)
 	// The scan outlasts a stall, so that the station can join as soon as that ends.
-	if errors.Is(err, decision.ErrPending) || err != nil && r.reads.isStalled {
+	if errors.Is(err, decision.ErrPending) || err != nil && t.Reader.isStalled {
 		return
 	}
-	x.loadFrom, x.loadAt = decision.ID{}, now.Mono+resultLifetime
+	x.loadFrom, x.loadAt = decision.ID{}, now.Mono+ResultLifetime
 	if err != nil {
 		return
 	}
 	// The index has the writes that the scan was too early for.
-	x.ids = append(x.ids, page.ids...)
+	x.ids = append(x.ids, page.IDs...)
 	slices.SortFunc(x.ids, decision.CompareIDs)
-	x.isLoaded, x.from, x.before = true, scan.from, page.next
+	x.isLoaded, x.from, x.before = true, scan.From, page.Next
 	x.ids = slices.DeleteFunc(slices.Compact(x.ids), func(id decision.ID) bool { return !x.coversID(id) })
 }
