@@ -419,8 +419,8 @@ func (r *scriptRun) runNodeCommand(node *virtualNode, command scriptCommand) {
 		node.result = decision.Result(cmp.Or(command.options["result"], "switched"))
 	case "vote":
 		id := r.findID(words[2])
-		node.startCall(func(now clock.Now) error {
-			return node.engine.CastVote(now, id, decision.Ballot{Vote: protocol.Vote(words[3])})
+		node.scheduleInput(0, func(now clock.Now) {
+			node.engine.CastVote(now, id, decision.Ballot{Vote: protocol.Vote(words[3])})
 		})
 	case "show":
 		view := r.getView(r.getAPI(node), r.findID(words[2]))

@@ -72,7 +72,7 @@ func TestStationCountsAConflictingResultAcrossARestartUntilItIsResolved(t *testi
 		countAlarms := func() int { return member.engine.GetStatus(f.getNow()).OpenAlarms[alarm.ConflictingResult] }
 		id := f.openDecision(f.stations[0], buildOrder(f.stations...))
 		f.runFor(orderDuration)
-		member.startCall(func(now clock.Now) error { return member.engine.ReportResult(now, id, decision.ResultFailed) })
+		member.scheduleInput(0, func(now clock.Now) { member.engine.ReportResult(now, id, decision.ResultFailed) })
 		f.runFor(time.Minute)
 		require.Equal(t, 1, countAlarms(), "before the restart")
 		member.startProcess()
@@ -82,7 +82,7 @@ func TestStationCountsAConflictingResultAcrossARestartUntilItIsResolved(t *testi
 		f.runFor(time.Minute)
 		require.Zero(t, countAlarms(), "after the resolution")
 
-		f.stations[0].startCall(func(now clock.Now) error { return f.stations[0].engine.ReportResult(now, id, decision.ResultFailed) })
+		f.stations[0].scheduleInput(0, func(now clock.Now) { f.stations[0].engine.ReportResult(now, id, decision.ResultFailed) })
 		f.runFor(time.Second)
 		require.Equal(t, 1, f.stations[0].engine.GetStatus(f.getNow()).OpenAlarms[alarm.ConflictingResult], "a conflict that the resolution did not know")
 	})
@@ -99,7 +99,7 @@ func TestResolvedDecisionKeepsItsMarksAfterEveryDiskIsLost(t *testing.T) {
 		missing.engine = paused
 		missing.scheduleInput(0, func(clock.Now) {})
 		f.runFor(orderDuration)
-		conflicting.startCall(func(now clock.Now) error { return conflicting.engine.ReportResult(now, id, decision.ResultFailed) })
+		conflicting.scheduleInput(0, func(now clock.Now) { conflicting.engine.ReportResult(now, id, decision.ResultFailed) })
 		f.runFor(time.Minute)
 		f.resolveAllAlarms(id)
 		f.runFor(time.Minute)

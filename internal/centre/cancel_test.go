@@ -21,11 +21,10 @@ func TestMemberCancelsBeforeItsProposalArrives(t *testing.T) {
 		for index := range 200 {
 			order := buildOrder(f.stations...)
 			order.Action, order.IdempotencyKey, order.Deadline = strings.Repeat("x", decision.MaxActionBytes), "", 2*time.Minute
-			f.stations[index%8].startCall(func(now clock.Now) error {
+			f.stations[index%8].scheduleInput(0, func(now clock.Now) {
 				if call := f.stations[index%8].engine.Open(now, order); call.Err == nil {
 					ids = append(ids, call.ID)
 				}
-				return nil
 			})
 		}
 		f.runFor(time.Second)

@@ -395,8 +395,8 @@ func TestLaterNoGoDoesNotHideTheDecisionThatHeldTheInterlocks(t *testing.T) {
 				f.openDecision(f.centres[0], decision.Request{Members: []string{"s1", "s2", "s3"}, Action: "close tie", Deadline: 10 * time.Second, Rounds: 20})
 				f.runFor(time.Second)
 				m.requireLastValue(closeState, scada.StatePending)
-				slowest.startCall(func(now clock.Now) error {
-					return slowest.engine.CastVote(now, id, decision.Ballot{Vote: protocol.VoteYes})
+				slowest.scheduleInput(0, func(now clock.Now) {
+					slowest.engine.CastVote(now, id, decision.Ballot{Vote: protocol.VoteYes})
 				})
 				m.requireResponses(expected.termination)
 				for _, repeater := range []*master{m, f.connectMaster(f.startServer(0))} {

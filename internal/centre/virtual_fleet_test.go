@@ -276,7 +276,9 @@ func (f *virtualFleet) replaceFleet(rows []fleet.Station, stations []*virtualNod
 	f.fleet = next
 	f.mutex.Unlock()
 	for _, station := range stations {
-		station.startCall(func(now clock.Now) error { return station.engine.SetFleet(now, next, makeVirtualKey(station.row.ID)) })
+		station.scheduleInput(0, func(now clock.Now) {
+			_ = station.engine.SetFleet(now, next, makeVirtualKey(station.row.ID)) // A station that next removes or renames refuses it.
+		})
 	}
 }
 

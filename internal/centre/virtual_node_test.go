@@ -2,7 +2,6 @@ package centre_test
 
 import (
 	"context"
-	"errors"
 	"maps"
 	"slices"
 	"time"
@@ -48,7 +47,6 @@ type virtualNode struct {
 	operateEquipment func(now clock.Now, action string)
 	// vote is the answer of the controller to each proposal.
 	vote         protocol.Vote
-	pendingCalls []func(clock.Now)
 	awaitedCalls map[*engine.Call]chan<- *engine.Call
 	// centre is nil at a station.
 	centre *centre.Centre
@@ -65,7 +63,7 @@ func (n *virtualNode) startProcess() {
 	})
 	require.NoError(f.t, err)
 	n.startedAt, n.result = time.Now(), decision.ResultSwitched
-	n.vote, n.pendingCalls, n.awaitedCalls = protocol.VoteYes, nil, map[*engine.Call]chan<- *engine.Call{}
+	n.vote, n.awaitedCalls = protocol.VoteYes, map[*engine.Call]chan<- *engine.Call{}
 	if n.row.IsCentre {
 		n.engine.SetActionHistory(n)
 	}
@@ -130,12 +128,6 @@ func (n *virtualNode) handleOutput(output engine.Output) {
 		output.Read.Run(n.disk)
 		n.scheduleInput(virtualDiskDelay, n.engine.CompleteRead)
 	}
-	if output.RetryCalls {
-		for _, call := range n.pendingCalls {
-			n.scheduleInput(0, call)
-		}
-		n.pendingCalls = nil
-	}
 }
 
 func (n *virtualNode) writeBatch(batch *decision.Batch) {
@@ -169,28 +161,19 @@ func (n *virtualNode) writeBatch(batch *decision.Batch) {
 func (n *virtualNode) handleEvent(event *decision.Event) {
 	id, action := event.View.Spec.ID, event.View.Spec.Action
 	if event.Type == decision.EventProposed {
-		n.startCall(func(now clock.Now) error {
-			return n.engine.CastVote(now, id, decision.Ballot{Vote: n.vote, MaxSkew: decision.MaxSkewLimit})
+		n.scheduleInput(0, func(now clock.Now) {
+			n.engine.CastVote(now, id, decision.Ballot{Vote: n.vote, MaxSkew: decision.MaxSkewLimit})
 		})
 	}
 	if event.Type == decision.EventExecute {
 		n.fleet.executed[id], n.executedIDs = execution{event.View.Spec, time.Now()}, append(n.executedIDs, id)
-		n.startCall(func(now clock.Now) error {
+		n.scheduleInput(0, func(now clock.Now) {
 			if n.engine.ConfirmExecute(now, id); n.operateEquipment != nil {
 				n.operateEquipment(now, action)
 			}
-			return n.engine.ReportResult(now, id, n.result)
+			n.engine.ReportResult(now, id, n.result)
 		})
 	}
-}
-
-// startCall repeats call while it returns decision.ErrPending.
-func (n *virtualNode) startCall(call func(clock.Now) error) {
-	n.scheduleInput(0, func(now clock.Now) {
-		if errors.Is(call(now), decision.ErrPending) {
-			n.pendingCalls = append(n.pendingCalls, func(clock.Now) { n.startCall(call) })
-		}
-	})
 }
 
 // apiTimeout is the time that the API gives a call.
@@ -229,23 +212,18 @@ func (n *virtualNode) ReadAction(ctx context.Context, id decision.ID) (decision.
 	return call.Action, err
 }
 
-func (n *virtualNode) Get(_ context.Context, id decision.ID) (decision.View, error) {
+func (n *virtualNode) Get(ctx context.Context, id decision.ID) (decision.View, error) {
 	var view decision.View
-	result := make(chan error, 1)
-	n.fleet.postInput(int(n.row.ID), func() {
-		n.startCall(func(now clock.Now) (err error) {
-			if view, err = n.engine.Get(now, id); !errors.Is(err, decision.ErrPending) {
-				result <- err
-			}
+	_, err := n.runEngineCall(ctx, func(now clock.Now, e *engine.Engine) *engine.Call {
+		return e.RunQuery(now, func(now clock.Now) (err error) {
+			view, err = e.Get(now, id)
 			return err
 		})
 	})
-	select {
-	case err := <-result:
-		return view, err
-	case <-time.After(apiTimeout):
-		return decision.View{}, context.DeadlineExceeded
+	if err != nil {
+		return decision.View{}, err
 	}
+	return view, nil
 }
 
 // virtualDisk is a decision.Archive of synced writes.

@@ -29,7 +29,7 @@ const (
 	CodeTimeout ErrorCode = "timeout"
 )
 
-// ErrPending means that a call changed nothing, and must be repeated once the disk or other members
+// ErrPending means that a step changed nothing, and must be repeated once the disk or other members
 // have answered.
 var ErrPending = errors.New("the call waits for a read or for other members")
 

@@ -24,29 +24,22 @@ var (
 	_ api.Executor = (*driver)(nil)
 )
 
-// queryEngine is callEngine for a request, which is dropped if ctx ends while it waits for the mutex
-// or for a read. It repeats query while that returns decision.ErrPending.
+// queryEngine is callEngine for a request, which is dropped if ctx ends while it waits for the mutex or for a read.
 func queryEngine[T any](ctx context.Context, d *driver, query func(now clock.Now) (T, error)) (T, error) {
-	return repeatQuery(ctx, d, query, d.callEngine)
+	return runQuery(ctx, d, query, d.callEngine)
 }
 
-func repeatQuery[T any](ctx context.Context, d *driver, query func(now clock.Now) (T, error), callEngine func(func(clock.Now) error) error) (result T, err error) {
-	for {
-		var retry <-chan struct{}
-		err = callEngine(func(now clock.Now) (err error) {
-			if retry, err = d.retry, ctx.Err(); err == nil {
-				result, err = query(now)
-			}
+func runQuery[T any](ctx context.Context, d *driver, query func(now clock.Now) (T, error), callEngine func(func(clock.Now) error) error) (result T, err error) {
+	_, err = d.runCallVia(ctx, callEngine, func(now clock.Now, e *engine.Engine) *engine.Call {
+		return e.RunQuery(now, func(now clock.Now) (err error) {
+			result, err = query(now)
 			return err
 		})
-		if !errors.Is(err, decision.ErrPending) {
-			return result, err
-		}
-		select {
-		case <-retry:
-		case <-ctx.Done():
-		}
+	})
+	if errors.Is(err, errStoppedDuringCall) {
+		err = api.ErrStopping
 	}
+	return result, err
 }
 
 func (d *driver) Get(ctx context.Context, id decision.ID) (decision.View, error) {
@@ -88,20 +81,20 @@ func (d *driver) List(ctx context.Context, from decision.ID, limit int, isDescen
 			return nil, scanErr
 		}
 	}
-	views, err := queryEngineInTurn(ctx, d, &d.listGate, func(now clock.Now) (views []decision.View, err error) {
-		views = make([]decision.View, len(records))
-		for index := range records {
+	described, index := make([]decision.View, len(records)), 0
+	views, err := queryEngineInTurn(ctx, d, &d.listGate, func(now clock.Now) (_ []decision.View, err error) {
+		for ; index < len(records); index++ {
 			if record := &records[index]; record.Finished {
-				views[index], err = d.engine.Describe(now, record)
+				described[index], err = d.engine.Describe(now, record)
 			} else {
 				// The decision may have finished since the scan, which leaves this copy without its outcome.
-				views[index], err = d.engine.Get(now, record.Spec.ID)
+				described[index], err = d.engine.Get(now, record.Spec.ID)
 			}
 			if err != nil {
 				return nil, err
 			}
 		}
-		return views, nil
+		return described, nil
 	})
 	return views, cmp.Or(scanErr, err)
 }
@@ -116,7 +109,7 @@ func (d *driver) Plan(ctx context.Context, request decision.Request) (decision.P
 
 func (d *driver) DeliverExecute(ctx context.Context, id decision.ID, write func(expiresAt time.Time) error) error {
 	var windowEnd time.Duration
-	isOpen, err := repeatQuery(ctx, d, func(now clock.Now) (bool, error) {
+	isOpen, err := runQuery(ctx, d, func(now clock.Now) (bool, error) {
 		windowEnd = now.Mono + d.engine.BeginExecuteDelivery(now, id)
 		return windowEnd > now.Mono, nil
 	}, d.callEngineAheadOfQueue)

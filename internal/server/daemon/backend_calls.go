@@ -3,6 +3,7 @@ package daemon
 import (
 	"context"
 	"errors"
+	"fmt"
 
 	"github.com/pelham-grid/gonogo/internal/base/clock"
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
@@ -12,9 +13,13 @@ import (
 // RunCall starts a call of the engine, and returns it once it has ended, with its error. If ctx ends or the daemon stops first, the
 // call is abandoned, and the result is an empty one with an error that is no *decision.Error.
 func (d *driver) RunCall(ctx context.Context, start func(now clock.Now, e *engine.Engine) *engine.Call) (*engine.Call, error) {
+	return d.runCallVia(ctx, d.callEngine, start)
+}
+
+func (d *driver) runCallVia(ctx context.Context, callEngine func(func(clock.Now) error) error, start func(now clock.Now, e *engine.Engine) *engine.Call) (*engine.Call, error) {
 	var call *engine.Call
 	done := make(chan struct{})
-	if err := d.callEngine(func(now clock.Now) error {
+	if err := callEngine(func(now clock.Now) error {
 		if ctx.Err() == nil {
 			call = start(now, d.engine)
 			d.calls[call] = done
@@ -26,12 +31,17 @@ func (d *driver) RunCall(ctx context.Context, start func(now clock.Now, e *engin
 	select {
 	case <-done:
 	case <-ctx.Done():
-		_ = d.callEngine(func(now clock.Now) error { // It fails only after stop.
+		// A call that has ended meanwhile keeps its result.
+		if err := d.callEngine(func(now clock.Now) error {
+			if call.IsDone {
+				return nil
+			}
 			d.engine.AbandonCall(now, call)
 			delete(d.calls, call)
-			return nil
-		})
-		return &engine.Call{}, ctx.Err()
+			return ctx.Err()
+		}); err != nil {
+			return &engine.Call{}, ctx.Err()
+		}
 	}
 	if !call.IsDone {
 		return &engine.Call{}, errStoppedDuringCall
@@ -66,4 +76,20 @@ func (d *driver) Cancel(ctx context.Context, id decision.ID, note, caller string
 func (d *driver) ReadAction(ctx context.Context, id decision.ID) (decision.ActionStatus, error) {
 	call, err := d.RunCall(ctx, func(now clock.Now, e *engine.Engine) *engine.Call { return e.ReadAction(now, engine.Subject{ID: id}) })
 	return call.Action, err
+}
+
+func (d *driver) Vote(ctx context.Context, id decision.ID, ballot decision.Ballot) (decision.View, error) {
+	return d.updateDecision(ctx, id, func(now clock.Now, e *engine.Engine) *engine.Call { return e.CastVote(now, id, ballot) })
+}
+
+func (d *driver) ReportResult(ctx context.Context, id decision.ID, result decision.Result) (decision.View, error) {
+	return d.updateDecision(ctx, id, func(now clock.Now, e *engine.Engine) *engine.Call { return e.ReportResult(now, id, result) })
+}
+
+func (d *driver) updateDecision(ctx context.Context, id decision.ID, start func(now clock.Now, e *engine.Engine) *engine.Call) (decision.View, error) {
+	call, err := d.RunCall(ctx, start)
+	if errors.Is(err, context.DeadlineExceeded) {
+		err = fmt.Errorf("decision %s is not confirmed as saved (%w); repeat the request", id, err)
+	}
+	return call.View, err
 }

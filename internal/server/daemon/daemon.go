@@ -75,7 +75,7 @@ func Run(ctx context.Context, config Config, options Options) error {
 	d.driver = &driver{
 		readClock: options.Clock, hub: api.NewHub(d.readWallClock), metrics: newMetrics(), scans: semaphore.NewWeighted(maxScans), logger: d.logger,
 		batches: make(chan *decision.Batch, 1), drained: make(chan struct{}),
-		reads: make(chan *engine.Read, 1), retry: make(chan struct{}), answers: map[decision.ID]*pendingAnswer{}, calls: map[*engine.Call]chan struct{}{},
+		reads: make(chan *engine.Read, 1), calls: map[*engine.Call]chan struct{}{},
 		certificate: &apiCertificate{config: &d.config, now: d.readWallClock, logger: d.logger},
 	}
 	d.driver.metrics.onSync = options.OnSync

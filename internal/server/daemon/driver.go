@@ -60,12 +60,9 @@ type driver struct {
 	mutex       sync.Mutex
 	engine      *engine.Engine
 	controllers controllerCheck
-	answers     map[decision.ID]*pendingAnswer
 	// calls has, for each call in progress, the channel that closes at its end.
 	calls                            map[*engine.Call]chan struct{}
 	isDraining, isDrained, isStopped bool
-	// retry closes, and is replaced, when the calls that returned decision.ErrPending should be repeated.
-	retry chan struct{}
 }
 
 // callEngine runs input and then advances the engine. It returns api.ErrStopping instead after stop.
@@ -107,7 +104,6 @@ func (d *driver) callEngineAheadOfQueue(input func(now clock.Now) error) error {
 	for _, event := range output.CentreEvents {
 		d.centre.HandleEvent(event)
 	}
-	d.deliverAnswers(output.Answers)
 	d.deliverCalls(output.Calls)
 	if output.Batch != nil {
 		d.batches <- output.Batch
@@ -117,10 +113,6 @@ func (d *driver) callEngineAheadOfQueue(input func(now clock.Now) error) error {
 	}
 	if output.FleetUpdate != nil {
 		d.publisher.queueUpdate(output.FleetUpdate)
-	}
-	if output.RetryCalls {
-		close(d.retry)
-		d.retry = make(chan struct{})
 	}
 	if d.isDraining && !d.isDrained && d.engine.IsDrained() {
 		d.isDrained = true
@@ -215,11 +207,7 @@ func (d *driver) stop() {
 	d.isStopped = true
 	close(d.batches)
 	close(d.reads)
-	close(d.retry)
 	for _, done := range d.calls {
 		close(done)
-	}
-	for _, pending := range d.answers {
-		close(pending.done)
 	}
 }

@@ -8,19 +8,8 @@ import (
 
 	"github.com/pelham-grid/gonogo/client"
 	"github.com/pelham-grid/gonogo/internal/base/testutil"
-	"github.com/pelham-grid/gonogo/internal/domain/decision"
 	"github.com/pelham-grid/gonogo/internal/server/api/apitest"
-	"github.com/pelham-grid/gonogo/internal/station/engine"
 )
-
-func TestLateRefusalReachesTheOpeningCall(t *testing.T) {
-	id, refusal := decision.ID{1}, decision.NewError(decision.CodeBusy, "", "a relay has no capacity")
-	pending := &pendingAnswer{done: make(chan struct{})}
-	d := &driver{answers: map[decision.ID]*pendingAnswer{id: pending}}
-	d.deliverAnswers([]engine.Answer{{ID: decision.ID{2}}, {ID: id, Err: refusal}})
-	_, err := d.waitForAnswer(t.Context(), id, pending)
-	require.Equal(t, []any{refusal, 0}, []any{err, len(d.answers)}, "error and waiter count")
-}
 
 func TestMemberWhoseControllerLeftHoldsTheGroupBack(t *testing.T) {
 	requireNoGoAfterControllerFault(t, (*client.Stream).Close)

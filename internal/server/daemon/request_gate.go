@@ -35,7 +35,7 @@ func (g *requestGate) releaseTurn() { <-g.holder }
 
 // queryEngineInTurn is queryEngine behind gate, which is free while the request waits for a read or for other stations.
 func queryEngineInTurn[T any](ctx context.Context, d *driver, gate *requestGate, query func(now clock.Now) (T, error)) (T, error) {
-	return repeatQuery(ctx, d, query, func(input func(clock.Now) error) error {
+	return runQuery(ctx, d, query, func(input func(clock.Now) error) error {
 		if !gate.acquireTurn(ctx) {
 			return ctx.Err()
 		}

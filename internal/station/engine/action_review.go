@@ -32,8 +32,7 @@ func (e *Engine) advanceActions(now clock.Now) {
 	for hasRunCalls := true; hasRunCalls; {
 		e.reviewActions(now)
 		hasProgress := e.actions.Advance(now, e.origin.GetDiskLoss(e.correctClock(now)))
-		e.calls.isDue = e.calls.isDue || hasProgress || len(e.answers) > e.calls.seenAnswerCount
-		e.calls.seenAnswerCount = len(e.answers)
+		e.calls.isDue = e.calls.isDue || hasProgress
 		hasRunCalls = e.advanceCalls(now)
 	}
 }

@@ -131,9 +131,9 @@ func (s *actionScript) runAtStation(command string, station int, arguments []str
 	case "cancel", "read":
 		return s.runSubjectCall(station, engine.Subject{ID: s.decisions[arguments[0]]}, arguments[1:])
 	case "report":
-		return s.describeError(s.repeatCall(station, func(now clock.Now, e *engine.Engine) error {
+		return s.describeError(s.runCall(station, func(now clock.Now, e *engine.Engine) *engine.Call {
 			return e.ReportResult(now, s.decisions[arguments[0]], decision.ResultSwitched)
-		}))
+		}).Err)
 	case "view", "bound", "caller":
 		return s.describeView(command, station, s.decisions[arguments[0]])
 	default:

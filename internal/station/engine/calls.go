@@ -2,6 +2,7 @@ package engine
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 	"time"
 
@@ -20,19 +21,20 @@ const (
 	maxDeferredTasks = 256
 )
 
-// Call is an operation on an action, which the engine drives to its end. It appears in Output.Calls exactly once, unless it
+// Call is an operation that may wait for the disk or for other nodes, and which the engine drives to its end. It appears in Output.Calls exactly once, unless it
 // is abandoned. The exported fields are final from then on.
 type Call struct {
 	// ID is the decision that the call names, has opened or repeats. It is set as soon as it is known.
 	ID decision.ID
-	// View is that decision after Open or Cancel. At a centre it has only the spec.
+	// View is that decision after Open, Cancel, CastVote or ReportResult. At a centre it has only the spec.
 	View decision.View
 	// IsRepeat means that an earlier request with the same idempotency key opened the decision.
 	IsRepeat     bool
 	Cancellation decision.CancelResult
 	Action       decision.ActionStatus
-	Err          error
-	IsDone       bool
+	// Err is set early for a refusal that has yet to be saved.
+	Err    error
+	IsDone bool
 
 	next step
 	// action, round and search are nil, or what the call releases at its end.
@@ -43,6 +45,8 @@ type Call struct {
 	cleanUp func(now clock.Now)
 	// stepStartedAt is when next first ran.
 	stepStartedAt time.Duration
+	// hasNoTimeout means that only a read, a sync or the route's answer can end a wait, so the call needs no timer.
+	hasNoTimeout bool
 }
 
 // step does one part of a call, and returns the following one. decision.ErrPending runs the same step again later. Any other
@@ -56,8 +60,6 @@ type callQueue struct {
 	// isDue means that something has happened that a call may wait for.
 	isDue bool
 	timer clock.Timer
-	// seenAnswerCount of the next Output.Answers have set isDue.
-	seenAnswerCount int
 	// deferred has the tasks that wait for a read.
 	deferred []func(now clock.Now) error
 	// byKey has the opening calls of each idempotency key, oldest first. Only the first one runs.
@@ -73,6 +75,43 @@ func (e *Engine) startCall(now clock.Now, call *Call, first step) *Call {
 		e.calls.waiting = append(e.calls.waiting, call)
 	}
 	return call
+}
+
+// RunQuery returns a call that ends once query, which must change nothing before that, returns anything but decision.ErrPending.
+func (e *Engine) RunQuery(now clock.Now, query func(now clock.Now) error) *Call {
+	return e.startCall(now, &Call{hasNoTimeout: true}, func(now clock.Now) (step, error) { return nil, query(now) })
+}
+
+// startWrite returns a call that ends with the decision id once what write has added to it is on disk.
+func (e *Engine) startWrite(now clock.Now, id decision.ID, write func(now clock.Now) (refusal, err error)) *Call {
+	call := &Call{ID: id, hasNoTimeout: true}
+	return e.startCall(now, call, func(now clock.Now) (step, error) {
+		refusal, err := write(now)
+		call.Err = refusal
+		return e.awaitSave(call), err
+	})
+}
+
+// awaitSave returns the step that waits for the sync, and then ends the call with its refusal or else the view.
+func (e *Engine) awaitSave(call *Call) step {
+	m := e.live[call.ID]
+	wasAwaitingReservation := m != nil && m.isAwaitingReservation
+	return func(now clock.Now) (next step, err error) {
+		switch {
+		case wasAwaitingReservation && m.refusal != nil:
+			// Its own code, such as busy, would invite a repetition of this request.
+			return nil, decision.NewError(decision.CodeTooLate, "", "the decision was refused while it was being opened: %v", m.refusal)
+		case !e.IsSaved(call.ID):
+			return nil, decision.ErrPending
+		case call.Err != nil:
+			return nil, call.Err
+		}
+		if call.View, err = e.Get(now, call.ID); decision.GetErrorCode(err) != "" {
+			// A *decision.Error would tell the client that the write had no effect.
+			err = fmt.Errorf("decision %s cannot be read after the write (%s); repeat the request", call.ID, err.Error())
+		}
+		return nil, err
+	}
 }
 
 func (e *Engine) runCall(now clock.Now, call *Call) {
@@ -135,7 +174,7 @@ func (e *Engine) advanceCalls(now clock.Now) (hasRun bool) {
 		}
 		q.waiting = slices.DeleteFunc(q.waiting, func(call *Call) bool { return call.IsDone })
 	}
-	if len(q.waiting) == 0 {
+	if !slices.ContainsFunc(q.waiting, func(call *Call) bool { return !call.hasNoTimeout }) {
 		e.timers.Set(&q.timer, clock.Never)
 	} else {
 		e.timers.Expedite(&q.timer, now.Mono+callPollInterval)
@@ -155,6 +194,9 @@ func (e *Engine) resumeAfterRead(now clock.Now) {
 	deferred := e.calls.deferred
 	e.calls.deferred, e.calls.isDue = nil, true
 	e.actions.ResumeReviews()
+	if e.centre.station != nil {
+		e.centre.station.RetryCalls()
+	}
 	for _, task := range deferred {
 		e.runOrDefer(now, task)
 	}

@@ -69,7 +69,7 @@ func (h centreHost) GetHealth(now clock.Now) feed.Health {
 	}
 }
 
-// Open returns the handle that feed.Station.CompleteOpen gets.
+// Open returns the handle that feed.Station.CompleteWrite gets.
 func (h centreHost) Open(now clock.Now, request decision.Request) (handle any) {
 	return h.Engine.Open(now, request)
 }
@@ -78,16 +78,15 @@ func (h centreHost) LoadRecords(from decision.ID, limit int) ([]decision.Record,
 	return h.records.Reader.LoadRecords(from, limit)
 }
 
-func (h centreHost) Resolve(now clock.Now, id decision.ID, resolution *decision.Resolution) error {
+// Resolve returns the handle that feed.Station.CompleteWrite gets.
+func (h centreHost) Resolve(now clock.Now, id decision.ID, resolution *decision.Resolution) (handle any) {
 	if resolution.HasSwitched() {
 		h.observeSwitch(id)
 	}
-	h.refreshLive(now, id)
-	err := h.reconciler.Resolve(h.correctClock(now), id, resolution)
-	if err == nil {
-		h.awaitSave(id)
-	}
-	return err
+	return h.startWrite(now, id, func(now clock.Now) (refusal, err error) {
+		h.refreshLive(now, id)
+		return nil, h.reconciler.Resolve(h.correctClock(now), id, resolution)
+	})
 }
 
 func (e *Engine) startCentreFeed(now clock.Now, config *Config) {
@@ -148,14 +147,8 @@ func (e *Engine) completeCentreOutput(now clock.Now, output *Output) {
 	for index := range output.Events {
 		c.station.ObserveEvent(now, &output.Events[index])
 	}
-	for _, answer := range output.Answers {
-		c.station.ObserveAnswer(answer.ID, answer.Err)
-	}
 	for _, call := range output.Calls {
-		c.station.CompleteOpen(call, call.ID, call.IsRepeat, call.Err)
-	}
-	if output.RetryCalls {
-		c.station.RetryCalls()
+		c.station.CompleteWrite(call, call.ID, call.IsRepeat, call.Err)
 	}
 	output.WakeAt = min(output.WakeAt, c.station.GetWakeAt(now))
 }

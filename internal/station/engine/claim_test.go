@@ -1,9 +1,10 @@
 package engine_test
 
 import (
-	"errors"
 	"testing"
 	"time"
+
+	"github.com/stretchr/testify/require"
 
 	"github.com/pelham-grid/gonogo/internal/base/clock"
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
@@ -70,10 +71,13 @@ func TestRefusedReservationFailsOpenAndReleasesKey(t *testing.T) {
 	f.applyFault(scenario.FaultSpec{Kind: scenario.FaultDiskStall, For: time.Second}, 0)
 	refused := f.open(0, request)
 	busy := decision.NewError(decision.CodeBusy, "", "no capacity")
+	var vote *engine.Call
+	f.callEngine(0, func(now clock.Now, e *engine.Engine) {
+		vote = e.CastVote(now, refused, decision.Ballot{Vote: protocol.VoteYes})
+	})
 	f.callEngine(0, func(now clock.Now, e *engine.Engine) { e.RefuseReservation(now, refused, busy) })
-	if answers := f.answers[0]; len(answers) != 1 || answers[0].ID != refused || !errors.Is(answers[0].Err, busy) {
-		t.Fatalf("answers %v, expected the refusal of %v", answers, refused)
-	}
+	require.ErrorIs(t, f.openings[refused].Err, busy, "error of the opening call")
+	requireCode(t, "a vote that waited for the reservation", vote.Err, decision.CodeTooLate)
 	f.advance(2 * time.Second)
 	second := f.open(0, request)
 	f.advanceToDeadline(second, 5*time.Second)

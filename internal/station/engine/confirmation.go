@@ -16,25 +16,24 @@ const (
 	askResultsInterval = 1500 * time.Millisecond
 )
 
-// ReportResult records what the equipment did after execute. Unless IsSaved(id), an Answer follows, also
-// after decision.CodeConflict. Repeating a result is harmless.
-func (e *Engine) ReportResult(now clock.Now, id decision.ID, result decision.Result) (err error) {
-	if result != decision.ResultSwitched && result != decision.ResultFailed {
-		return newInvalidError("result", "%.20q is neither %q nor %q", result, decision.ResultSwitched, decision.ResultFailed)
-	}
-	if m := e.refreshLive(now, id); m != nil && now.Mono < m.DueAt && m.timers.IsUnconfirmed() {
-		return decision.NewRetryError(decision.CodeUnavailable, "no peer has confirmed the station's clock since its restart")
-	}
-	err = e.reconciler.ReportResult(e.correctClock(now), id, result)
-	e.applyLiveChanges(now)
-	isConflict := decision.GetErrorCode(err) == decision.CodeConflict
-	if err == nil || isConflict {
-		e.awaitSave(id)
-	}
-	if (err == nil || isConflict) && result == decision.ResultSwitched {
-		e.observeSwitch(id)
-	}
-	return err
+// ReportResult records what the equipment did after execute. Repeating a result is harmless. The call ends once the result is
+// on disk, or with decision.CodeConflict once the conflict is, because no controller repeats a refused result.
+func (e *Engine) ReportResult(now clock.Now, id decision.ID, result decision.Result) *Call {
+	return e.startWrite(now, id, func(now clock.Now) (conflict, err error) {
+		if result != decision.ResultSwitched && result != decision.ResultFailed {
+			return nil, newInvalidError("result", "%.20q is neither %q nor %q", result, decision.ResultSwitched, decision.ResultFailed)
+		}
+		if m := e.refreshLive(now, id); m != nil && now.Mono < m.DueAt && m.timers.IsUnconfirmed() {
+			return nil, decision.NewRetryError(decision.CodeUnavailable, "no peer has confirmed the station's clock since its restart")
+		}
+		if err = e.reconciler.ReportResult(e.correctClock(now), id, result); decision.GetErrorCode(err) == decision.CodeConflict {
+			conflict, err = err, nil
+		}
+		if e.applyLiveChanges(now); err == nil && result == decision.ResultSwitched {
+			e.observeSwitch(id)
+		}
+		return conflict, err
+	})
 }
 
 // getOverdueAt counts from the last window that any member can have.

@@ -21,7 +21,7 @@ var overdueTime = decision.ExecuteWindow + engine.DefaultSettings().ConfirmTimeo
 
 func (f *testFleet) reportResult(station int, id decision.ID, result decision.Result) (err error) {
 	f.t.Helper()
-	f.callEngine(station, func(now clock.Now, e *engine.Engine) { err = e.ReportResult(now, id, result) })
+	f.callEngine(station, func(now clock.Now, e *engine.Engine) { err = e.ReportResult(now, id, result).Err })
 	return err
 }
 
@@ -95,17 +95,17 @@ func TestResultRules(t *testing.T) {
 	requireCode(t, "a result outside the group", f.reportResult(3, id, decision.ResultSwitched), decision.CodeNotFound)
 
 	f.applyFault(scenario.FaultSpec{Kind: scenario.FaultDiskFull, For: 2 * time.Second}, 1)
-	f.answers[1] = nil
-	require.NoError(t, f.reportResult(1, id, decision.ResultSwitched))
+	var report *engine.Call
+	f.callEngine(1, func(now clock.Now, e *engine.Engine) { report = e.ReportResult(now, id, decision.ResultSwitched) })
 	requireCode(t, "another result before the first is saved", f.reportResult(1, id, decision.ResultFailed), decision.CodeConflict)
 	f.advance(time.Second)
-	if view := f.getView(1, id); view.Result != decision.ResultNone || len(f.answers[1]) != 0 || f.countEvents(0, id, decision.EventCompleted) != 0 {
-		t.Errorf("a result that is not on disk was shown (%q), answered (%v) or counted by the group", view.Result, f.answers[1])
+	if view := f.getView(1, id); view.Result != decision.ResultNone || report.IsDone || f.countEvents(0, id, decision.EventCompleted) != 0 {
+		t.Errorf("a result that is not on disk was shown (%q), answered (%v) or counted by the group", view.Result, report.IsDone)
 	}
 	f.advance(4 * time.Second)
 	f.requireConfirmation(0, id, decision.ConfirmationCompleted)
-	if !slices.Equal(f.answers[1], []engine.Answer{{ID: id}}) {
-		t.Errorf("answers %v, expected one without an error", f.answers[1])
+	if !report.IsDone || report.Err != nil {
+		t.Errorf("the report has IsDone = %t and the error %v, expected it to end without one", report.IsDone, report.Err)
 	}
 	require.NoError(t, f.reportResult(1, id, decision.ResultSwitched))
 	requireCode(t, "another result", f.reportResult(1, id, decision.ResultFailed), decision.CodeConflict)

@@ -1,7 +1,6 @@
 package engine_test
 
 import (
-	"errors"
 	"testing"
 	"time"
 
@@ -24,11 +23,7 @@ func TestMemberThatAwaitsResultsSavesAResolution(t *testing.T) {
 	resolution := &decision.Resolution{By: "operator", Failed: 0b100, KnownSwitched: 0b011}
 	// A centre repeats an unanswered call, and gives up after a refusal.
 	for range 2 {
-		f.callEngine(1, func(now clock.Now, e *engine.Engine) {
-			if err := e.ResolveAsCentre(now, id, resolution); !errors.Is(err, decision.ErrPending) {
-				require.NoError(t, err)
-			}
-		})
+		f.callEngine(1, func(now clock.Now, e *engine.Engine) { require.NoError(t, e.ResolveAsCentre(now, id, resolution)) })
 		f.advance(300 * time.Millisecond)
 	}
 	require.Equal(t, resolution, f.getView(1, id).Resolution, "resolution")

@@ -22,7 +22,7 @@ func (f *testFleet) voteAfter(delay time.Duration, members []int) {
 	f.hooks.OnEvent = func(at time.Duration, station int, event *decision.Event) {
 		if id := event.View.Spec.ID; event.Type == decision.EventProposed {
 			f.Call(at+delay, station, func(now clock.Now, e sim.Engine) {
-				_ = e.CastVote(now, id, decision.Ballot{Vote: protocol.VoteYes}) // A refused vote shows in the outcome.
+				_ = e.CastVote(now, id, decision.Ballot{Vote: protocol.VoteYes}).Err // A refused vote shows in the outcome.
 			})
 		}
 	}

@@ -3,8 +3,8 @@
 // simulator run the same Engine.
 //
 // An Engine is not safe for concurrent use. After one or more input calls, and at Output.WakeAt,
-// call Advance once. Refusals are *decision.Error. A call that returns decision.ErrPending has changed
-// nothing, and must be repeated after the next Output.RetryCalls.
+// call Advance once. Refusals are *decision.Error. What may have to wait is a Call, which the
+// engine drives to its end. Get and Inspect return decision.ErrPending while they read the disk; RunQuery waits for that.
 package engine
 
 import (
@@ -92,15 +92,12 @@ type Engine struct {
 	isApprovalRequired       bool
 	isControllerConnected    bool
 	confirmController        func() bool
-	// awaited lists the decisions that owe a caller an Answer.
-	awaited []decision.ID
-	centre  centreState
+	centre                   centreState
 	// fleetSync is nil at a node that accepts no fleet from the network.
 	fleetSync *fleetsync.Node
 
 	// now is the time of the current call, for callbacks that have none.
 	now      clock.Now
-	answers  []Answer
 	counters Counters
 }
 
@@ -218,16 +215,15 @@ func (e *Engine) Advance(now clock.Now) Output {
 	e.applyLiveChanges(now)
 	e.reconciler.ApplyChanges(e.correctClock(now))
 	fleetOutput := e.advanceFleetSync(now)
-	output := Output{Batch: e.takeBatch(now), RetryCalls: hasRead, FleetUpdate: fleetOutput.Update}
+	output := Output{Batch: e.takeBatch(now), FleetUpdate: fleetOutput.Update}
 	e.observeRecords(now, output.Batch)
 	output.Datagrams, output.WakeAt = e.network.Transmit(now)
 	e.advanceCells(now, &output)
 	output.Read = e.records.Reader.TakeRead(now)
 	output.WakeAt = min(output.WakeAt, fleetOutput.WakeAt, e.reconciler.GetWakeTime(), e.records.GetWakeTime(now), e.timers.GetNext(), max(min(e.actions.GetWakeTime(), e.timing.GetWakeTime()), now.Mono))
-	output.Calls, e.calls.done, e.calls.seenAnswerCount = e.calls.done, nil, 0
+	output.Calls, e.calls.done = e.calls.done, nil
 	output.UnsavedAlarms = e.records.TakeUnsavedAlarms()
 	output.Events = e.records.TakeEvents()
-	output.Answers, e.answers = e.answers, e.answers[:0]
 	e.completeCentreOutput(now, &output)
 	return output
 }

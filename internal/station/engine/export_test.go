@@ -36,7 +36,7 @@ func (e *Engine) SyncBatch(now clock.Now) {
 
 // ResolveAsCentre applies a resolution as if a control centre had sent it.
 func (e *Engine) ResolveAsCentre(now clock.Now, id decision.ID, resolution *decision.Resolution) error {
-	return centreHost{e}.Resolve(now, id, resolution)
+	return centreHost{e}.Resolve(now, id, resolution).(*Call).Err
 }
 
 // ExtendUnsentSpec sets the extensions of a decision that Open has just returned. Unless isSealed, the seals stay those of the original spec.

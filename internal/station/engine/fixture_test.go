@@ -31,14 +31,15 @@ type testFleet struct {
 	// timing is that of buildRequest.
 	timing decision.Timing
 	// votes is each station's answer to a proposal. The default is YES.
-	votes        map[int]protocol.Vote
-	events       map[int][]decision.Event
-	answers      map[int][]engine.Answer
+	votes  map[int]protocol.Vote
+	events map[int][]decision.Event
+	// openings has the opening call of each decision of tryOpen.
+	openings     map[decision.ID]*engine.Call
 	centreEvents map[int][]rpc.Event
 	executeTimes map[decision.ID][]time.Duration
 }
 
-// recordingEngine copies the engine's answers to the test.
+// recordingEngine copies a centre's events to the test.
 type recordingEngine struct {
 	*engine.Engine
 	fleet   *testFleet
@@ -47,7 +48,6 @@ type recordingEngine struct {
 
 func (e recordingEngine) Advance(now clock.Now) engine.Output {
 	output := e.Engine.Advance(now)
-	e.fleet.answers[e.station] = append(e.fleet.answers[e.station], output.Answers...)
 	e.fleet.centreEvents[e.station] = append(e.fleet.centreEvents[e.station], output.CentreEvents...)
 	return output
 }
@@ -82,7 +82,7 @@ func startScenario(t *testing.T, text string, configure func(station int, config
 	require.NoError(t, err)
 	f := &testFleet{
 		t: t, world: parsed.Expand(), votes: map[int]protocol.Vote{}, events: map[int][]decision.Event{},
-		answers: map[int][]engine.Answer{}, centreEvents: map[int][]rpc.Event{}, executeTimes: map[decision.ID][]time.Duration{},
+		openings: map[decision.ID]*engine.Call{}, centreEvents: map[int][]rpc.Event{}, executeTimes: map[decision.ID][]time.Duration{},
 	}
 	f.Simulation, err = sim.New(sim.Config{
 		World: f.world,
@@ -123,7 +123,7 @@ func (f *testFleet) handleEvent(at time.Duration, station int, event *decision.E
 	if id := event.View.Spec.ID; event.Type == decision.EventProposed && vote != protocol.VoteNone {
 		f.Call(at, station, func(now clock.Now, e sim.Engine) {
 			if e != nil {
-				_ = e.CastVote(now, id, decision.Ballot{Vote: vote}) // A refused vote shows in the outcome.
+				e.CastVote(now, id, decision.Ballot{Vote: vote}) // A refused vote shows in the outcome.
 			}
 		})
 	}
@@ -194,6 +194,7 @@ func (f *testFleet) tryOpen(initiator int, request decision.Request) (decision.I
 	for call.ID.IsZero() && !call.IsDone {
 		f.advance(time.Millisecond)
 	}
+	f.openings[call.ID] = call
 	return call.ID, call.Err
 }
 
@@ -241,10 +242,8 @@ func (f *testFleet) scheduleTraffic(duration, interval time.Duration, members ..
 func (f *testFleet) waitForAnswer(id decision.ID) error {
 	f.t.Helper()
 	for timeoutAt := f.Now() + 5*time.Second; f.Now() < timeoutAt; f.advance(10 * time.Millisecond) {
-		for _, answer := range f.answers[scenario.ToIndex(id.Initiator())] {
-			if answer.ID == id {
-				return answer.Err
-			}
+		if call := f.openings[id]; call.IsDone {
+			return call.Err
 		}
 	}
 	f.t.Fatalf("the opening call of %v got no answer", id)
@@ -253,7 +252,7 @@ func (f *testFleet) waitForAnswer(id decision.ID) error {
 
 func (f *testFleet) castVote(station int, id decision.ID, vote protocol.Vote) (err error) {
 	f.t.Helper()
-	f.callEngine(station, func(now clock.Now, e *engine.Engine) { err = e.CastVote(now, id, decision.Ballot{Vote: vote}) })
+	f.callEngine(station, func(now clock.Now, e *engine.Engine) { err = e.CastVote(now, id, decision.Ballot{Vote: vote}).Err })
 	return err
 }
 

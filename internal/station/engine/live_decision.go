@@ -52,7 +52,7 @@ type liveDecision struct {
 	hasRevokedMember bool
 	// isApproved means that a controller with an interlock has voted YES.
 	isApproved bool
-	// isAwaitingReservation withholds the initiator's YES, and its caller's Answer.
+	// isAwaitingReservation withholds the initiator's YES, and the end of its opening call.
 	isAwaitingReservation bool
 	// isResultDelivered means that the route has shown that it holds this member's result.
 	isResultDelivered   bool

@@ -262,7 +262,6 @@ func (c *openCall) awaitAdmission(spec *decision.Spec) step {
 			c.ID, c.IsRepeat = decision.ID{}, false
 			return c.refuse(m.refusal), nil //nolint:nilerr // The next step returns the refusal.
 		case m != nil && !e.IsSaved(c.ID):
-			e.awaitSave(c.ID)
 			return nil, decision.ErrPending
 		}
 		c.View, err = e.describeSpec(now, spec)

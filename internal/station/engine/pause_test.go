@@ -80,7 +80,7 @@ func TestMachinePausedInsideWindowRaisesAlarmAfterLateHandover(t *testing.T) {
 		f.callEngine(1, func(now clock.Now, e *engine.Engine) {
 			require.True(t, e.BeginExecuteDelivery(now, id) > 0, "the window is open")
 			if isReported {
-				require.NoError(t, e.ReportResult(now, id, decision.ResultSwitched))
+				require.NoError(t, e.ReportResult(now, id, decision.ResultSwitched).Err)
 			}
 		})
 		f.advance(time.Minute)

@@ -2,7 +2,6 @@ package engine
 
 import (
 	"errors"
-	"slices"
 
 	"github.com/pelham-grid/gonogo/internal/base/clock"
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
@@ -13,7 +12,7 @@ func (m *liveDecision) confirmReservation(now clock.Now) {
 	if m.isAwaitingReservation {
 		m.endReservationWait()
 		m.advance(now)
-		m.engine.answerSaved()
+		m.engine.calls.isDue = true
 	}
 }
 
@@ -25,9 +24,8 @@ func (m *liveDecision) endReservationWait() {
 }
 
 // refuseReservation ends the decision with this member's NO, and fails the opening call with refusal.
-// The Answer does not wait for the write, since a member that never claims a level allows no GO.
+// That does not wait for the write, since a member that never claims a level allows no GO.
 func (m *liveDecision) refuseReservation(now clock.Now, refusal *decision.Error) {
-	e, id := m.engine, m.GetID()
 	if !m.isAwaitingReservation || !m.member.CanCancel() {
 		return
 	}
@@ -35,8 +33,7 @@ func (m *liveDecision) refuseReservation(now clock.Now, refusal *decision.Error)
 	m.Latest.IdempotencyKey, m.Latest.RequestDigest = "", 0
 	m.voteNo(decision.ReasonRefused, "")
 	m.advance(now)
-	e.awaited = slices.DeleteFunc(e.awaited, func(other decision.ID) bool { return other == id })
-	e.answers = append(e.answers, Answer{ID: id, Err: refusal})
+	m.engine.calls.isDue = true
 }
 
 func (e *Engine) countRefusal(err error) {

@@ -1,8 +1,6 @@
 package engine
 
 import (
-	"slices"
-
 	"github.com/pelham-grid/gonogo/internal/base/clock"
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
 )
@@ -31,24 +29,6 @@ func (e *Engine) CompleteSync(now clock.Now, err error) {
 	e.actions.CompleteSync(batch, err)
 	e.calls.isDue = true
 	e.applyLiveChanges(now)
-	e.answerSaved()
-}
-
-// awaitSave schedules an Answer if the decision has an unsaved change.
-func (e *Engine) awaitSave(id decision.ID) {
-	if !e.IsSaved(id) && !slices.Contains(e.awaited, id) {
-		e.awaited = append(e.awaited, id)
-	}
-}
-
-func (e *Engine) answerSaved() {
-	e.awaited = slices.DeleteFunc(e.awaited, func(id decision.ID) bool {
-		isSaved := e.IsSaved(id)
-		if isSaved {
-			e.answers = append(e.answers, Answer{ID: id})
-		}
-		return isSaved
-	})
 }
 
 // IsSaved reports whether the decision is admitted, and its spec, vote, result and conflicting result are on disk.

@@ -65,21 +65,12 @@ type Config struct {
 // UnsavedAlarm is an alarm that the caller keeps for the next process of this boot.
 type UnsavedAlarm = lifecycle.UnsavedAlarm
 
-// Answer ends the wait of every caller whose CastVote or ReportResult for the decision
-// returned while IsSaved was false.
-type Answer struct {
-	ID decision.ID
-	// Err is nil once the change is on disk, or the *decision.Error with which the route has refused the decision.
-	Err error
-}
-
-// Output is the work that Advance hands to the caller. Datagrams, their payloads, Events and Answers are
+// Output is the work that Advance hands to the caller. Datagrams, their payloads and Events are
 // valid until the next call of any Engine method. They depend only on writes that are already
 // synced, so the caller sends them without waiting for Batch.
 type Output struct {
 	Datagrams []Datagram
 	Events    []decision.Event
-	Answers   []Answer
 	// Calls have ended. The caller may keep them.
 	Calls []*Call
 	// UnsavedAlarms, if not nil, must replace the stored ones before Events or any view reach a client.
@@ -94,8 +85,6 @@ type Output struct {
 	Read *Read
 	// FleetUpdate is fleetsync.Output.Update. The caller may keep it.
 	FleetUpdate *fleetsync.Update
-	// RetryCalls means that the calls which returned decision.ErrPending should be repeated.
-	RetryCalls bool
 	// WakeAt is the monotonic time by which Advance must be called again, or clock.Never.
 	WakeAt time.Duration
 }

@@ -21,9 +21,13 @@ var stationVetoNotes = map[decision.Reason]string{
 
 func formatTime(at time.Time) string { return at.UTC().Format(time.RFC3339Nano) }
 
-// CastVote records the controller's vote, and for a NO its reason. Unless IsSaved(id), an Answer
-// follows. Repeating a vote is harmless. A YES that waits for another attempt's outcome is not recorded yet.
-func (e *Engine) CastVote(now clock.Now, id decision.ID, ballot decision.Ballot) error {
+// CastVote records the controller's vote, and for a NO its reason. The call ends once that is on disk.
+// Repeating a vote is harmless. A YES that waits for another attempt's outcome is not recorded yet.
+func (e *Engine) CastVote(now clock.Now, id decision.ID, ballot decision.Ballot) *Call {
+	return e.startWrite(now, id, func(now clock.Now) (refusal, err error) { return nil, e.applyVote(now, id, ballot) })
+}
+
+func (e *Engine) applyVote(now clock.Now, id decision.ID, ballot decision.Ballot) error {
 	vote, note := ballot.Vote, ballot.Note
 	if vote == protocol.VoteNone {
 		return newInvalidError("vote", "expected %q or %q", protocol.VoteYes, protocol.VoteNo)
@@ -66,7 +70,6 @@ func (e *Engine) CastVote(now clock.Now, id decision.ID, ballot decision.Ballot)
 	default:
 		m.castVeto(now, note)
 	}
-	e.awaitSave(id)
 	return nil
 }
 

@@ -29,10 +29,10 @@ func TestEveryMemberSeesNoteOfNo(t *testing.T) {
 	id := f.open(0, f.buildRequest(members...))
 	f.advance(time.Second)
 	f.callEngine(50, func(now clock.Now, e *engine.Engine) {
-		requireCode(t, "a note with a YES", e.CastVote(now, id, decision.Ballot{Vote: protocol.VoteYes, Note: "fine"}), decision.CodeInvalid)
-		requireCode(t, "a long note", e.CastVote(now, id, decision.Ballot{Vote: protocol.VoteNo, Note: note + "x"}), decision.CodeInvalid)
-		requireCode(t, "a note that is not UTF-8", e.CastVote(now, id, decision.Ballot{Vote: protocol.VoteNo, Note: "\xff"}), decision.CodeInvalid)
-		require.NoError(t, e.CastVote(now, id, decision.Ballot{Vote: protocol.VoteNo, Note: note}))
+		requireCode(t, "a note with a YES", e.CastVote(now, id, decision.Ballot{Vote: protocol.VoteYes, Note: "fine"}).Err, decision.CodeInvalid)
+		requireCode(t, "a long note", e.CastVote(now, id, decision.Ballot{Vote: protocol.VoteNo, Note: note + "x"}).Err, decision.CodeInvalid)
+		requireCode(t, "a note that is not UTF-8", e.CastVote(now, id, decision.Ballot{Vote: protocol.VoteNo, Note: "\xff"}).Err, decision.CodeInvalid)
+		require.NoError(t, e.CastVote(now, id, decision.Ballot{Vote: protocol.VoteNo, Note: note}).Err)
 	})
 	f.advance(2 * time.Second)
 	for _, member := range members {

@@ -13,15 +13,13 @@ import (
 type callQueues struct {
 	// unread are served in the next Advance, and held once the host has finished a read of the disk.
 	unread, held []rpc.Event
-	// openings has the request of each handle of Host.Open.
-	openings map[any]opening
-	// unsaved has the resolutions that wait for their write.
-	unsaved map[decision.ID][]rpc.Request
+	// writes has the request of each handle of Host.Open and Host.Resolve.
+	writes map[any]startedWrite
 	// finished get their reply in the next Advance, and heldFinished after a read of the disk.
 	finished, heldFinished []finishedWrite
 }
 
-type opening struct {
+type startedWrite struct {
 	request rpc.Request
 	// namesErr is the error of resolveRequest. It replaces the host's own decision.CodeInvalid.
 	namesErr error
@@ -42,23 +40,15 @@ func (s *Station) HandleCall(event rpc.Event) {
 	}
 }
 
-// CompleteOpen takes the result of the Host.Open that returned handle, once that is on disk. It ignores any other handle.
-func (s *Station) CompleteOpen(handle any, id decision.ID, isRepeat bool, err error) {
-	if opened, isFound := s.calls.openings[handle]; isFound {
+// CompleteWrite takes the result of the Host.Open or Host.Resolve that returned handle, once that is on disk. It ignores any other handle.
+func (s *Station) CompleteWrite(handle any, id decision.ID, isRepeat bool, err error) {
+	if opened, isFound := s.calls.writes[handle]; isFound {
 		if opened.namesErr != nil && decision.GetErrorCode(err) == decision.CodeInvalid {
 			err = opened.namesErr
 		}
 		s.calls.finished = append(s.calls.finished, finishedWrite{opened.request, id, isRepeat, err})
-		delete(s.calls.openings, handle)
+		delete(s.calls.writes, handle)
 	}
-}
-
-// ObserveAnswer takes each engine.Answer.
-func (s *Station) ObserveAnswer(id decision.ID, err error) {
-	for _, request := range s.calls.unsaved[id] {
-		s.calls.finished = append(s.calls.finished, finishedWrite{request: request, decision: id, err: err})
-	}
-	delete(s.calls.unsaved, id)
 }
 
 // RetryCalls repeats, in the next Advance, the calls of Host that returned decision.ErrPending.
@@ -109,7 +99,7 @@ func (s *Station) serveCall(now clock.Now, event *rpc.Event) (isServed bool) {
 	case call.Operation == OperationOpen:
 		s.startOpening(now, event.Request, call)
 	default:
-		return s.saveResolution(now, event.Request, call)
+		s.calls.writes[s.host.Resolve(now, call.Decision, call.Resolution)] = startedWrite{request: event.Request}
 	}
 	return true
 }
@@ -152,20 +142,7 @@ func (s *Station) startOpening(now clock.Now, request rpc.Request, call *Call) {
 	}
 	// The host looks the key up even if the fleet lacks a member.
 	resolved, namesErr := s.resolveRequest(call)
-	s.calls.openings[s.host.Open(now, resolved)] = opening{request, namesErr}
-}
-
-// saveResolution returns false if it has to wait for a read of the disk.
-func (s *Station) saveResolution(now clock.Now, request rpc.Request, call *Call) (isServed bool) {
-	switch q, err := &s.calls, s.host.Resolve(now, call.Decision, call.Resolution); {
-	case errors.Is(err, decision.ErrPending):
-		return false
-	case err != nil || s.host.IsSaved(call.Decision):
-		q.finished = append(q.finished, finishedWrite{request: request, decision: call.Decision, err: err})
-	default:
-		q.unsaved[call.Decision] = append(q.unsaved[call.Decision], request)
-	}
-	return true
+	s.calls.writes[s.host.Open(now, resolved)] = startedWrite{request, namesErr}
 }
 
 // resolveRequest returns the whole request even with an error. An unknown member has the empty name.

@@ -198,7 +198,7 @@ func TestCopyOfARefusedCallNeverOpens(t *testing.T) {
 	} {
 		c := newCallTest(t)
 		c.sendCall(operatingCentre, OperationOpen, 0)
-		c.station.CompleteOpen(1, decision.ID{}, false, decision.NewError(decision.CodeBusy, "", "busy"))
+		c.station.CompleteWrite(1, decision.ID{}, false, decision.NewError(decision.CodeBusy, "", "busy"))
 		c.advance()
 		require.Equal(t, decision.CodeBusy, c.replies[0].Refusal.Code, name)
 		interpose(c)
@@ -228,7 +228,7 @@ func TestOpenIsAnsweredOnceItIsSavedAndReadable(t *testing.T) {
 	c.sendCall(operatingCentre, OperationOpen, 0)
 	require.Empty(t, c.replies, "replies before the sync")
 	c.getErr = decision.ErrPending
-	c.station.CompleteOpen(1, testID, true, nil)
+	c.station.CompleteWrite(1, testID, true, nil)
 	c.advance()
 	require.Empty(t, c.replies, "replies during the read")
 	c.getErr = nil

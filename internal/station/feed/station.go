@@ -16,12 +16,11 @@ import (
 // Host is the engine, as a Station sees it. Only Station.Advance calls it. After
 // decision.ErrPending, Station.RetryCalls must follow.
 type Host interface {
-	// Open returns a comparable handle, which Station.CompleteOpen must get later.
+	// Open and Resolve return a comparable handle, which Station.CompleteWrite must get later.
 	Open(now clock.Now, request decision.Request) (handle any)
 	Plan(now clock.Now, request decision.Request) (decision.PlanTable, error)
-	Resolve(now clock.Now, id decision.ID, resolution *decision.Resolution) error
+	Resolve(now clock.Now, id decision.ID, resolution *decision.Resolution) (handle any)
 	Get(now clock.Now, id decision.ID) (decision.View, error)
-	IsSaved(id decision.ID) bool
 	// FindKeyOwner returns a decision, other than a duplicate, that the station holds under one of tags, or zero.
 	// maySwitch is false if that is NO-GO for the whole group.
 	FindKeyOwner(tags []decision.Tag) (id decision.ID, maySwitch bool, err error)
@@ -76,7 +75,7 @@ type Station struct {
 // NewStation returns a Station that reports to the centres of stations.
 func NewStation(now clock.Now, config Config, host Host, stations *fleet.Fleet) *Station {
 	s := &Station{config: config, host: host, unfinished: map[decision.ID]*unfinished{}}
-	s.calls = callQueues{openings: map[any]opening{}, unsaved: map[decision.ID][]rpc.Request{}}
+	s.calls = callQueues{writes: map[any]startedWrite{}}
 	s.healthTimer.Fire = s.pollHealth
 	s.SetFleet(now, stations)
 	return s

@@ -176,7 +176,7 @@ func (p *process) runFailedAttempt(members ...*process) decision.ID {
 
 func (p *process) reportConflictingSwitch(id decision.ID) {
 	p.network.t.Helper()
-	_, err := finishCall(p, func(now clock.Now) (bool, error) { return false, p.ReportResult(now, id, decision.ResultSwitched) })
+	err := p.runCall(func(now clock.Now) *engine.Call { return p.ReportResult(now, id, decision.ResultSwitched) }).Err
 	assertCode(p.network.t, err, decision.CodeConflict)
 }
 
@@ -218,15 +218,12 @@ func TestUnsavedConflictingResultStopsARetry(t *testing.T) {
 	p := members[0]
 	first := p.runFailedAttempt(members...)
 	request := decision.Request{Action: "close Q1", Members: []string{members[1].station.Name}, Vote: protocol.VoteYes, Rounds: 10, RetryOf: first}
-	// The report and the retry are in one step.
-	call, err := finishCall(p, func(now clock.Now) (*engine.Call, error) {
-		if err := p.ReportResult(now, first, decision.ResultSwitched); decision.GetErrorCode(err) != decision.CodeConflict {
-			return nil, err
-		}
-		return p.Open(now, request), nil
+	// The report and the retry are in one step, since the record has just been read.
+	p.getView(first)
+	call := p.runCall(func(now clock.Now) *engine.Call {
+		require.Equal(t, decision.CodeConflict, decision.GetErrorCode(p.ReportResult(now, first, decision.ResultSwitched).Err))
+		return p.Open(now, request)
 	})
-	require.NoError(t, err)
-	p.network.runFor(time.Second)
 	require.ErrorContains(t, call.Err, "attempt "+first.String()+" of this action has switched")
 }
 

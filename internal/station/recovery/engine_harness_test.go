@@ -42,8 +42,6 @@ type process struct {
 	result decision.Result
 	// Datagrams pass only between processes of the same partition.
 	partition int
-	// pendingCalls have returned decision.ErrPending.
-	pendingCalls []func()
 }
 
 type network struct {
@@ -131,27 +129,26 @@ func (p *process) schedule(delay time.Duration, input func(now clock.Now)) {
 	}}, p.network.mono+delay)
 }
 
-// startCall repeats call while it returns decision.ErrPending.
-func (p *process) startCall(call func(now clock.Now) error) {
-	p.schedule(0, func(now clock.Now) {
-		if errors.Is(call(now), decision.ErrPending) {
-			p.pendingCalls = append(p.pendingCalls, func() { p.startCall(call) })
-		}
-	})
-}
-
-func finishCall[T any](p *process, call func(now clock.Now) (T, error)) (result T, err error) {
-	err = decision.ErrPending
-	p.startCall(func(now clock.Now) error {
-		result, err = call(now)
-		return err
-	})
+// runCall returns the call that start makes, once that has ended or a minute has passed.
+func (p *process) runCall(start func(now clock.Now) *engine.Call) *engine.Call {
+	call := &engine.Call{}
+	p.schedule(0, func(now clock.Now) { call = start(now) })
 	for range time.Minute / diskDelay {
-		if p.network.runFor(diskDelay); !errors.Is(err, decision.ErrPending) {
-			break
+		if p.network.runFor(diskDelay); call.IsDone {
+			return call
 		}
 	}
-	return result, err
+	return &engine.Call{Err: decision.ErrPending}
+}
+
+func finishCall[T any](p *process, query func(now clock.Now) (T, error)) (result T, err error) {
+	call := p.runCall(func(now clock.Now) *engine.Call {
+		return p.RunQuery(now, func(now clock.Now) (err error) {
+			result, err = query(now)
+			return err
+		})
+	})
+	return result, call.Err
 }
 
 func (p *process) advance() {
@@ -177,12 +174,6 @@ func (p *process) advance() {
 		output.Read.Run(p.disk)
 		p.schedule(diskDelay, p.CompleteRead)
 	}
-	if output.RetryCalls {
-		for _, repeat := range p.pendingCalls {
-			repeat()
-		}
-		p.pendingCalls = nil
-	}
 }
 
 func (p *process) sendDatagram(to netip.AddrPort, payload []byte) {
@@ -200,11 +191,11 @@ func (p *process) handleEvent(event decision.Event) {
 	p.events = append(p.events, event)
 	switch id := event.View.Spec.ID; event.Type {
 	case decision.EventProposed:
-		p.startCall(func(now clock.Now) error { return p.CastVote(now, id, decision.Ballot{Vote: protocol.VoteYes}) })
+		p.schedule(0, func(now clock.Now) { p.CastVote(now, id, decision.Ballot{Vote: protocol.VoteYes}) })
 	case decision.EventExecute:
-		p.startCall(func(now clock.Now) error {
+		p.schedule(0, func(now clock.Now) {
 			p.ConfirmExecute(now, id)
-			return p.ReportResult(now, id, cmp.Or(p.result, decision.ResultSwitched))
+			p.ReportResult(now, id, cmp.Or(p.result, decision.ResultSwitched))
 		})
 	default:
 	}

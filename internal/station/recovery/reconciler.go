@@ -1,5 +1,5 @@
 // Package recovery drives the records that are not live: it recovers outcomes after a restart or a disk loss, compares
-// outcomes in uncertain groups, gathers late results and keeps alarms open. docs/operating/recovery.md states the rules.
+// outcomes in uncertain groups, gathers late results and keeps alarms open. evidence.go has the rules of inference.
 // The records belong to a lifecycle.Table, which saves and publishes what recovery concludes.
 //
 // A Reconciler is a deterministic state machine and is not safe for concurrent use. It has four parts, each of which uses

@@ -208,6 +208,7 @@ func (tr *trace) addOutput(r *run, station int, output *engine.Output) {
 type fullEngine interface {
 	sim.Engine
 	RPC() *rpc.Endpoint
+	IsSaved(decision.ID) bool
 	ReadAction(clock.Now, engine.Subject) *engine.Call
 	Plan(clock.Now, decision.Request) (decision.PlanTable, error)
 	Inspect(clock.Now, decision.ID) (decision.Inspection, error)
@@ -269,7 +270,7 @@ func (tr *trace) pollStations(r *run, request decision.Request, skipsActionCalls
 			tr.addLine(r.Now(), "status at %d: %v", station, e.GetStatus(now))
 			view, getErr := e.Get(now, r.spec.ID)
 			inspection, inspectErr := e.(fullEngine).Inspect(now, r.spec.ID)
-			tr.addLine(r.Now(), "get at %d: %v %v, inspect %v %v, saved %v", station, view, getErr, inspection, inspectErr, e.IsSaved(r.spec.ID))
+			tr.addLine(r.Now(), "get at %d: %v %v, inspect %v %v, saved %v", station, view, getErr, inspection, inspectErr, e.(fullEngine).IsSaved(r.spec.ID))
 			if record, found := r.ReadRecord(station, r.spec.ID); found {
 				listed, err := e.(fullEngine).Describe(now, &record)
 				tr.addLine(r.Now(), "list at %d: %v %v", station, listed, err)
@@ -277,7 +278,7 @@ func (tr *trace) pollStations(r *run, request decision.Request, skipsActionCalls
 			// Until a member closes these calls are refused, and the refusal must not show the threshold.
 			if record, _ := r.ReadRecord(station, r.spec.ID); record.Level > 0 && r.Now() < tr.closeAt && !skipsActionCalls {
 				tr.startActionCall(r, station, now, e.(fullEngine), request)
-				tr.addLine(r.Now(), "result at %d: %v", station, e.ReportResult(now, r.spec.ID, decision.ResultSwitched))
+				tr.addLine(r.Now(), "result at %d: %v", station, e.ReportResult(now, r.spec.ID, decision.ResultSwitched).Err)
 			}
 			if station == r.target.Initiator {
 				plans, err := e.(fullEngine).Plan(now, request)

@@ -6,6 +6,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/pelham-grid/gonogo/internal/base/clock"
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
 	"github.com/pelham-grid/gonogo/internal/domain/protocol"
@@ -156,7 +158,7 @@ func TestRule4StalledYesIsNotReplacedByNo(t *testing.T) {
 	}
 	r.waitUntil("the YES is handed to the store", func() bool { return isStalled })
 	r.callEngine(victim, func(now clock.Now, e sim.Engine) {
-		if refusal, _ := errors.AsType[*decision.Error](e.CastVote(now, r.spec.ID, decision.Ballot{Vote: protocol.VoteNo})); refusal == nil || refusal.Code != decision.CodeConflict {
+		if refusal, _ := errors.AsType[*decision.Error](e.CastVote(now, r.spec.ID, decision.Ballot{Vote: protocol.VoteNo}).Err); refusal == nil || refusal.Code != decision.CodeConflict {
 			t.Errorf("a NO after an unsynced YES returned %v, expected a conflict", refusal)
 		}
 	})
@@ -259,18 +261,20 @@ func TestRule7EmptyDiskDoesNotVoteTwice(t *testing.T) {
 	r.waitUntil("the victim has voted", func() bool { return r.spec.Rounds > 0 && r.readTarget(victim).Vote == protocol.VoteYes })
 	r.Kill(victim, time.Millisecond, scenario.DiskEmpty)
 	restartAt := r.Now() + time.Millisecond
+	var votes []*engine.Call
 	for r.Now() < r.toTime(r.spec.Deadline) {
 		r.advanceTo(r.Now() + 50*time.Millisecond)
 		r.callEngine(victim, func(now clock.Now, e sim.Engine) {
-			if e.CastVote(now, r.spec.ID, decision.Ballot{Vote: protocol.VoteNo}) == nil {
-				t.Fatalf("a NO was accepted %v after the restart, following a YES on the lost disk", r.Now()-restartAt)
-			}
+			votes = append(votes, e.CastVote(now, r.spec.ID, decision.Ballot{Vote: protocol.VoteNo}))
 			if e.GetStatus(now).Ready && r.Now() < restartAt+2*maxClockError {
 				t.Fatalf("ready %v after the restart, expected at least %v", r.Now()-restartAt, 2*maxClockError)
 			}
 		})
 	}
 	r.finishRun()
+	for index, vote := range votes {
+		require.Error(t, vote.Err, "NO number %d, following a YES on the lost disk", index)
+	}
 	r.requireNoVeto()
 }
 

@@ -164,7 +164,7 @@ func TestRule15MissingVoteEndsDecisionForAllAndReplacesNoShownVote(t *testing.T)
 				expected[0], expected[1] = protocol.VoteNone, decision.ReasonNoLocalVote
 			} else {
 				r.callEngine(event.station, func(now clock.Now, e sim.Engine) {
-					require.NoError(t, e.CastVote(now, r.spec.ID, decision.Ballot{Vote: protocol.VoteYes}))
+					require.NoError(t, e.CastVote(now, r.spec.ID, decision.Ballot{Vote: protocol.VoteYes}).Err)
 				})
 			}
 			require.Equal(t, expected, []any{view.Vote, view.Reason, view.Group, view.HeldUpBy}, fmt.Sprint("the view at station ", event.station))

@@ -241,7 +241,7 @@ func TestRule16YesMustNameTheSkew(t *testing.T) {
 		expected decision.ErrorCode
 	}{{0, decision.CodeInvalid}, {maxSkew - 1, decision.CodeInvalid}, {maxSkew, ""}, {time.Hour, ""}, {0, decision.CodeInvalid}} {
 		r.callEngine(voter, func(now clock.Now, e sim.Engine) {
-			err := e.CastVote(now, r.spec.ID, decision.Ballot{Vote: protocol.VoteYes, MaxSkew: step.named})
+			err := e.CastVote(now, r.spec.ID, decision.Ballot{Vote: protocol.VoteYes, MaxSkew: step.named}).Err
 			require.Equal(t, step.expected, decision.GetErrorCode(err), "a yes that names %v", step.named)
 		})
 	}

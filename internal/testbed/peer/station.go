@@ -140,7 +140,7 @@ func (s *Station) openDecision(now clock.Now, request decision.Request) (decisio
 	spec.ID = decision.NewID(now.Wall, s.config.Self, suffix)
 	d := s.addDecision(now, decision.Record{Spec: spec}, false)
 	d.Save()
-	return spec.ID, s.CastVote(now, spec.ID, decision.Ballot{Vote: request.Vote})
+	return spec.ID, s.applyVote(now, spec.ID, request.Vote)
 }
 
 // Cancel implements sim.Engine. A comparison protocol commits from its start.
@@ -151,14 +151,21 @@ func (s *Station) Cancel(clock.Now, engine.Subject, string, string) *engine.Call
 }
 
 // ReportResult implements sim.Engine. A comparison protocol discards results.
-func (s *Station) ReportResult(clock.Now, decision.ID, decision.Result) error { return nil }
+func (s *Station) ReportResult(clock.Now, decision.ID, decision.Result) *engine.Call {
+	return &engine.Call{IsDone: true}
+}
 
 // SetControllerConnected implements sim.Engine. A comparison protocol does not watch its controller.
 func (s *Station) SetControllerConnected(clock.Now, bool) {}
 
 // CastVote implements sim.Engine.
-func (s *Station) CastVote(now clock.Now, id decision.ID, ballot decision.Ballot) error {
-	vote := ballot.Vote
+func (s *Station) CastVote(now clock.Now, id decision.ID, ballot decision.Ballot) *engine.Call {
+	call := &engine.Call{ID: id, Err: s.applyVote(now, id, ballot.Vote)}
+	s.calls = append(s.calls, call)
+	return call
+}
+
+func (s *Station) applyVote(now clock.Now, id decision.ID, vote protocol.Vote) error {
 	d := s.decisions[id]
 	switch {
 	case d == nil:
@@ -218,7 +225,7 @@ func (s *Station) Advance(now clock.Now) engine.Output {
 		}
 	}
 	s.calls = slices.DeleteFunc(s.calls, func(call *engine.Call) bool {
-		if call.IsDone = call.Err != nil || s.IsSaved(call.ID); call.IsDone && call.Err == nil {
+		if call.IsDone = call.Err != nil || s.isSaved(call.ID); call.IsDone && call.Err == nil {
 			call.View, call.Err = s.Get(now, call.ID)
 		}
 		if call.IsDone {
@@ -263,9 +270,6 @@ func (s *Station) CompleteSync(now clock.Now, err error) {
 	for i, d := range s.writing {
 		record := &s.batch.Records[i]
 		d.Saved, d.isStored = record.Durable, true
-		if s.IsSaved(record.Spec.ID) {
-			s.output.Answers = append(s.output.Answers, engine.Answer{ID: record.Spec.ID})
-		}
 		if record.Finished {
 			delete(s.decisions, record.Spec.ID)
 		} else {
@@ -277,8 +281,7 @@ func (s *Station) CompleteSync(now clock.Now, err error) {
 // CompleteRead implements sim.Engine. A Station reads its archive directly.
 func (s *Station) CompleteRead(clock.Now) {}
 
-// IsSaved implements sim.Engine.
-func (s *Station) IsSaved(id decision.ID) bool {
+func (s *Station) isSaved(id decision.ID) bool {
 	d := s.decisions[id]
 	return d == nil || d.isStored && d.Saved.Vote == d.Vote
 }

@@ -2,7 +2,6 @@ package sim
 
 import (
 	"cmp"
-	"errors"
 	"slices"
 
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
@@ -14,7 +13,7 @@ import (
 
 // call is a controller's request to change something at its station.
 type call struct {
-	// started is set once the engine has an opening call or a cancellation.
+	// started is set once the engine has the call.
 	started *engine.Call
 	// kind is eventSubmit, eventVote, eventCancel or eventReport.
 	kind   eventKind
@@ -26,7 +25,7 @@ type call struct {
 
 // callState holds the calls in progress.
 type callState struct {
-	// waitingCalls wait for a paused station or for Output.RetryCalls, and unsavedCalls for an engine.Answer or for Output.Calls.
+	// waitingCalls wait for a paused station, and unsavedCalls for the end of their engine.Call.
 	waitingCalls, unsavedCalls []call
 }
 
@@ -82,35 +81,29 @@ func (c *controller) makeCall(pending call) {
 		c.waitingCalls = append(c.waitingCalls, pending)
 		return
 	}
-	var err error
 	switch now := st.readClock(); pending.kind {
 	case eventSubmit:
 		pending.started = st.engine.Open(now, c.world.BuildRequest(pending.script))
 	case eventVote:
-		err = st.engine.CastVote(now, pending.id, decision.Ballot{Vote: pending.vote, MaxSkew: pending.script.MaxSkew})
+		pending.started = st.engine.CastVote(now, pending.id, decision.Ballot{Vote: pending.vote, MaxSkew: pending.script.MaxSkew})
 	case eventCancel:
 		pending.started = st.engine.Cancel(now, engine.Subject{ID: pending.id}, "", "")
 	default:
-		err = st.engine.ReportResult(now, pending.id, pending.result)
+		pending.started = st.engine.ReportResult(now, pending.id, pending.result)
 	}
-	switch {
-	case errors.Is(err, decision.ErrPending):
-		c.waitingCalls = append(c.waitingCalls, pending)
-	case pending.started == nil && (err != nil || st.engine.IsSaved(pending.id)):
-		c.answerCall(pending, getErrorCode(err))
+	if pending.started.IsDone && (pending.kind == eventVote || pending.kind == eventReport) {
+		c.answerCall(pending, getErrorCode(pending.started.Err))
 		return
-	default:
-		c.unsavedCalls = append(c.unsavedCalls, pending)
 	}
-	if pending.kind == eventSubmit && (pending.started == nil || !pending.started.IsDone) {
+	if c.unsavedCalls = append(c.unsavedCalls, pending); pending.kind == eventSubmit && !pending.started.IsDone {
 		// The answer that makes the deadline known may be a few windows away.
 		c.busyUntil = max(c.busyUntil, st.now+st.sim.refusalTimeout+decision.ExecuteWindow)
 	}
 }
 
-// repeatWaitingCalls reports whether there were any. An opening call that still waits after the last
+// repeatWaitingCalls follows a pause. An opening call that still waits after the last
 // deadline has timed out.
-func (c *controller) repeatWaitingCalls() (hasCalled bool) {
+func (c *controller) repeatWaitingCalls() {
 	waiting := c.waitingCalls
 	c.waitingCalls = nil
 	for _, pending := range waiting {
@@ -120,17 +113,13 @@ func (c *controller) repeatWaitingCalls() (hasCalled bool) {
 			c.makeCall(pending)
 		}
 	}
-	return len(waiting) > 0
 }
 
-// handleAnswers ends the calls that output answers. It does not call the engine.
-func (c *controller) handleAnswers(output *engine.Output) {
+// handleAnswers records the calls that have ended. It does not call the engine.
+func (c *controller) handleAnswers() {
 	c.unsavedCalls = slices.DeleteFunc(c.unsavedCalls, func(pending call) bool {
-		index := slices.IndexFunc(output.Answers, func(answer engine.Answer) bool { return answer.ID == pending.id })
 		switch started := pending.started; {
-		case started == nil && index >= 0:
-			c.answerCall(pending, getErrorCode(output.Answers[index].Err))
-		case started == nil || !started.IsDone:
+		case !started.IsDone:
 			return false
 		case started.Err != nil || pending.kind != eventSubmit:
 			c.answerCall(pending, getErrorCode(started.Err))

@@ -28,11 +28,10 @@ type Engine interface {
 	CompleteSync(now clock.Now, err error)
 	CompleteRead(now clock.Now)
 	Open(now clock.Now, request decision.Request) *engine.Call
-	CastVote(now clock.Now, id decision.ID, ballot decision.Ballot) error
+	CastVote(now clock.Now, id decision.ID, ballot decision.Ballot) *engine.Call
 	Cancel(now clock.Now, subject engine.Subject, note, caller string) *engine.Call
-	ReportResult(now clock.Now, id decision.ID, result decision.Result) error
+	ReportResult(now clock.Now, id decision.ID, result decision.Result) *engine.Call
 	SetControllerConnected(now clock.Now, isConnected bool)
-	IsSaved(id decision.ID) bool
 	Get(now clock.Now, id decision.ID) (decision.View, error)
 	ConfirmExecute(now clock.Now, id decision.ID) bool
 	Drain(now clock.Now)

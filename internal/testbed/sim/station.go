@@ -267,7 +267,7 @@ func (st *station) advance() {
 	for hasInput := true; hasInput; {
 		output := st.engine.Advance(st.readClock())
 		// A hook sees that a vote is saved before it sees the datagram that carries it.
-		st.controller.handleAnswers(&output)
+		st.controller.handleAnswers()
 		if err := st.applyOutput(&output); err != nil {
 			st.fail(err)
 			return
@@ -287,9 +287,6 @@ func (st *station) advance() {
 				hook(st.now, st.index, &st.engineEvents[index])
 			}
 			hasInput = st.controller.handleEvent(&st.engineEvents[index]) || hasInput
-		}
-		if output.RetryCalls {
-			hasInput = st.controller.repeatWaitingCalls() || hasInput
 		}
 		if st.read != nil && st.diskStallCount == 0 {
 			st.read.Run(st.disk)
