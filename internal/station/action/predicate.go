@@ -189,3 +189,17 @@ func (s *State) FindOpeningObstacle(lineage *decision.Lineage) Obstacle {
 	}
 	return obstacle
 }
+
+// FindEndingCancellation returns the earliest cancellation that attempt does not list, or nil. It is nil for any attempt
+// but those with the highest number.
+func (s *State) FindEndingCancellation(attempt *Attempt) (earliest *decision.ActionCancellation) {
+	if len(s.Cancellations) == 0 || slices.ContainsFunc(s.Attempts, func(other Attempt) bool { return other.Number > attempt.Number }) {
+		return nil
+	}
+	for index := range s.Cancellations {
+		if cancellation := &s.Cancellations[index]; !slices.Contains(attempt.Listed, cancellation.ID) && (earliest == nil || cancellation.At.Before(earliest.At)) {
+			earliest = cancellation
+		}
+	}
+	return earliest
+}

@@ -2,21 +2,23 @@ package engine
 
 import (
 	"math/rand/v2"
-	"slices"
 	"time"
 
 	"github.com/pelham-grid/gonogo/internal/base/clock"
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
 	"github.com/pelham-grid/gonogo/internal/domain/fleet"
-	"github.com/pelham-grid/gonogo/internal/domain/protocol"
 	"github.com/pelham-grid/gonogo/internal/link/transport"
 	"github.com/pelham-grid/gonogo/internal/overlay/rpc"
-	"github.com/pelham-grid/gonogo/internal/station/action"
 	"github.com/pelham-grid/gonogo/internal/station/feed"
+	"github.com/pelham-grid/gonogo/internal/station/live"
+	"github.com/pelham-grid/gonogo/internal/station/operations"
 )
 
-// centreState connects the engine to the feed. A node that is itself a centre only passes messages on.
-type centreState struct {
+// centreFeed connects the station's operations to the feed. A node that is itself a centre only passes messages on.
+type centreFeed struct {
+	// Service makes the type a feed.Host.
+	*operations.Service
+	live *live.Set
 	// station is nil at a centre, and while the fleet has none.
 	station *feed.Station
 	version string
@@ -24,9 +26,6 @@ type centreState struct {
 	equipment []feed.Item
 	// hostFault is the argument of the last SetHostFault.
 	hostFault error
-	// findSpec and loadActionState are nil at a station.
-	findSpec        func(decision.ID) (*decision.Spec, error)
-	loadActionState func(decision.ActionID) (action.State, error)
 	// events is the next Output.CentreEvents.
 	events []rpc.Event
 }
@@ -54,65 +53,49 @@ func (e *Engine) GetEquipment() []feed.Item { return e.centre.equipment }
 // linkAlarmDelay is for how long one of two links must have failed before the centres hear of it. It covers the longest fade.
 const linkAlarmDelay = 30 * time.Second
 
-// centreHost is the Engine as feed.Host.
-type centreHost struct{ *Engine }
+// Open and Resolve return the handle that feed.Station.CompleteWrite gets.
+func (c *centreFeed) Open(now clock.Now, request decision.Request) (handle any) {
+	return c.Service.Open(now, request)
+}
 
-func (h centreHost) GetHealth(now clock.Now) feed.Health {
-	reason := h.findNotReadyReason(now)
-	if fault := h.centre.hostFault; fault != nil {
+func (c *centreFeed) Resolve(now clock.Now, id decision.ID, resolution *decision.Resolution) (handle any) {
+	return c.Service.Resolve(now, id, resolution)
+}
+
+func (c *centreFeed) LoadRecords(from decision.ID, limit int) ([]decision.Record, error) {
+	return c.Records.Reader.LoadRecords(from, limit)
+}
+
+func (c *centreFeed) GetHealth(now clock.Now) feed.Health {
+	reason := c.FindNotReadyReason(now)
+	if fault := c.hostFault; fault != nil {
 		reason = fault.Error()
 	}
-	uplinks := h.network.GetUplinkStatuses(now.Mono - linkAlarmDelay)
+	uplinks := c.Network.GetUplinkStatuses(now.Mono - linkAlarmDelay)
 	return feed.Health{
 		IsLinkDown: [...]bool{uplinks[fleet.Primary] == transport.UplinkDown, uplinks[fleet.Backup] == transport.UplinkDown},
-		IsReady:    reason == "", NotReadyReason: reason, IsDraining: h.drain.isActive, HasController: h.isControllerConnected, Version: h.centre.version,
+		IsReady:    reason == "", NotReadyReason: reason, IsDraining: c.IsDraining, HasController: c.live.IsControllerConnected(), Version: c.version,
 	}
-}
-
-// Open returns the handle that feed.Station.CompleteWrite gets.
-func (h centreHost) Open(now clock.Now, request decision.Request) (handle any) {
-	return h.Engine.Open(now, request)
-}
-
-func (h centreHost) LoadRecords(from decision.ID, limit int) ([]decision.Record, error) {
-	return h.records.Reader.LoadRecords(from, limit)
-}
-
-// Resolve returns the handle that feed.Station.CompleteWrite gets.
-func (h centreHost) Resolve(now clock.Now, id decision.ID, resolution *decision.Resolution) (handle any) {
-	if resolution.HasSwitched() {
-		h.observeSwitch(id)
-	}
-	return h.startWrite(now, id, func(now clock.Now) (refusal, err error) {
-		h.refreshLive(now, id)
-		return nil, h.reconciler.Resolve(h.correctClock(now), id, resolution)
-	})
-}
-
-func (e *Engine) startCentreFeed(now clock.Now, config *Config) {
-	e.centre.version = config.Version
-	e.updateCentres(now)
-	e.reportRecords(now, config.Recovered.Unfinished)
 }
 
 // updateCentres applies a new fleet.
-func (e *Engine) updateCentres(now clock.Now) {
+func (c *centreFeed) updateCentres(now clock.Now) {
 	var centres []fleet.StationID
-	for _, centre := range e.fleet.ListCentres() {
+	for _, centre := range c.Fleet.ListCentres() {
 		centres = append(centres, centre.ID)
 	}
-	e.reconciler.SetCentres(centres)
-	switch c := &e.centre; {
-	case e.self.IsCentre || len(e.fleet.ListCentres()) == 0:
+	c.Reconciler.SetCentres(centres)
+	switch {
+	case c.Self.IsCentre || len(c.Fleet.ListCentres()) == 0:
 		c.station = nil
 	case c.station != nil:
-		c.station.SetFleet(now, e.fleet)
+		c.station.SetFleet(now, c.Fleet)
 	default:
 		c.station = feed.NewStation(now, feed.Config{
-			Self: e.self.ID, MaxClockError: e.settings.MaxClockError, StartedAt: e.origin.StartedAt, RPC: e.RPC(),
+			Self: c.Self.ID, MaxClockError: c.MaxClockError, StartedAt: c.Origin.StartedAt, RPC: c.RPC(),
 			// A source of its own keeps the feed from changing any other random draw.
-			Random: rand.New(rand.NewPCG(uint64(e.self.ID), uint64(now.Wall.UnixNano()))),
-		}, centreHost{e}, e.fleet)
+			Random: rand.New(rand.NewPCG(uint64(c.Self.ID), uint64(now.Wall.UnixNano()))),
+		}, c, c.Fleet)
 		if c.equipment != nil {
 			c.station.SetEquipment(now, c.equipment)
 		}
@@ -120,26 +103,25 @@ func (e *Engine) updateCentres(now clock.Now) {
 }
 
 // reportRecords takes records that are on disk.
-func (e *Engine) reportRecords(now clock.Now, records []decision.Record) {
-	if station := e.centre.station; station != nil {
+func (c *centreFeed) reportRecords(now clock.Now, records []decision.Record) {
+	if station := c.station; station != nil {
 		for index := range records {
 			station.ObserveRecord(now, &records[index])
 		}
 	}
 }
 
-// advanceCentreFeed runs first in Advance, because a centre's call is an input like a controller's.
-func (e *Engine) advanceCentreFeed(now clock.Now) {
-	if station := e.centre.station; station != nil {
-		station.SetLivenessReported(e.network.IsLivenessReported())
+// advance runs first in Advance, because a centre's call is an input like a controller's.
+func (c *centreFeed) advance(now clock.Now) {
+	if station := c.station; station != nil {
+		station.SetLivenessReported(c.Network.IsLivenessReported())
 		station.Advance(now)
-		e.network.SetReportBacklog(now, station.HasBacklog(now))
+		c.Network.SetReportBacklog(now, station.HasBacklog(now))
 	}
 }
 
-// completeCentreOutput runs last in Advance.
-func (e *Engine) completeCentreOutput(now clock.Now, output *Output) {
-	c := &e.centre
+// completeOutput runs last in Advance.
+func (c *centreFeed) completeOutput(now clock.Now, output *Output) {
 	output.CentreEvents, c.events = c.events, nil
 	if c.station == nil {
 		return
@@ -151,21 +133,4 @@ func (e *Engine) completeCentreOutput(now clock.Now, output *Output) {
 		c.station.CompleteWrite(call, call.ID, call.IsRepeat, call.Err)
 	}
 	output.WakeAt = min(output.WakeAt, c.station.GetWakeAt(now))
-}
-
-// FindKeyOwner returns the decision, other than a duplicate, that the station holds under one of tags, or zero.
-// maySwitch is false if that is NO-GO for the whole group.
-func (h centreHost) FindKeyOwner(tags []decision.Tag) (id decision.ID, maySwitch bool, err error) {
-	owners, err := h.records.Reader.ListTagged(tags)
-	owners = slices.DeleteFunc(slices.Clone(owners), func(record *decision.Record) bool { return h.live[record.Spec.ID] != nil })
-	for _, m := range h.live {
-		if spec := &m.Latest.Spec; spec.ID.HasKey() && (slices.Contains(tags, spec.GetOwnTag()) || slices.Contains(tags, decision.Tag(decision.NewActionID(spec.GetOwnTag(), spec.Action, spec.Test)))) {
-			owners = append(owners, &m.Latest)
-		}
-	}
-	owner := selectKeyOwner(slices.DeleteFunc(owners, func(record *decision.Record) bool { return record.Reason == decision.ReasonDuplicate }))
-	if owner == nil || err != nil {
-		return decision.ID{}, false, err
-	}
-	return owner.Spec.ID, owner.Group != protocol.GroupAllNoGo, nil
 }

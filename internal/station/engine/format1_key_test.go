@@ -12,6 +12,7 @@ import (
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
 	"github.com/pelham-grid/gonogo/internal/domain/protocol"
 	"github.com/pelham-grid/gonogo/internal/station/engine"
+	"github.com/pelham-grid/gonogo/internal/station/operations"
 	"github.com/pelham-grid/gonogo/internal/storage/store"
 	"github.com/pelham-grid/gonogo/internal/testbed/scenario"
 )
@@ -67,7 +68,7 @@ func startFleetWithFormat1Key(t *testing.T, randomByte byte, deadline, rideThrou
 		}
 		stored[member] = []decision.Record{record}
 	}
-	stored[0][0].IdempotencyKey, stored[0][0].RequestDigest = "order-7", engine.DigestFormat1Request(&template, stored[0][0].Spec.Members)
+	stored[0][0].IdempotencyKey, stored[0][0].RequestDigest = "order-7", operations.DigestRequest(&template, stored[0][0].Spec.Members)
 	f.restartStations(time.Second, members...)
 	f.advance(time.Minute)
 	return f, id

@@ -9,7 +9,7 @@ import (
 
 // CheckHistory is recovery.Reconciler.CheckHistory.
 func (e *Engine) CheckHistory(now clock.Now, from, before decision.ID, canWait bool) error {
-	return e.reconciler.CheckHistory(e.correctClock(now), from, before, canWait)
+	return e.node.Reconciler.CheckHistory(e.node.CorrectClock(now), from, before, canWait)
 }
 
 // directory implements recovery.Directory.

@@ -16,27 +16,24 @@ type PeerStatus = transport.PeerStatus
 // UplinkStatuses has the state of each link of a station.
 type UplinkStatuses = transport.UplinkStatuses
 
-// TrafficCounters is the transport's part of Counters.
-type TrafficCounters = transport.Counters
-
 // handoverTime is how long a draining relay announces its exit, so that other relays take its members over.
 const handoverTime = 3 * time.Second
 
 // drainNetwork starts to hand relaying over, and returns how long that needs.
 func (e *Engine) drainNetwork(now clock.Now) time.Duration {
-	hasBusyCells := e.wired.host != nil && e.wired.host.Drain(now)
-	if e.network.Drain(now) || hasBusyCells {
+	hasBusyCells := e.node.Cells != nil && e.node.Cells.Drain(now)
+	if e.node.Network.Drain(now) || hasBusyCells {
 		return handoverTime
 	}
 	return 0
 }
 
 func (e *Engine) addNetworkStatus(now clock.Now, status *Status) {
-	lower := e.network.GetStatus(now)
-	if e.wired.host != nil {
-		status.Cells = e.wired.host.AddStatus(now, &lower)
+	lower := e.node.Network.GetStatus(now)
+	if e.node.Cells != nil {
+		status.Cells = e.node.Cells.AddStatus(now, &lower)
 	}
 	status.IsRelay, status.BusyShare, status.RelayedDecisions = lower.IsRelay, lower.BusyShare, lower.RelayedDecisions
 	status.Peers, status.Counters.TrafficCounters = lower.Peers, lower.Counters
-	status.Uplinks, status.HasBackup = e.network.GetUplinkStatuses(now.Mono), e.self.HasBackup()
+	status.Uplinks, status.HasBackup = e.node.Network.GetUplinkStatuses(now.Mono), e.node.Self.HasBackup()
 }

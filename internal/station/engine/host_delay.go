@@ -6,8 +6,8 @@ import "time"
 // the estimates of the links' capacity.
 func (e *Engine) SetReceiveDelay(delay time.Duration) {
 	e.wired.receiveDelay = delay
-	e.network.SetReceiveDelay(delay)
+	e.node.Network.SetReceiveDelay(delay)
 }
 
 // RecordSendDelay takes in that the datagrams of the last Advance left this host up to delay after the time of that call.
-func (e *Engine) RecordSendDelay(delay time.Duration) { e.network.RecordSendDelay(delay) }
+func (e *Engine) RecordSendDelay(delay time.Duration) { e.node.Network.RecordSendDelay(delay) }

@@ -10,6 +10,5 @@ type Read = lifecycle.Read
 
 // CompleteRead says that Run of the outstanding Output.Read has returned.
 func (e *Engine) CompleteRead(now clock.Now) {
-	e.now = now
-	e.records.Reader.CompleteRead(now)
+	e.node.Records.Reader.CompleteRead(now)
 }

@@ -6,33 +6,38 @@ import (
 )
 
 func (e *Engine) takeBatch(now clock.Now) *decision.Batch {
-	batch := e.records.BuildBatch(now)
+	batch := e.node.Records.BuildBatch(now)
 	if batch == nil {
 		return nil
 	}
-	e.reconciler.AppendWrites(batch)
-	e.observeBatch(batch)
-	e.actions.AppendWrites(batch)
-	return e.records.StartBatch(now)
+	e.node.Reconciler.AppendWrites(batch)
+	e.operations.ObserveBatch(batch)
+	e.node.Actions.AppendWrites(batch)
+	return e.node.Records.StartBatch(now)
 }
 
 // CompleteSync reports the result of the outstanding batch. After an error nothing counts as saved,
 // and the engine hands the same state over again in a later batch.
 func (e *Engine) CompleteSync(now clock.Now, err error) {
-	e.now = now
-	batch, elapsed := e.records.CompleteSync(e.correctClock(now), err)
+	batch, elapsed := e.node.Records.CompleteSync(e.node.CorrectClock(now), err)
 	if err == nil {
-		e.reportRecords(now, batch.Records)
-		e.recordSync(now, elapsed)
+		e.centre.reportRecords(now, batch.Records)
+		e.syncProbe.recordSync(now, elapsed)
 	}
-	e.reconciler.CompleteSync(e.correctClock(now), batch, err)
-	e.actions.CompleteSync(batch, err)
-	e.calls.isDue = true
-	e.applyLiveChanges(now)
+	e.node.Reconciler.CompleteSync(e.node.CorrectClock(now), batch, err)
+	e.node.Actions.CompleteSync(batch, err)
+	e.operations.ResumeCalls()
+	e.live.ApplyChanges(now)
 }
 
-// IsSaved reports whether the decision is admitted, and its spec, vote, result and conflicting result are on disk.
-func (e *Engine) IsSaved(id decision.ID) bool {
-	entry, m := e.records.GetEntry(id), e.live[id]
-	return entry == nil || entry.IsInputSaved() && (m == nil || !m.isAwaitingReservation)
+// observeRecords lets the Monitor see the results that the reconciler has gathered. batch may be nil.
+func (e *Engine) observeRecords(now clock.Now, batch *decision.Batch) {
+	if batch == nil {
+		return
+	}
+	for index := range batch.Records {
+		if record := &batch.Records[index]; record.UnverifiedTimerMembers != 0 {
+			e.node.Timing.ObserveRecord(now, record)
+		}
+	}
 }

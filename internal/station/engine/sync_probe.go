@@ -5,6 +5,8 @@ import (
 
 	"github.com/pelham-grid/gonogo/internal/base/clock"
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
+	"github.com/pelham-grid/gonogo/internal/station/live"
+	"github.com/pelham-grid/gonogo/internal/station/node"
 )
 
 // Plans need the time of a sync before the first decision. An idle station therefore repeats a write
@@ -15,43 +17,44 @@ const (
 )
 
 type syncProbe struct {
+	node  *node.Node
+	live  *live.Set
 	delay time.Duration
 	timer clock.Timer
 	// recoveryTimer repeats the write of a disk that was last slow.
 	recoveryTimer clock.Timer
 }
 
-func (e *Engine) startSyncProbe(now clock.Now) {
-	e.syncProbe.recoveryTimer.Fire = e.repeatWrite
-	if !e.self.CanBeMember() {
+func (p *syncProbe) start(now clock.Now) {
+	p.recoveryTimer.Fire = p.repeatWrite
+	if !p.node.Self.CanBeMember() {
 		return
 	}
-	e.syncProbe.delay, e.syncProbe.timer.Fire = firstSyncProbeDelay, e.probeSync
-	e.timers.Set(&e.syncProbe.timer, now.Mono)
+	p.delay, p.timer.Fire = firstSyncProbeDelay, p.probeSync
+	p.node.Timers.Set(&p.timer, now.Mono)
 }
 
 // recordSync takes in how long a sync took. A station that is refused for its slow disk has nothing else to write,
 // so only a probe shows that the disk has recovered.
-func (e *Engine) recordSync(now clock.Now, elapsed time.Duration) {
-	e.network.RecordSync(elapsed)
+func (p *syncProbe) recordSync(now clock.Now, elapsed time.Duration) {
+	p.node.Network.RecordSync(elapsed)
 	probeAt := clock.Never
-	if delay, isNeeded := e.network.GetSyncProbeDelay(); isNeeded && e.self.CanBeMember() {
+	if delay, isNeeded := p.node.Network.GetSyncProbeDelay(); isNeeded && p.node.Self.CanBeMember() {
 		probeAt = now.Mono + delay
 	}
-	e.timers.Set(&e.syncProbe.recoveryTimer, probeAt)
+	p.node.Timers.Set(&p.recoveryTimer, probeAt)
 }
 
-func (e *Engine) repeatWrite(clock.Now) {
-	if !e.drain.isActive && !e.records.Writer.IsBusy() {
-		e.records.Writer.DrainMark = decision.DrainCleared
+func (p *syncProbe) repeatWrite(clock.Now) {
+	if !p.node.IsDraining && !p.node.Records.Writer.IsBusy() {
+		p.node.Records.Writer.DrainMark = decision.DrainCleared
 	}
 }
 
-func (e *Engine) probeSync(now clock.Now) {
-	p := &e.syncProbe
-	if len(e.live) == 0 {
-		e.repeatWrite(now)
+func (p *syncProbe) probeSync(now clock.Now) {
+	if p.live.Len() == 0 {
+		p.repeatWrite(now)
 	}
-	e.timers.Set(&p.timer, now.Mono+p.delay)
+	p.node.Timers.Set(&p.timer, now.Mono+p.delay)
 	p.delay = min(2*p.delay, maxSyncProbeDelay)
 }

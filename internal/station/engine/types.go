@@ -4,6 +4,7 @@ import (
 	"io"
 	"time"
 
+	"github.com/pelham-grid/gonogo/internal/base/clock"
 	"github.com/pelham-grid/gonogo/internal/domain/alarm"
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
 	"github.com/pelham-grid/gonogo/internal/domain/fleet"
@@ -11,20 +12,48 @@ import (
 	"github.com/pelham-grid/gonogo/internal/overlay/fleetsync"
 	"github.com/pelham-grid/gonogo/internal/overlay/rpc"
 	"github.com/pelham-grid/gonogo/internal/station/lifecycle"
+	"github.com/pelham-grid/gonogo/internal/station/node"
+	"github.com/pelham-grid/gonogo/internal/station/operations"
 )
 
-// Settings are the operator's choices.
-type Settings struct {
-	// MaxClockError is the largest offset from its peers' clocks at which the station votes YES.
-	MaxClockError time.Duration
-	// RiskCeiling is the highest split bound of a decision that the station joins.
-	RiskCeiling float64
-	// DefaultRisk applies to a request with no rounds, max_risk or deadline.
-	DefaultRisk float64
-	// Retention is the age at which a decision is reported as expired.
-	Retention time.Duration
-	// ConfirmTimeout is the time from the end of the execution window to the unconfirmed alarm.
-	ConfirmTimeout time.Duration
+// These types are defined by the components that use them.
+type (
+	Settings      = node.Settings
+	Counters      = node.Counters
+	Call          = operations.Call
+	Subject       = operations.Subject
+	ActionHistory = operations.ActionHistory
+	UnsavedAlarm  = lifecycle.UnsavedAlarm
+)
+
+// Operations is what clients ask of a station. operations.Service documents the methods.
+type Operations interface {
+	Open(now clock.Now, request decision.Request) *Call
+	ConfirmRefusal(now clock.Now, request decision.Request, previous *decision.Spec, refusal error) *Call
+	Cancel(now clock.Now, subject Subject, note, caller string) *Call
+	ReadAction(now clock.Now, subject Subject) *Call
+	CastVote(now clock.Now, id decision.ID, ballot decision.Ballot) *Call
+	ReportResult(now clock.Now, id decision.ID, result decision.Result) *Call
+	RunQuery(now clock.Now, query func(now clock.Now) error) *Call
+	AbandonCall(now clock.Now, call *Call)
+
+	Plan(now clock.Now, request decision.Request) (decision.PlanTable, error)
+	Get(now clock.Now, id decision.ID) (decision.View, error)
+	Describe(now clock.Now, record *decision.Record) (decision.View, error)
+	Inspect(now clock.Now, id decision.ID) (decision.Inspection, error)
+	IsSaved(id decision.ID) bool
+	SetActionHistory(history ActionHistory)
+}
+
+// Controller is what the station must know of its controller's connection. live.Set documents the methods.
+type Controller interface {
+	SetControllerConnected(now clock.Now, isConnected bool)
+	SetApprovalRequired(isRequired bool)
+	SetApprovalGeneration(generation uint64)
+	ApproveVote(now clock.Now, id decision.ID, maxSkew time.Duration)
+	ConfirmExecute(now clock.Now, id decision.ID) bool
+	BeginExecuteDelivery(now clock.Now, id decision.ID) time.Duration
+	FinishExecuteDelivery(now clock.Now, id decision.ID, isWritten bool)
 }
 
 // DefaultSettings returns the documented defaults.
@@ -62,9 +91,6 @@ type Config struct {
 	HasCellWorkers bool
 }
 
-// UnsavedAlarm is an alarm that the caller keeps for the next process of this boot.
-type UnsavedAlarm = lifecycle.UnsavedAlarm
-
 // Output is the work that Advance hands to the caller. Datagrams, their payloads and Events are
 // valid until the next call of any Engine method. They depend only on writes that are already
 // synced, so the caller sends them without waiting for Batch.
@@ -87,17 +113,6 @@ type Output struct {
 	FleetUpdate *fleetsync.Update
 	// WakeAt is the monotonic time by which Advance must be called again, or clock.Never.
 	WakeAt time.Duration
-}
-
-// Counters only increase.
-type Counters struct {
-	TrafficCounters
-	Opened, Busy, Infeasible uint64
-	// SpecsRejected counts decisions whose threshold did not unseal, as when fleet files differ.
-	SpecsRejected uint64
-	// LevelsRefused counts received levels and group results that the member's own state proves false.
-	// Only a defect, a clone or a disk that lost writes causes one.
-	LevelsRefused uint64
 }
 
 // Status is a snapshot for operators. Nothing in it depends on a live threshold.

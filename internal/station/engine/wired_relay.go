@@ -6,12 +6,12 @@ import (
 	"github.com/pelham-grid/gonogo/internal/base/clock"
 	"github.com/pelham-grid/gonogo/internal/domain/fleet"
 	"github.com/pelham-grid/gonogo/internal/overlay/cellhost"
+	"github.com/pelham-grid/gonogo/internal/station/node"
 )
 
 // wiredRelay is the part of an Engine that only a wired relay has. The engine is then the root node of a cellhost.Host.
 type wiredRelay struct {
-	// host is nil until the station is relay_only, and stays for the life of the process.
-	host *cellhost.Host
+	node *node.Node
 	// worker runs the cells in Advance. It is nil with hasOwnWorkers.
 	worker        *cellhost.Worker
 	hasOwnWorkers bool
@@ -26,69 +26,61 @@ func (e *Engine) GetCellHost() *cellhost.Host {
 	if !e.wired.hasOwnWorkers {
 		return nil
 	}
-	return e.wired.host
+	return e.node.Cells
 }
 
-func (e *Engine) startCells(now clock.Now) {
-	w := &e.wired
-	if w.host != nil || !e.self.RelayOnly {
+func (w *wiredRelay) startCells(now clock.Now) {
+	if w.node.Cells != nil || !w.node.Self.RelayOnly {
 		return
 	}
-	w.host = cellhost.New(now, cellhost.Config{
-		Self: e.self, Fleet: e.fleet, Sessions: e.sessions, Clocks: &e.clocks, Seed: w.seed, MaxClockError: e.settings.MaxClockError, ToMono: e.toMono,
+	w.node.Cells = cellhost.New(now, cellhost.Config{
+		Self: w.node.Self, Fleet: w.node.Fleet, Sessions: w.node.Sessions, Clocks: &w.node.Clocks, Seed: w.seed, MaxClockError: w.node.MaxClockError, ToMono: w.node.ToMono,
 	})
 	if !w.hasOwnWorkers {
-		w.worker = w.host.NewWorker()
+		w.worker = w.node.Cells.NewWorker()
 	}
 }
 
 // replaceKeys gives the sessions, and with them the cells, the new fleet and key. It returns the peers whose sessions were dropped.
-func (e *Engine) replaceKeys(now clock.Now, key fleet.PrivateKey) (rekeyed []fleet.StationID) {
-	if e.wired.host == nil {
-		return e.sessions.SetFleet(e.fleet, key)
+func (w *wiredRelay) replaceKeys(now clock.Now, key fleet.PrivateKey) (rekeyed []fleet.StationID) {
+	if w.node.Cells == nil {
+		return w.node.Sessions.SetFleet(w.node.Fleet, key)
 	}
-	return e.wired.host.SetFleet(now, e.self, e.fleet, key)
+	return w.node.Cells.SetFleet(now, w.node.Self, w.node.Fleet, key)
 }
 
 // takeCellOutput handles the frames for the station itself, and the clock samples that the cells have taken.
 func (e *Engine) takeCellOutput(now clock.Now) {
 	w := &e.wired
-	if w.host == nil {
+	if w.node.Cells == nil {
 		return
 	}
-	e.runCells(now)
-	for delivery, delay := range w.host.TakeRootInput(now) {
-		e.network.SetReceiveDelay(delay)
-		e.network.Accept(now, delivery)
+	e.wired.runCells(now)
+	for delivery, delay := range w.node.Cells.TakeRootInput(now) {
+		e.node.Network.SetReceiveDelay(delay)
+		e.node.Network.Accept(now, delivery)
 		e.handleInput(now)
 	}
 	e.handleInput(now)
 }
 
-func (e *Engine) announcePause(now clock.Now) {
-	if e.network.AnnouncePause(now); e.wired.host != nil {
-		e.wired.host.AnnouncePause(now)
-	}
-}
-
-func (e *Engine) runCells(now clock.Now) {
-	for worker := e.wired.worker; worker != nil && worker.RunCell(now); {
+func (w *wiredRelay) runCells(now clock.Now) {
+	for worker := w.worker; worker != nil && worker.RunCell(now); {
 	}
 }
 
 // advanceCells passes the station's own datagrams through the Host, and adds those of the cells.
-func (e *Engine) advanceCells(now clock.Now, output *Output) {
-	w := &e.wired
-	if w.host == nil {
+func (w *wiredRelay) advanceCells(now clock.Now, output *Output) {
+	if w.node.Cells == nil {
 		return
 	}
-	output.Datagrams = w.host.RouteRootOutput(now, output.Datagrams)
+	output.Datagrams = w.node.Cells.RouteRootOutput(now, output.Datagrams)
 	if w.worker != nil {
-		e.runCells(now)
+		w.runCells(now)
 		w.datagrams = append(append(w.datagrams[:0], output.Datagrams...), w.worker.TakeDatagrams(now.Mono)...)
-		output.Datagrams, output.WakeAt = w.datagrams, min(output.WakeAt, w.host.GetWakeTime())
+		output.Datagrams, output.WakeAt = w.datagrams, min(output.WakeAt, w.node.Cells.GetWakeTime())
 	}
-	if w.host.HasRootInput() {
+	if w.node.Cells.HasRootInput() {
 		output.WakeAt = now.Mono
 	}
 }

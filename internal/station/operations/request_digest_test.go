@@ -1,4 +1,4 @@
-package engine
+package operations
 
 import (
 	"testing"
@@ -12,5 +12,5 @@ import (
 
 func TestRequestWithoutOptionsKeepsItsStoredDigest(t *testing.T) {
 	request := decision.Request{Action: "close tie", Rounds: 10, Deadline: 20 * time.Second}
-	require.EqualValues(t, 0x5753c574ac31bf84, digestRequest(&request, []fleet.StationID{1, 2}), "digest")
+	require.EqualValues(t, 0x5753c574ac31bf84, DigestRequest(&request, []fleet.StationID{1, 2}), "digest")
 }

@@ -1,4 +1,4 @@
-package engine
+package operations
 
 import (
 	"cmp"
@@ -24,28 +24,28 @@ type Subject struct {
 // subjectCall is a Cancel or a ReadAction.
 type subjectCall struct {
 	*Call
-	engine *Engine
-	spec   *decision.Spec
+	service *Service
+	spec    *decision.Spec
 	// startRound follows the load of the action. withoutSpec ends the call with the view of a decision whose spec no station has.
 	startRound  step
 	withoutSpec func(view *decision.View) error
 }
 
 func (c *subjectCall) findSubject(now clock.Now) (next step, err error) {
-	e := c.engine
+	s := c.service
 	if c.spec == nil {
-		if c.spec, err = e.findSpec(now, c.Call, c.ID, e.network.ListNeighbors(searchedNeighborCount)); err != nil {
+		if c.spec, err = s.findSpec(now, c.Call, c.ID, s.Network.ListNeighbors(searchedNeighborCount)); err != nil {
 			return nil, err
 		}
 	}
 	switch {
-	case c.spec != nil && (e.self.IsCentre || e.isMemberOf(c.spec)):
-		c.action = e.actions.Acquire(c.spec.GetActionID())
+	case c.spec != nil && (s.Self.IsCentre || s.IsMemberOf(c.spec)):
+		c.action = s.Actions.Acquire(c.spec.GetActionID())
 		return c.awaitLoad, nil
 	case c.spec != nil:
 		return nil, decision.NewError(decision.CodeNotFound, "id", "this station is not a member of decision %s", c.ID)
 	}
-	view, err := e.Get(now, c.ID)
+	view, err := s.Get(now, c.ID)
 	if decision.GetErrorCode(err) == decision.CodeNotFound && !c.search.hasInitiatorReply {
 		err = decision.NewRetryError(decision.CodeUnavailable, "the proposal of decision %s has not arrived, and its initiator does not answer", c.ID)
 	}
@@ -64,8 +64,8 @@ func (c *subjectCall) awaitLoad(now clock.Now) (step, error) {
 }
 
 // ReadAction finds out whether any attempt of the subject's action has switched or still may. It sets Call.Action.
-func (e *Engine) ReadAction(now clock.Now, subject Subject) *Call {
-	c := &subjectCall{Call: &Call{ID: subject.ID}, engine: e, spec: subject.Spec}
+func (s *Service) ReadAction(now clock.Now, subject Subject) *Call {
+	c := &subjectCall{Call: &Call{ID: subject.ID}, service: s, spec: subject.Spec}
 	c.withoutSpec = func(*decision.View) error {
 		c.Action = decision.ActionStatus{MaySwitch: true, Attempt: c.ID}
 		return nil
@@ -75,18 +75,18 @@ func (e *Engine) ReadAction(now clock.Now, subject Subject) *Call {
 			c.Action.Cancellations = c.action.State().Cancellations
 			return nil, nil
 		}
-		e.recoverRecord(now, c.Call, c.spec)
-		c.round = e.actions.StartRound(now, c.action, actionsync.Question{Change: action.FromSpec(c.spec), Priority: e.chooseRoundPriority()})
+		s.recoverRecord(now, c.Call, c.spec)
+		c.round = s.Actions.StartRound(now, c.action, actionsync.Question{Change: action.FromSpec(c.spec), Priority: s.chooseRoundPriority()})
 		return c.judgeRead, nil
 	}
-	return e.startCall(now, c.Call, c.findSubject)
+	return s.startCall(now, c.Call, c.findSubject)
 }
 
 func (c *subjectCall) judgeRead(now clock.Now) (step, error) {
 	closed := c.round.State.Closed
 	attempt, err := c.round.JudgeRead(c.ID, c.round.GetElapsed(now))
 	if c.round.State.Closed != closed {
-		c.engine.actions.ResumeRound(c.round)
+		c.service.Actions.ResumeRound(c.round)
 	}
 	c.Action = decision.ActionStatus{MaySwitch: !attempt.IsZero(), Attempt: attempt, Cancellations: c.round.State.Cancellations}
 	return nil, err
@@ -99,9 +99,9 @@ type cancelCall struct {
 
 // Cancel cancels the subject's action in the name of the token caller. It sets Call.Cancellation and Call.View. After
 // decision.CodeTooLate or decision.CodeTimeout the cancellation can still stop a later attempt.
-func (e *Engine) Cancel(now clock.Now, subject Subject, note, caller string) *Call {
+func (s *Service) Cancel(now clock.Now, subject Subject, note, caller string) *Call {
 	c := &cancelCall{
-		subjectCall:  subjectCall{Call: &Call{ID: subject.ID}, engine: e, spec: subject.Spec},
+		subjectCall:  subjectCall{Call: &Call{ID: subject.ID}, service: s, spec: subject.Spec},
 		cancellation: decision.ActionCancellation{Caller: caller, Note: note, At: decision.TruncateTime(now.Wall)},
 	}
 	c.startRound, c.cleanUp = c.addCancellation, c.continueRound
@@ -111,11 +111,11 @@ func (e *Engine) Cancel(now clock.Now, subject Subject, note, caller string) *Ca
 		}
 		return newClosedError("")
 	}
-	return e.startCall(now, c.Call, c.validate)
+	return s.startCall(now, c.Call, c.validate)
 }
 
 func (c *cancelCall) validate(clock.Now) (step, error) {
-	if _, err := io.ReadFull(c.engine.random, c.cancellation.ID[:]); err != nil {
+	if _, err := io.ReadFull(c.service.Random, c.cancellation.ID[:]); err != nil {
 		return nil, fmt.Errorf("draw cancellation ID: %w", err)
 	}
 	c.cancellation.ID[0] |= 1 // The zero ID is that of earlier disk formats.
@@ -123,7 +123,7 @@ func (c *cancelCall) validate(clock.Now) (step, error) {
 }
 
 func (c *cancelCall) addCancellation(now clock.Now) (step, error) {
-	e, attempts := c.engine, c.action.State().Attempts
+	s, attempts := c.service, c.action.State().Attempts
 	if index := slices.IndexFunc(attempts, func(attempt action.Attempt) bool { return attempt.Status == action.StatusSwitched }); index >= 0 {
 		err := decision.NewError(decision.CodeTooLate, "", "attempt %s of this action has switched", attempts[index].ID)
 		err.Attempt = attempts[index].ID
@@ -132,12 +132,12 @@ func (c *cancelCall) addCancellation(now clock.Now) (step, error) {
 	change := action.FromSpec(c.spec)
 	change.Cancellations = []decision.ActionCancellation{c.cancellation}
 	// A cancellation that waits behind reads and retries can miss commit_at.
-	c.round = e.actions.StartRound(now, c.action, actionsync.Question{Change: change, Priority: rpc.PriorityCritical})
+	c.round = s.Actions.StartRound(now, c.action, actionsync.Question{Change: change, Priority: rpc.PriorityCritical})
 	// A member that the proposal has yet to reach saves a record, so that it can show the decision.
 	record := decision.Record{Spec: *c.spec, Reason: decision.ReasonCancelled, VotedAt: c.cancellation.At}
 	record.MarkCancelled(&c.cancellation)
-	if e.live[c.ID] != nil || !e.canJoin(now, c.spec) || e.records.AddVetoedRecord(e.correctClock(now), record) != nil {
-		e.recoverRecord(now, c.Call, c.spec)
+	if s.live.Get(c.ID) != nil || !s.live.CanJoin(now, c.spec) || s.Records.AddVetoedRecord(s.CorrectClock(now), record) != nil {
+		s.recoverRecord(now, c.Call, c.spec)
 	}
 	return c.judge, nil
 }
@@ -149,20 +149,20 @@ func (c *cancelCall) judge(now clock.Now) (next step, err error) {
 
 // markSubject shows the cancellation in the station's own record. The cancellation holds without that write.
 func (c *cancelCall) markSubject(now clock.Now) (next step, err error) {
-	e := c.engine
-	if !e.self.IsCentre && now.Mono < c.stepStartedAt+2*actionsync.OwnDiskTimeout {
-		if isDone, _ := e.records.AmendNoGo(e.correctClock(now), c.ID, func(record *decision.Record) bool { return record.MarkCancelled(&c.cancellation) }); !isDone {
+	s := c.service
+	if !s.Self.IsCentre && now.Mono < c.stepStartedAt+2*actionsync.OwnDiskTimeout {
+		if isDone, _ := s.Records.AmendNoGo(s.CorrectClock(now), c.ID, func(record *decision.Record) bool { return record.MarkCancelled(&c.cancellation) }); !isDone {
 			return nil, decision.ErrPending
 		}
 	}
-	c.View, err = e.describeSpec(now, c.spec)
+	c.View, err = s.describeSpec(now, c.spec)
 	return nil, err
 }
 
 // continueRound keeps resending the cancellation to the silent nodes, whatever the caller was told.
 func (c *cancelCall) continueRound(now clock.Now) {
 	if c.round != nil {
-		c.engine.actions.ContinueRound(now, c.round, actionsync.SpreadTime, &action.State{Cancellations: []decision.ActionCancellation{c.cancellation}})
+		c.service.Actions.ContinueRound(now, c.round, actionsync.SpreadTime, &action.State{Cancellations: []decision.ActionCancellation{c.cancellation}})
 		c.round = nil
 	}
 }

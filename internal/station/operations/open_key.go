@@ -1,4 +1,4 @@
-package engine
+package operations
 
 import (
 	"cmp"
@@ -37,7 +37,7 @@ type keyState struct {
 
 // queueForKey makes the calls of one key run one at a time, so that each sees what the earlier ones have opened.
 func (c *openCall) queueForKey(clock.Now) (step, error) {
-	q, key := &c.engine.calls, scopedKey{c.request.IdempotencyKey, c.request.KeyScope}
+	q, key := &c.service.calls, scopedKey{c.request.IdempotencyKey, c.request.KeyScope}
 	if c.key.loadID == 0 {
 		q.lastLoadID++
 		c.key, q.byKey[key] = keyState{scopedKey: key, loadID: q.lastLoadID}, append(q.byKey[key], c.Call)
@@ -49,7 +49,7 @@ func (c *openCall) queueForKey(clock.Now) (step, error) {
 }
 
 func (c *openCall) leaveKeyQueue() {
-	q, key := &c.engine.calls, c.key.scopedKey
+	q, key := &c.service.calls, c.key.scopedKey
 	if q.byKey[key] = slices.DeleteFunc(q.byKey[key], func(other *Call) bool { return other == c.Call }); len(q.byKey[key]) == 0 {
 		delete(q.byKey, key)
 	} else {
@@ -59,10 +59,10 @@ func (c *openCall) leaveKeyQueue() {
 
 // findKeyOwner comes before every test of the request, which may have become invalid since it opened a decision.
 func (c *openCall) findKeyOwner(now clock.Now) (step, error) {
-	e, request := c.engine, &c.request
-	ownTag := decision.NewKeyTag(c.key.key, c.key.scope, e.self.ID)
+	s, request := c.service, &c.request
+	ownTag := decision.NewKeyTag(c.key.key, c.key.scope, s.Self.ID)
 	var owners []*decision.Record
-	for _, m := range e.live {
+	for m := range s.live.All() {
 		if spec := &m.Latest.Spec; spec.ID.HasDigestOf(c.key.key) && (spec.GetOwnTag() == ownTag || spec.Action == request.Action && spec.Test == request.Test) {
 			owners = append(owners, &m.Latest)
 		}
@@ -71,7 +71,7 @@ func (c *openCall) findKeyOwner(now clock.Now) (step, error) {
 	if c.key.scope == decision.KeyScopeInitiator {
 		tags, stationKey = append(tags, c.getFormat1Tag()), c.key.key
 	}
-	stored, err := e.records.Reader.LoadKey(stationKey, tags, c.key.loadID)
+	stored, err := s.Records.Reader.LoadKey(stationKey, tags, c.key.loadID)
 	// A faulty disk must not hide an open decision.
 	if owner := selectKeyOwner(owners); decision.GetErrorCode(err) != "" && owner != nil && owner.Group != protocol.GroupAllNoGo {
 		return c.compareRepeat(&owner.Spec), nil
@@ -82,7 +82,7 @@ func (c *openCall) findKeyOwner(now clock.Now) (step, error) {
 	var bound *decision.Record
 	for _, record := range stored.Records {
 		id := record.Spec.ID
-		if m := e.live[id]; m != nil {
+		if m := s.live.Get(id); m != nil {
 			record = &m.Latest
 		}
 		if id == stored.BoundID {
@@ -135,7 +135,7 @@ func newKeyConflictError(first decision.ID) error {
 
 // mayLackKey reports whether a first request must ask the members before it opens, because this station's disk may not show its key.
 func (c *openCall) mayLackKey(now clock.Now) bool {
-	return c.key.hasDuplicate || c.request.MayBeRepeat() && (len(c.key.format1) > 0 || c.engine.origin.GetDiskLoss(c.engine.correctClock(now)).IsReplacement)
+	return c.key.hasDuplicate || c.request.MayBeRepeat() && (len(c.key.format1) > 0 || c.service.Origin.GetDiskLoss(c.service.CorrectClock(now)).IsReplacement)
 }
 
 func (c *openCall) getFormat1Tag() decision.Tag {
@@ -144,10 +144,10 @@ func (c *openCall) getFormat1Tag() decision.Tag {
 
 // startLookup asks the members for the key's action, and for a decision of disk format 1 whose key this station has lost.
 func (c *openCall) startLookup(now clock.Now) step {
-	e := c.engine
+	s := c.service
 	c.startRound(now, actionsync.Question{Named: c.members})
-	if e.setSearch(c.Call, nil); c.key.scope == decision.KeyScopeInitiator && e.origin.GetDiskLoss(e.correctClock(now)).IsReplacement {
-		e.sendSpecRequest(now, c.Call, specRequest{format1Tag: c.getFormat1Tag()}, c.members)
+	if s.setSearch(c.Call, nil); c.key.scope == decision.KeyScopeInitiator && s.Origin.GetDiskLoss(s.CorrectClock(now)).IsReplacement {
+		s.sendSpecRequest(now, c.Call, specRequest{format1Tag: c.getFormat1Tag()}, c.members)
 	}
 	return c.judgeLookup
 }
@@ -164,7 +164,7 @@ func (c *openCall) judgeLookup(now clock.Now) (step, error) {
 		}
 		return nil, newFormat1Error(decision.CodeTimeout, c.key.format1[index], "only its initiator has its key, and does not answer")
 	}
-	hasIntactReply := !c.key.hasDuplicate && c.hasIntactMember(c.engine.self.ID)
+	hasIntactReply := !c.key.hasDuplicate && c.hasIntactMember(c.service.Self.ID)
 	if search := c.search; search != nil {
 		if search.spec != nil && !slices.Contains(c.key.format1, search.spec.ID) {
 			c.key.format1 = append(c.key.format1, search.spec.ID)
@@ -172,11 +172,11 @@ func (c *openCall) judgeLookup(now clock.Now) (step, error) {
 		hasIntactReply = hasIntactReply && slices.ContainsFunc(search.responders, c.round.HasIntactReply)
 	}
 	// The centres matter if every disk is new. A silent member's own vote stops a repeat.
-	if !hasIntactReply && (len(c.round.ListSilent()) > 0 || c.round.HasOutstandingRequests() || c.search != nil && !c.search.hasEnded) && elapsed < c.engine.getLookupTimeout(c.members) {
+	if !hasIntactReply && (len(c.round.ListSilent()) > 0 || c.round.HasOutstandingRequests() || c.search != nil && !c.search.hasEnded) && elapsed < c.service.getLookupTimeout(c.members) {
 		return nil, decision.ErrPending
 	}
 	c.hasAskedMembers = true
-	c.engine.setRound(c.Call, nil)
+	c.service.setRound(c.Call, nil)
 	return c.checkFormat1Keys, nil
 }
 
@@ -186,11 +186,11 @@ func (c *openCall) checkFormat1Keys(now clock.Now) (step, error) {
 	if len(c.key.format1) == 0 {
 		return c.checkAction, nil
 	}
-	e, oldest := c.engine, c.key.format1[0]
-	isLost := e.origin.MayHaveErasedRecord(e.correctClock(now), oldest)
-	if oldest.Initiator() != e.self.ID {
+	s, oldest := c.service, c.key.format1[0]
+	isLost := s.Origin.MayHaveErasedRecord(s.CorrectClock(now), oldest)
+	if oldest.Initiator() != s.Self.ID {
 		if c.search == nil || c.search.id != oldest {
-			e.startSearch(now, c.Call, oldest, nil)
+			s.startSearch(now, c.Call, oldest, nil)
 		}
 		if isLost = c.search.isLostByInitiator; !c.search.hasEnded {
 			return nil, decision.ErrPending
@@ -217,12 +217,12 @@ func (c *openCall) hasIntactMember(excluded fleet.StationID) bool {
 }
 
 // getLookupTimeout is action.OptionalReplyTimeout, or more if the fleet file gives the links to members a long delay.
-func (e *Engine) getLookupTimeout(members []fleet.StationID) time.Duration {
+func (s *Service) getLookupTimeout(members []fleet.StationID) time.Duration {
 	const hopCount = 6 // Each direction passes two relays.
 	timeout := action.OptionalReplyTimeout
 	for _, id := range members {
-		if station := e.fleet.FindByID(id); station != nil {
-			timeout = max(timeout, hopCount*(e.self.Link.Delay+station.Link.Delay)+action.OptionalReplyTimeout/2)
+		if station := s.Fleet.FindByID(id); station != nil {
+			timeout = max(timeout, hopCount*(s.Self.Link.Delay+station.Link.Delay)+action.OptionalReplyTimeout/2)
 		}
 	}
 	return min(timeout, action.RoundTimeout)
@@ -230,23 +230,23 @@ func (e *Engine) getLookupTimeout(members []fleet.StationID) time.Duration {
 
 // listRenamingCandidates returns, if the request has a name that is not in the fleet, the stations that may have had it.
 func (c *openCall) listRenamingCandidates() []fleet.StationID {
-	e := c.engine
-	if len(c.members) == 0 || !slices.ContainsFunc(c.request.Members, func(name string) bool { return e.fleet.FindByName(name) == nil }) {
+	s := c.service
+	if len(c.members) == 0 || !slices.ContainsFunc(c.request.Members, func(name string) bool { return s.Fleet.FindByName(name) == nil }) {
 		return nil
 	}
-	nearest := placement.ListNearestMembers(e.fleet, e.fleet.FindByID(c.members[0]), protocol.MaxMembers)
+	nearest := placement.ListNearestMembers(s.Fleet, s.Fleet.FindByID(c.members[0]), protocol.MaxMembers)
 	return slices.DeleteFunc(slices.Clone(nearest), func(station fleet.StationID) bool { return slices.Contains(c.members, station) })
 }
 
 // mayMissRenamedMember reports whether a station that is silent in the round may be the only holder of a decision of the key.
 // A disk loss can look like a first boot, so a young disk needs a centre's reply too.
 func (c *openCall) mayMissRenamedMember(now clock.Now) bool {
-	e := c.engine
+	s := c.service
 	if !c.request.MayBeRepeat() || !slices.ContainsFunc(c.listRenamingCandidates(), func(station fleet.StationID) bool { return !c.round.HasReply(station) }) {
 		return false
 	}
-	hasCentreReply := slices.ContainsFunc(e.fleet.ListCentres(), func(centre *fleet.Station) bool { return c.round.HasReply(centre.ID) })
-	return !c.hasIntactMember(0) || !hasCentreReply && !e.origin.GetDiskLoss(e.correctClock(now)).Until.IsZero()
+	hasCentreReply := slices.ContainsFunc(s.Fleet.ListCentres(), func(centre *fleet.Station) bool { return c.round.HasReply(centre.ID) })
+	return !c.hasIntactMember(0) || !hasCentreReply && !s.Origin.GetDiskLoss(s.CorrectClock(now)).Until.IsZero()
 }
 
 // findRepeat returns the step that answers with the attempt of the request's key in the action's state, or nil if there is none.
@@ -266,22 +266,22 @@ func (c *openCall) findRepeat() step {
 
 // fetchRepeat returns the step that finds the spec of attempt, which has the request's key.
 func (c *openCall) fetchRepeat(attempt action.Attempt) step {
-	e := c.engine
+	s := c.service
 	return func(now clock.Now) (step, error) {
-		spec, err := e.findSpec(now, c.Call, attempt.ID, attempt.Members)
+		spec, err := s.findSpec(now, c.Call, attempt.ID, attempt.Members)
 		switch {
 		case err != nil:
 			return nil, err
-		case spec != nil && (e.self.IsCentre || e.isMemberOf(spec)):
-			e.recoverRecord(now, c.Call, spec)
+		case spec != nil && (s.Self.IsCentre || s.IsMemberOf(spec)):
+			s.recoverRecord(now, c.Call, spec)
 			return c.compareRepeat(spec), nil
 		case spec != nil:
 			return nil, newKeyConflictError(attempt.ID)
 		}
 		// The attempt may be a draft that its initiator has given up, or never will propose.
 		if c.action != nil && attempt.Rounds == 0 && attempt.Number > 0 && c.refusal == nil {
-			if attempt.HasMember(e.self.ID) && !e.origin.MayHaveErasedRecord(e.correctClock(now), attempt.ID) {
-				e.actions.Veto(c.action, attempt.ID, decision.ReasonRefused)
+			if attempt.HasMember(s.Self.ID) && !s.Origin.MayHaveErasedRecord(s.CorrectClock(now), attempt.ID) {
+				s.Actions.Veto(c.action, attempt.ID, decision.ReasonRefused)
 			}
 			if repeated, _ := c.action.State().FindRepeat(c.request.IdempotencyKey, c.lineage.Number); repeated.ID != attempt.ID {
 				return c.checkAction, nil
@@ -298,8 +298,8 @@ func (c *openCall) fetchRepeat(attempt action.Attempt) step {
 
 // hasSpecOfRequest compares what every member knows of a request.
 func (c *openCall) hasSpecOfRequest(spec *decision.Spec) bool {
-	e, names := c.engine, c.request.Members
-	return spec.IsOpenedBy(&c.request) && (spec.MayHaveMembers(e.fleet, names) || spec.MayHaveMembers(e.fleet, append(slices.Clip(names), e.self.Name)))
+	s, names := c.service, c.request.Members
+	return spec.IsOpenedBy(&c.request) && (spec.MayHaveMembers(s.Fleet, names) || spec.MayHaveMembers(s.Fleet, append(slices.Clip(names), s.Self.Name)))
 }
 
 // compareRepeat returns the step that answers with the decision of spec, which has the request's key, if it has its terms too.
@@ -312,7 +312,7 @@ func (c *openCall) compareRepeat(spec *decision.Spec) step {
 			return nil, newKeyConflictError(spec.ID)
 		}
 		c.IsRepeat = true
-		if m := c.engine.live[spec.ID]; c.key.scope != decision.KeyScopeInitiator || c.key.key == "" || c.key.boundID == spec.ID || m != nil && m.Latest.IdempotencyKey == c.key.key {
+		if m := c.service.live.Get(spec.ID); c.key.scope != decision.KeyScopeInitiator || c.key.key == "" || c.key.boundID == spec.ID || m != nil && m.Latest.IdempotencyKey == c.key.key {
 			return c.awaitAdmission(spec), nil
 		}
 		return c.bindKey(spec), nil
@@ -320,8 +320,8 @@ func (c *openCall) compareRepeat(spec *decision.Spec) step {
 }
 
 func (c *openCall) isSameRequest(now clock.Now, spec *decision.Spec) (isSame bool, err error) {
-	e, request := c.engine, &c.request
-	record, err := e.findRecord(now, spec.ID)
+	s, request := c.service, &c.request
+	record, err := s.findRecord(now, spec.ID)
 	switch {
 	case errors.Is(err, decision.ErrPending):
 		return false, err
@@ -337,9 +337,9 @@ func (c *openCall) isSameRequest(now clock.Now, spec *decision.Spec) (isSame boo
 	if !spec.MeetsTerms(request) || request.Vote == protocol.VoteNo && record.Group != protocol.GroupAllNoGo {
 		return false, nil
 	}
-	if spec.ID.Initiator() != e.self.ID {
+	if spec.ID.Initiator() != s.Self.ID {
 		if c.search == nil || c.search.id != spec.ID {
-			e.startSearch(now, c.Call, spec.ID, nil)
+			s.startSearch(now, c.Call, spec.ID, nil)
 		}
 		if digest = c.search.requestDigest; c.search.isWaiting(now, true) {
 			return false, decision.ErrPending
@@ -354,7 +354,7 @@ func (c *openCall) isSameRequest(now clock.Now, spec *decision.Spec) (isSame boo
 // bindKey returns the step that saves that the station has answered the key with a decision that it has not stored under that key, so that it
 // refuses the key for any other request. A faulty disk delays the answer only briefly.
 func (c *openCall) bindKey(spec *decision.Spec) step {
-	w, binding := c.engine.records.Writer, decision.KeyBinding{Key: c.key.key, ID: spec.ID}
+	w, binding := c.service.Records.Writer, decision.KeyBinding{Key: c.key.key, ID: spec.ID}
 	w.BindKey(binding)
 	return func(now clock.Now) (step, error) {
 		if w.IsKeyUnsaved(binding) && now.Mono < c.stepStartedAt+4*actionsync.OwnDiskTimeout {
@@ -362,4 +362,21 @@ func (c *openCall) bindKey(spec *decision.Spec) step {
 		}
 		return c.awaitAdmission(spec), nil
 	}
+}
+
+// FindKeyOwner returns the decision, other than a duplicate, that the station holds under one of tags, or zero.
+// maySwitch is false if that is NO-GO for the whole group.
+func (s *Service) FindKeyOwner(tags []decision.Tag) (id decision.ID, maySwitch bool, err error) {
+	owners, err := s.Records.Reader.ListTagged(tags)
+	owners = slices.DeleteFunc(slices.Clone(owners), func(record *decision.Record) bool { return s.live.Get(record.Spec.ID) != nil })
+	for m := range s.live.All() {
+		if spec := &m.Latest.Spec; spec.ID.HasKey() && (slices.Contains(tags, spec.GetOwnTag()) || slices.Contains(tags, decision.Tag(decision.NewActionID(spec.GetOwnTag(), spec.Action, spec.Test)))) {
+			owners = append(owners, &m.Latest)
+		}
+	}
+	owner := selectKeyOwner(slices.DeleteFunc(owners, func(record *decision.Record) bool { return record.Reason == decision.ReasonDuplicate }))
+	if owner == nil || err != nil {
+		return decision.ID{}, false, err
+	}
+	return owner.Spec.ID, owner.Group != protocol.GroupAllNoGo, nil
 }

@@ -1,4 +1,4 @@
-package engine
+package operations
 
 import (
 	"errors"
@@ -23,7 +23,7 @@ const (
 // state, admission, for a retry its round, and the decision. Any of them can end in a repeat or a refusal.
 type openCall struct {
 	*Call
-	engine  *Engine
+	service *Service
 	request decision.Request
 	// members is the stations that the request names and that can be members, in order of ID.
 	members []fleet.StationID
@@ -42,35 +42,35 @@ type openCall struct {
 
 // Open validates, plans and admits a decision, or finds the one that its idempotency key has opened. The call ends once
 // the decision is on disk and its route has accepted it. It sets Call.View and Call.IsRepeat.
-func (e *Engine) Open(now clock.Now, request decision.Request) *Call {
-	c := e.newOpenCall(now, request)
+func (s *Service) Open(now clock.Now, request decision.Request) *Call {
+	c := s.newOpenCall(now, request)
 	if request.IdempotencyKey == "" {
-		return e.startCall(now, c.Call, c.findLineage)
+		return s.startCall(now, c.Call, c.findLineage)
 	}
-	return e.startCall(now, c.Call, c.queueForKey)
+	return s.startCall(now, c.Call, c.queueForKey)
 }
 
 // ConfirmRefusal is the end of Open for a request that a centre refuses. previous is the spec of its RetryOf, or nil. The call
 // ends with refusal, with an error that says less, or with the decision that an earlier send has opened.
-func (e *Engine) ConfirmRefusal(now clock.Now, request decision.Request, previous *decision.Spec, refusal error) *Call {
-	c := e.newOpenCall(now, request)
+func (s *Service) ConfirmRefusal(now clock.Now, request decision.Request, previous *decision.Spec, refusal error) *Call {
+	c := s.newOpenCall(now, request)
 	if c.previous = previous; previous != nil {
-		c.action, c.lineage.Number = e.actions.Acquire(previous.GetActionID()), previous.GetLineage().Number+1
+		c.action, c.lineage.Number = s.Actions.Acquire(previous.GetActionID()), previous.GetLineage().Number+1
 	}
-	return e.startCall(now, c.Call, c.refuse(refusal))
+	return s.startCall(now, c.Call, c.refuse(refusal))
 }
 
-func (e *Engine) newOpenCall(now clock.Now, request decision.Request) *openCall {
-	c := &openCall{Call: &Call{}, engine: e, request: request, lineage: decision.Lineage{Number: 1}, startedAt: now.Mono}
-	for _, name := range append(slices.Clip(request.Members), e.self.Name) {
-		if station := e.fleet.FindByName(name); station != nil && station.CanBeMember() {
+func (s *Service) newOpenCall(now clock.Now, request decision.Request) *openCall {
+	c := &openCall{Call: &Call{}, service: s, request: request, lineage: decision.Lineage{Number: 1}, startedAt: now.Mono}
+	for _, name := range append(slices.Clip(request.Members), s.Self.Name) {
+		if station := s.Fleet.FindByName(name); station != nil && station.CanBeMember() {
 			c.members = append(c.members, station.ID)
 		}
 	}
 	slices.Sort(c.members)
 	c.members = slices.Compact(c.members)
 	if request.RetryOf.IsZero() && request.IdempotencyKey != "" {
-		c.action = e.actions.Acquire(decision.NewKeyActionID(request.IdempotencyKey, request.Action, request.Test))
+		c.action = s.Actions.Acquire(decision.NewKeyActionID(request.IdempotencyKey, request.Action, request.Test))
 	}
 	c.cleanUp = func(now clock.Now) {
 		c.endDraft(now)
@@ -87,16 +87,16 @@ func (e *Engine) newOpenCall(now clock.Now, request decision.Request) *openCall 
 
 // findLineage ties a retry to its action.
 func (c *openCall) findLineage(now clock.Now) (next step, err error) {
-	e, request := c.engine, &c.request
+	s, request := c.service, &c.request
 	if request.RetryOf.IsZero() {
 		return c.checkAction, nil
 	}
-	if c.previous, err = e.findSpec(now, c.Call, request.RetryOf, c.members); err != nil {
+	if c.previous, err = s.findSpec(now, c.Call, request.RetryOf, c.members); err != nil {
 		return nil, err
 	}
 	notMember := newInvalidError("retry_of", "this station is not a known member of decision %s", request.RetryOf)
 	if c.previous == nil {
-		switch view, err := e.Get(now, request.RetryOf); {
+		switch view, err := s.Get(now, request.RetryOf); {
 		case err == nil:
 			return nil, decision.NewError(decision.CodeConflict, "retry_of", "decision %s may have switched equipment: its status is %q", request.RetryOf, view.Status)
 		case decision.GetErrorCode(err) != decision.CodeNotFound:
@@ -104,23 +104,23 @@ func (c *openCall) findLineage(now clock.Now) (next step, err error) {
 		case !c.search.hasInitiatorReply:
 			return nil, decision.NewRetryError(decision.CodeUnavailable, "this station has no record of decision %s, and its initiator does not answer", request.RetryOf)
 		case request.MayBeRepeat() && slices.ContainsFunc(c.members, func(member fleet.StationID) bool {
-			return member != e.self.ID && !slices.Contains(c.search.responders, member)
+			return member != s.Self.ID && !slices.Contains(c.search.responders, member)
 		}):
 			return nil, decision.NewError(decision.CodeTimeout, "", "this request has opened nothing (%v), but a silent member may have opened an earlier one with its key", notMember)
 		}
 		return nil, notMember
 	}
-	c.action, c.lineage.Number = e.actions.Acquire(c.previous.GetActionID()), c.previous.GetLineage().Number+1
-	e.recoverRecord(now, c.Call, c.previous)
+	c.action, c.lineage.Number = s.Actions.Acquire(c.previous.GetActionID()), c.previous.GetLineage().Number+1
+	s.recoverRecord(now, c.Call, c.previous)
 	lineage, err := decision.NewRetryLineage(c.previous, request.Test, request.AfterCancellations)
-	if !e.isMemberOf(c.previous) {
+	if !s.IsMemberOf(c.previous) {
 		err = notMember
 	}
 	if err != nil {
 		return c.refuse(err), nil
 	}
 	c.lineage = lineage
-	e.actions.AddUnsaved(c.action, action.FromSpec(c.previous))
+	s.Actions.AddUnsaved(c.action, action.FromSpec(c.previous))
 	return c.checkAction, nil
 }
 
@@ -140,7 +140,7 @@ func (c *openCall) checkAction(now clock.Now) (step, error) {
 	if obstacle.Cause != action.CauseNone && !needsRound {
 		return nil, obstacle.NewConflict()
 	}
-	plan, err := c.engine.admit(now, &c.request, now)
+	plan, err := c.service.admit(now, &c.request, now)
 	switch {
 	case decision.GetErrorCode(err) == decision.CodeBusy && obstacle.Cause == action.CauseGo:
 		return nil, obstacle.NewConflict()
@@ -152,7 +152,7 @@ func (c *openCall) checkAction(now clock.Now) (step, error) {
 		c.startRound(now, actionsync.Question{Change: action.FromSpec(c.previous)})
 		return c.judgePreparation, nil
 	}
-	id, err := c.engine.drawID(now, c.request.IdempotencyKey)
+	id, err := c.service.drawID(now, c.request.IdempotencyKey)
 	switch {
 	case err != nil:
 		return nil, err
@@ -163,7 +163,7 @@ func (c *openCall) checkAction(now clock.Now) (step, error) {
 	if _, isHeld := c.action.State().FindAttempt(id); isHeld {
 		return nil, newUsedIDError(id)
 	}
-	c.draftID, c.draftedAt, c.engine.calls.drafts[id] = id, now, true
+	c.draftID, c.draftedAt, c.service.calls.drafts[id] = id, now, true
 	c.startRound(now, actionsync.Question{Change: action.FromSpec(&draft)})
 	return c.judgeRetry, nil
 }
@@ -178,7 +178,7 @@ func (c *openCall) needsFirstRound(now clock.Now, obstacle action.Obstacle) bool
 	case obstacle.Cause == action.CauseNone:
 		// Each refused draft stays in the state, so after one the station waits for a quorum before it adds another.
 		return slices.ContainsFunc(c.action.State().Attempts, func(attempt action.Attempt) bool {
-			return attempt.Number == c.lineage.Number && attempt.Rounds == 0 && attempt.ID.Initiator() == c.engine.self.ID
+			return attempt.Number == c.lineage.Number && attempt.Rounds == 0 && attempt.ID.Initiator() == c.service.Self.ID
 		})
 	default:
 		return obstacle.Cause == action.CauseAwaited || obstacle.Cause == action.CauseGo
@@ -190,8 +190,8 @@ func (c *openCall) allowsShorthand() bool {
 }
 
 func (c *openCall) startRound(now clock.Now, question actionsync.Question) {
-	question.Priority = c.engine.chooseRoundPriority()
-	c.engine.setRound(c.Call, c.engine.actions.StartRound(now, c.action, question))
+	question.Priority = c.service.chooseRoundPriority()
+	c.service.setRound(c.Call, c.service.Actions.StartRound(now, c.action, question))
 }
 
 // judgePreparation brings the state up to date before a retry, and applies the shorthand for one cancellation.
@@ -215,7 +215,7 @@ func (c *openCall) judgePreparation(now clock.Now) (next step, err error) {
 
 // judgeRetry opens the draft once a quorum has saved it. The plan allows for the time that this has taken.
 func (c *openCall) judgeRetry(now clock.Now) (step, error) {
-	e := c.engine
+	s := c.service
 	if err := c.round.JudgeRetry(c.draftID, c.round.GetElapsed(now)); decision.GetErrorCode(err) == decision.CodeConflict {
 		// The attempt in the way may be that of an earlier send.
 		c.endDraft(now)
@@ -229,7 +229,7 @@ func (c *openCall) judgeRetry(now clock.Now) (step, error) {
 	if age := now.Wall.Sub(c.draftedAt.Wall); age < 0 || age > maxDraftAge {
 		return nil, decision.NewRetryError(decision.CodeUnavailable, "the station's clock has moved by %v during the round of the retry", age.Round(time.Millisecond))
 	}
-	plan, err := e.admit(now, &c.request, c.draftedAt)
+	plan, err := s.admit(now, &c.request, c.draftedAt)
 	if err != nil {
 		return c.refuse(err), nil
 	}
@@ -241,30 +241,30 @@ func (c *openCall) judgeRetry(now clock.Now) (step, error) {
 
 // endDraft lets the draft's round go on without the caller. A draft that has not become a decision never will.
 func (c *openCall) endDraft(now clock.Now) {
-	e, id := c.engine, c.draftID
+	s, id := c.service, c.draftID
 	if id.IsZero() {
 		return
 	}
-	if delete(e.calls.drafts, id); e.live[id] == nil {
-		e.actions.Veto(c.action, id, decision.ReasonRefused)
+	if delete(s.calls.drafts, id); s.live.Get(id) == nil {
+		s.Actions.Veto(c.action, id, decision.ReasonRefused)
 	}
-	e.actions.ContinueRound(now, c.round, draftSpreadTime, nil)
+	s.Actions.ContinueRound(now, c.round, draftSpreadTime, nil)
 	c.draftID, c.round = decision.ID{}, nil
 }
 
 // awaitAdmission returns the step that ends the call with the decision of spec, once that is on disk and accepted by its route.
 func (c *openCall) awaitAdmission(spec *decision.Spec) step {
-	e, m := c.engine, c.engine.live[spec.ID]
+	s, m := c.service, c.service.live.Get(spec.ID)
 	c.ID = spec.ID
 	return func(now clock.Now) (next step, err error) {
 		switch {
-		case m != nil && m.refusal != nil:
+		case m != nil && m.GetRefusal() != nil:
 			c.ID, c.IsRepeat = decision.ID{}, false
-			return c.refuse(m.refusal), nil //nolint:nilerr // The next step returns the refusal.
-		case m != nil && !e.IsSaved(c.ID):
+			return c.refuse(m.GetRefusal()), nil //nolint:nilerr // The next step returns the refusal.
+		case m != nil && !s.IsSaved(c.ID):
 			return nil, decision.ErrPending
 		}
-		c.View, err = e.describeSpec(now, spec)
+		c.View, err = s.describeSpec(now, spec)
 		return nil, err
 	}
 }
@@ -272,12 +272,12 @@ func (c *openCall) awaitAdmission(spec *decision.Spec) step {
 // refuse returns the step that ends the call with refusal. A refusal that says that nothing has switched needs a round first,
 // if an earlier send or attempt may exist. An overloaded node never waits for one.
 func (c *openCall) refuse(refusal error) step {
-	e, request, code := c.engine, &c.request, decision.GetErrorCode(refusal)
+	s, request, code := c.service, &c.request, decision.GetErrorCode(refusal)
 	return func(now clock.Now) (step, error) {
-		e.countRefusal(refusal)
+		s.countRefusal(refusal)
 		c.endDraft(now)
 		switch {
-		case request.KeyScope == decision.KeyScopeCentres && !e.self.IsCentre, request.Test:
+		case request.KeyScope == decision.KeyScopeCentres && !s.Self.IsCentre, request.Test:
 			return nil, refusal // A centre confirms the refusals of its requests itself.
 		case code == decision.CodeBusy && request.IdempotencyKey != "" && request.KeyUse == decision.KeyUseRepeat:
 			return nil, decision.NewError(decision.CodeTimeout, "", "this request has opened nothing (%v), and the node is too busy to rule out an earlier one with its key", refusal)
@@ -315,5 +315,13 @@ func (c *openCall) judgeRefusal(now clock.Now) (step, error) {
 		conflict := decision.NewError(decision.CodeConflict, "", "this request has opened nothing (%v), but attempt %s of its action may switch or have switched equipment", c.refusal, other)
 		conflict.Attempt = other
 		return nil, conflict
+	}
+}
+
+func (s *Service) countRefusal(err error) {
+	if refusal, ok := errors.AsType[*decision.Error](err); ok && refusal.Code == decision.CodeBusy {
+		s.Counters.Busy++
+	} else if ok && refusal.Code == decision.CodeInfeasible {
+		s.Counters.Infeasible++
 	}
 }

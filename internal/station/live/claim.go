@@ -1,4 +1,4 @@
-package engine
+package live
 
 import (
 	"strings"
@@ -10,9 +10,8 @@ import (
 	"github.com/pelham-grid/gonogo/internal/station/timing"
 )
 
-// This file is a live decision's interface to the network. The route reads getClaim, and calls the
-// learn methods with what is true of the group, in any order and any number of times. The live decision
-// calls four methods of the route: openRoute, sendOffer, publishClaim and closeRoute.
+// This file is a live decision's interface to the network. The route sends getClaim, and the learn methods take what is
+// true of the group, in any order and any number of times.
 
 // claimRetryInterval is the longest that the group waits after a controller or a clock has recovered.
 const claimRetryInterval = 50 * time.Millisecond
@@ -26,7 +25,7 @@ type claim struct {
 	Result decision.Result
 }
 
-func (m *liveDecision) getClaim() claim {
+func (m *Decision) getClaim() claim {
 	current := claim{Claim: m.member.GetClaim(), Result: m.getSavedResult()}
 	switch {
 	case m.isAwaitingReservation:
@@ -37,22 +36,20 @@ func (m *liveDecision) getClaim() claim {
 	return current
 }
 
-func (m *liveDecision) getSavedResult() decision.Result {
+func (m *Decision) getSavedResult() decision.Result {
 	if saved := m.GetSaved(); saved != nil {
 		return saved.Result
 	}
 	return decision.ResultNone
 }
 
-func (m *liveDecision) getCommitAt() time.Duration { return m.CreatedAt + m.Latest.Spec.CommitAt }
-
-func (m *liveDecision) canClaim(now clock.Now) bool {
+func (m *Decision) canClaim(now clock.Now) bool {
 	return !m.isAwaitingReservation && m.member.CanClaim(now.Mono-m.CreatedAt)
 }
 
 // claimIfAllowed claims the saved level from commit_at on, while the member could execute together
 // with its group. No condition depends on the threshold.
-func (m *liveDecision) claimIfAllowed(now clock.Now) {
+func (m *Decision) claimIfAllowed(now clock.Now) {
 	if m.isWaitingToStart() {
 		if now.Mono >= m.getTimeoutAt() {
 			m.cancelAtStartTimeout()
@@ -74,9 +71,9 @@ func (m *liveDecision) claimIfAllowed(now clock.Now) {
 
 // findWithholdReason returns why the member could not execute together with its group, if it could
 // not. isLasting means that the group should not wait for that to change.
-func (m *liveDecision) findWithholdReason(now clock.Now) (reason decision.Reason, isLasting bool) {
+func (m *Decision) findWithholdReason(now clock.Now) (reason decision.Reason, isLasting bool) {
 	switch state := m.timers.ClassifyClocks(now); {
-	case m.engine.isCloned(now):
+	case m.node.IsCloned(now):
 		return decision.ReasonCloned, true
 	case m.hasRevokedMember:
 		return decision.ReasonKeyRevoked, true
@@ -90,7 +87,7 @@ func (m *liveDecision) findWithholdReason(now clock.Now) (reason decision.Reason
 }
 
 // getNextClaimAttempt returns when claimIfAllowed may next succeed without another input.
-func (m *liveDecision) getNextClaimAttempt(now clock.Now) time.Duration {
+func (m *Decision) getNextClaimAttempt(now clock.Now) time.Duration {
 	switch {
 	case m.isWaitingToStart():
 		return m.getTimeoutAt()
@@ -104,40 +101,40 @@ func (m *liveDecision) getNextClaimAttempt(now clock.Now) time.Duration {
 }
 
 // learnVotes takes in members that have, or had, a YES on disk, and those that the route cannot reach now.
-func (m *liveDecision) learnVotes(now clock.Now, voted, unreachable protocol.MemberSet) {
+func (m *Decision) learnVotes(now clock.Now, voted, unreachable protocol.MemberSet) {
 	m.voted, m.unreachable = m.voted|voted, unreachable&^m.Self
 	if m.member.CanCancel() {
-		m.advance(now)
+		m.Advance(now)
 	}
 }
 
 // learnState takes in that state.Level exists, with the first cutoff if the sender gave it. state.Seen may
 // be empty; it only names the members that hold the group up.
-func (m *liveDecision) learnState(now clock.Now, state protocol.State, firstCutoff time.Duration) {
+func (m *Decision) learnState(now clock.Now, state protocol.State, firstCutoff time.Duration) {
 	m.closeIfDue(now)
 	before := m.member
 	m.LearnFirstCutoff(firstCutoff)
 	if m.member.LearnLevel(now.Mono-m.CreatedAt, state.Level) {
 		m.progress, m.voted = m.progress.Merge(state), m.voted|state.Seen
 	} else {
-		m.engine.counters.LevelsRefused++
+		m.node.Counters.LevelsRefused++
 	}
 	if m.member != before {
-		m.advance(now)
+		m.Advance(now)
 	}
 }
 
 // learnAllGo takes in that level K+1 exists.
-func (m *liveDecision) learnAllGo(now clock.Now) {
+func (m *Decision) learnAllGo(now clock.Now) {
 	m.learnState(now, protocol.State{Level: m.Latest.Threshold + 1}, 0)
 }
 
-// learnVeto takes in that the member with the given index has a NO on disk.
-func (m *liveDecision) learnVeto(now clock.Now, memberIndex int, veto decision.Veto) {
+// LearnVeto takes in that the member with the given index has a NO on disk.
+func (m *Decision) LearnVeto(now clock.Now, memberIndex int, veto decision.Veto) {
 	m.closeIfDue(now)
 	before := m.member
 	if !m.member.LearnVeto() {
-		m.engine.counters.LevelsRefused++
+		m.node.Counters.LevelsRefused++
 	}
 	if m.member == before {
 		return
@@ -154,15 +151,15 @@ func (m *liveDecision) learnVeto(now clock.Now, memberIndex int, veto decision.V
 			record.HeldUpBy = veto.HeldUpBy & protocol.AllMembers(len(record.Spec.Members))
 		}
 	}
-	m.advance(now)
+	m.Advance(now)
 }
 
 // learnResults takes in members that have those results on disk. The member stays live until the
 // sets include itself, because the route would otherwise lose its claim.
-func (m *liveDecision) learnResults(now clock.Now, switched, failed protocol.MemberSet) {
-	m.isResultDelivered = m.isResultDelivered || (switched|failed)&m.Self != 0
-	m.watchResults(now, m.MergeResults(switched, failed))
+func (m *Decision) learnResults(now clock.Now, switched, failed protocol.MemberSet) {
+	m.execution.isResultDelivered = m.execution.isResultDelivered || (switched|failed)&m.Self != 0
+	m.execution.watchResults(now, m.MergeResults(switched, failed))
 	if now.Mono >= m.getExecuteAt() {
-		m.advance(now)
+		m.Advance(now)
 	}
 }

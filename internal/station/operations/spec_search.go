@@ -1,4 +1,4 @@
-package engine
+package operations
 
 import (
 	"math"
@@ -61,25 +61,25 @@ type specSearch struct {
 }
 
 // startSearch asks the initiator of id and peers.
-func (e *Engine) startSearch(now clock.Now, call *Call, id decision.ID, peers []fleet.StationID) {
-	e.sendSpecRequest(now, call, specRequest{id: id}, append(slices.Clone(peers), id.Initiator()))
+func (s *Service) startSearch(now clock.Now, call *Call, id decision.ID, peers []fleet.StationID) {
+	s.sendSpecRequest(now, call, specRequest{id: id}, append(slices.Clone(peers), id.Initiator()))
 }
 
-func (e *Engine) sendSpecRequest(now clock.Now, call *Call, request specRequest, peers []fleet.StationID) {
-	isSkipped := func(peer fleet.StationID) bool { return peer == e.self.ID || e.fleet.FindByID(peer) == nil }
+func (s *Service) sendSpecRequest(now clock.Now, call *Call, request specRequest, peers []fleet.StationID) {
+	isSkipped := func(peer fleet.StationID) bool { return peer == s.Self.ID || s.Fleet.FindByID(peer) == nil }
 	search := &specSearch{id: request.id, startedAt: now.Mono, hasInitiatorReply: isSkipped(request.id.Initiator())}
 	var err error
-	search.call, err = e.RPC().Start(now, rpc.Call{
+	search.call, err = s.RPC().Start(now, rpc.Call{
 		Kind: rpc.KindSpec, Peers: slices.DeleteFunc(slices.Clone(peers), isSkipped), Body: codec.Encode(request.code), Priority: rpc.PriorityUrgent, Timeout: action.RoundTimeout, Owner: search,
 	})
 	search.hasEnded = err != nil
-	e.setSearch(call, search)
+	s.setSearch(call, search)
 }
 
 // setSearch ends the call's previous search.
-func (e *Engine) setSearch(call *Call, search *specSearch) {
+func (s *Service) setSearch(call *Call, search *specSearch) {
 	if call.search != nil {
-		e.RPC().Cancel(call.search.call)
+		s.RPC().Cancel(call.search.call)
 	}
 	call.search = search
 }
@@ -93,21 +93,22 @@ func (s *specSearch) isWaiting(now clock.Now, needsDigest bool) bool {
 	return !s.hasEnded && (!s.hasInitiatorReply || isEarly)
 }
 
-func (e *Engine) handleSpecEvent(now clock.Now, event rpc.Event) {
+// HandleSpecEvent takes each event of rpc.KindSpec.
+func (s *Service) HandleSpecEvent(now clock.Now, event rpc.Event) {
 	search, _ := event.Owner.(*specSearch)
 	switch event.Type {
 	case rpc.EventRequest:
 		var request specRequest
 		if codec.DecodePrefix(event.Body, request.code) == nil {
-			e.runOrDefer(now, func(now clock.Now) error { return e.answerSpecRequest(now, event.Request, request) })
+			s.runOrDefer(now, func(now clock.Now) error { return s.answerSpecRequest(now, event.Request, request) })
 		}
 	case rpc.EventReply:
-		peer := e.fleet.FindByID(event.Peer)
+		peer := s.Fleet.FindByID(event.Peer)
 		search.addReply(event.Peer, peer != nil && peer.IsCentre, event.Body)
 	case rpc.EventDone:
 		search.hasEnded = true
 	}
-	e.calls.isDue = true
+	s.calls.isDue = true
 }
 
 func (s *specSearch) addReply(peer fleet.StationID, isCentre bool, body []byte) {
@@ -129,10 +130,10 @@ func (s *specSearch) addReply(peer fleet.StationID, isCentre bool, body []byte) 
 }
 
 // answerSpecRequest leaves the request unanswered while the station may be about to save the decision.
-func (e *Engine) answerSpecRequest(now clock.Now, request rpc.Request, body specRequest) error {
+func (s *Service) answerSpecRequest(now clock.Now, request rpc.Request, body specRequest) error {
 	id := body.id
 	if id.IsZero() {
-		records, err := e.records.Reader.ListTagged([]decision.Tag{body.format1Tag})
+		records, err := s.Records.Reader.ListTagged([]decision.Tag{body.format1Tag})
 		if err != nil {
 			return err
 		}
@@ -140,18 +141,18 @@ func (e *Engine) answerSpecRequest(now clock.Now, request rpc.Request, body spec
 			id = records[index].Spec.ID
 		}
 	}
-	record, err := e.findRecord(now, id)
-	if e.centre.findSpec != nil {
+	record, err := s.findRecord(now, id)
+	if s.findReportedSpec != nil {
 		var spec *decision.Spec
-		if spec, err = e.records.Reader.LoadSpec(id, e.centre.findSpec); spec != nil {
+		if spec, err = s.Records.Reader.LoadSpec(id, s.findReportedSpec); spec != nil {
 			record = &decision.Record{Spec: *spec}
 		}
 	}
-	if m := e.live[id]; err != nil || e.calls.drafts[id] || m != nil && m.GetSaved() == nil {
+	if m := s.live.Get(id); err != nil || s.calls.drafts[id] || m != nil && m.GetSaved() == nil {
 		return err
 	}
-	reply := specReply{id: id, isLost: e.origin.MayHaveErasedRecord(e.correctClock(now), id)}
-	if peer := e.fleet.FindByID(request.Peer); record != nil && peer != nil {
+	reply := specReply{id: id, isLost: s.Origin.MayHaveErasedRecord(s.CorrectClock(now), id)}
+	if peer := s.Fleet.FindByID(request.Peer); record != nil && peer != nil {
 		spec := record.Spec
 		if _, isMember := spec.FindMember(peer.ID); isMember || peer.IsCentre {
 			reply.requestDigest = record.RequestDigest
@@ -161,13 +162,13 @@ func (e *Engine) answerSpecRequest(now clock.Now, request rpc.Request, body spec
 		}
 		reply.spec = string(spec.AppendBody(nil))
 	}
-	e.RPC().Reply(now, request, codec.Encode(reply.code))
+	s.RPC().Reply(now, request, codec.Encode(reply.code))
 	return nil
 }
 
 // findRecord returns the latest state of a decision, saved or not, or nil. The caller must not modify it.
-func (e *Engine) findRecord(now clock.Now, id decision.ID) (*decision.Record, error) {
-	entry, err := e.records.FindEntry(e.correctClock(now), id)
+func (s *Service) findRecord(now clock.Now, id decision.ID) (*decision.Record, error) {
+	entry, err := s.Records.FindEntry(s.CorrectClock(now), id)
 	if entry == nil {
 		return nil, err
 	}
@@ -175,23 +176,23 @@ func (e *Engine) findRecord(now clock.Now, id decision.ID) (*decision.Record, er
 }
 
 // findSpec returns the spec of id from the station's own record, or else from its initiator, peers or a centre. It returns nil if none has it.
-func (e *Engine) findSpec(now clock.Now, call *Call, id decision.ID, peers []fleet.StationID) (*decision.Spec, error) {
-	record, err := e.findRecord(now, id)
+func (s *Service) findSpec(now clock.Now, call *Call, id decision.ID, peers []fleet.StationID) (*decision.Spec, error) {
+	record, err := s.findRecord(now, id)
 	switch {
 	case record != nil && hasFirstGroup(&record.Spec):
 		return &record.Spec, nil
 	case record != nil:
 		peers = record.Spec.Members
-	case err != nil && !e.self.IsCentre:
+	case err != nil && !s.Self.IsCentre:
 		return nil, err
 	}
 	if call.search == nil || call.search.id != id {
-		for _, centre := range e.fleet.ListCentres() {
+		for _, centre := range s.Fleet.ListCentres() {
 			if centre.CanOperate {
 				peers = append(slices.Clip(peers), centre.ID)
 			}
 		}
-		e.startSearch(now, call, id, peers)
+		s.startSearch(now, call, id, peers)
 	}
 	if record != nil {
 		return call.search.completeLineage(now, record.Spec)
@@ -205,8 +206,8 @@ func (e *Engine) findSpec(now clock.Now, call *Call, id decision.ID, peers []fle
 	}
 	// After a disk loss, recovery also asks the centres and the rest of the fleet.
 	isRecovering := false
-	if !e.self.IsCentre {
-		view, err := e.Get(now, id)
+	if !s.Self.IsCentre {
+		view, err := s.Get(now, id)
 		isRecovering = err == nil && view.Status == decision.StatusRecovering && now.Mono-call.search.startedAt < action.RoundTimeout
 	}
 	if isRecovering || call.search.isWaiting(now, false) {
@@ -235,17 +236,12 @@ func (s *specSearch) completeLineage(now clock.Now, own decision.Spec) (*decisio
 }
 
 // recoverRecord fetches the record of spec, if the call's search has found a decision that includes this station.
-func (e *Engine) recoverRecord(now clock.Now, call *Call, spec *decision.Spec) {
+func (s *Service) recoverRecord(now clock.Now, call *Call, spec *decision.Spec) {
 	switch search := call.search; {
-	case search == nil || search.spec != spec || !e.isMemberOf(spec):
+	case search == nil || search.spec != spec || !s.IsMemberOf(spec):
 	case spec == search.reportedSpec:
-		e.reconciler.FetchRecord(e.correctClock(now), spec.ID, search.source)
+		s.Reconciler.FetchRecord(s.CorrectClock(now), spec.ID, search.source)
 	default:
-		e.reconciler.RecoverRecord(e.correctClock(now), spec, search.source)
+		s.Reconciler.RecoverRecord(s.CorrectClock(now), spec, search.source)
 	}
-}
-
-func (e *Engine) isMemberOf(spec *decision.Spec) bool {
-	_, isMember := spec.FindMember(e.self.ID)
-	return isMember
 }

@@ -1,11 +1,10 @@
-package engine
+package operations
 
 import (
 	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
 	"fmt"
-	"math"
 	"slices"
 	"strings"
 	"time"
@@ -16,15 +15,11 @@ import (
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
 	"github.com/pelham-grid/gonogo/internal/domain/fleet"
 	"github.com/pelham-grid/gonogo/internal/domain/protocol"
+	"github.com/pelham-grid/gonogo/internal/station/node"
 )
 
 func newInvalidError(field, format string, args ...any) error {
 	return decision.NewError(decision.CodeInvalid, field, format, args...)
-}
-
-// toRounds returns the least R with 1/R at most risk, allowing for the rounding of a decimal like 0.02.
-func toRounds(risk float64) int {
-	return int(math.Ceil(min(1/risk, 2*protocol.MaxRounds) * (1 - 1e-12)))
 }
 
 // planParameters is the part of a valid request that planning uses. Its durations are whole milliseconds.
@@ -38,10 +33,10 @@ type planParameters struct {
 }
 
 // validateTerms checks every field that planning uses, except for the range of ExecuteAt.
-func (e *Engine) validateTerms(request *decision.Request) (planParameters, error) {
-	members, err := e.resolveMembers(request.Members)
+func (s *Service) validateTerms(request *decision.Request) (planParameters, error) {
+	members, err := s.resolveMembers(request.Members)
 	result := planParameters{
-		Members: members, Rounds: request.Rounds, MinRounds: toRounds(e.settings.RiskCeiling),
+		Members: members, Rounds: request.Rounds, MinRounds: node.ToRounds(s.RiskCeiling),
 		Deadline: request.Deadline.Truncate(time.Millisecond), RideThrough: request.RideThrough.Truncate(time.Millisecond),
 		VoteTime: (cmp.Or(request.VoteTime, decision.DefaultVoteTime) + time.Millisecond - 1).Truncate(time.Millisecond),
 	}
@@ -64,13 +59,13 @@ func (e *Engine) validateTerms(request *decision.Request) (planParameters, error
 		return result, newInvalidError("ride_through", "%v is outside the range 0s to %v", request.RideThrough, decision.MaxDeadline/4)
 	case request.MaxRisk != 0:
 		// A lower risk than the caller can bear still meets the request.
-		result.Rounds = max(toRounds(request.MaxRisk), result.MinRounds)
+		result.Rounds = max(node.ToRounds(request.MaxRisk), result.MinRounds)
 	case request.Rounds == 0 && request.Deadline == 0 && request.ExecuteAt.IsZero():
-		result.Rounds = max(toRounds(e.settings.DefaultRisk), result.MinRounds)
+		result.Rounds = max(node.ToRounds(s.DefaultRisk), result.MinRounds)
 	}
 	if result.Rounds != 0 && result.Rounds < result.MinRounds {
 		return result, newInvalidError("rounds", "a split bound of 1/%d is above this station's risk ceiling of %v; use at least %d rounds",
-			result.Rounds, e.settings.RiskCeiling, result.MinRounds)
+			result.Rounds, s.RiskCeiling, result.MinRounds)
 	}
 	return result, nil
 }
@@ -107,13 +102,13 @@ func (t *planParameters) resolveExecuteAt(now clock.Now, executeAt time.Time) er
 }
 
 // resolveMembers returns the named stations and this one, in order of ID.
-func (e *Engine) resolveMembers(names []string) ([]*fleet.Station, error) {
+func (s *Service) resolveMembers(names []string) ([]*fleet.Station, error) {
 	if len(names) > protocol.MaxMembers {
 		return nil, newInvalidError("members", "%d members exceed the limit of %d", len(names), protocol.MaxMembers)
 	}
 	members := make([]*fleet.Station, 0, len(names)+1)
 	for _, name := range names {
-		station := e.fleet.FindByName(name)
+		station := s.Fleet.FindByName(name)
 		switch {
 		case station == nil:
 			return nil, newInvalidError("members", "station %.80q is not in the fleet", name)
@@ -122,8 +117,8 @@ func (e *Engine) resolveMembers(names []string) ([]*fleet.Station, error) {
 		}
 		members = append(members, station)
 	}
-	if !slices.Contains(members, e.self) {
-		members = append(members, e.self)
+	if !slices.Contains(members, s.Self) {
+		members = append(members, s.Self)
 	}
 	if index := slices.IndexFunc(members, func(s *fleet.Station) bool { return !s.CanBeMember() }); index >= 0 {
 		return nil, newInvalidError("members", "station %q is a wired relay or a control centre, and cannot be a member", members[index].Name)
@@ -179,9 +174,9 @@ func validateText(field, text string, maxBytes int) error {
 	}
 }
 
-// digestRequest identifies a request, so that an idempotency key cannot return another request's
+// DigestRequest identifies a request, so that an idempotency key cannot return another request's
 // decision. The result is stored, so its definition is part of the disk format.
-func digestRequest(request *decision.Request, members []fleet.StationID) uint64 {
+func DigestRequest(request *decision.Request, members []fleet.StationID) uint64 {
 	encoded := fmt.Appendf(nil, "%q %q %d %v %d %d %t", request.Action, request.Vote, request.Rounds, request.MaxRisk, request.Deadline, request.RideThrough, request.Test)
 	for _, member := range members {
 		encoded = binary.AppendUvarint(encoded, uint64(member))
@@ -213,7 +208,7 @@ func digestRequest(request *decision.Request, members []fleet.StationID) uint64 
 func hasRequestDigest(spec *decision.Spec, request decision.Request, vote protocol.Vote, expected uint64) bool {
 	request.Vote = vote
 	// A record from before disk format 4 has the digest without the key.
-	digest := digestRequest(&request, spec.Members)
+	digest := DigestRequest(&request, spec.Members)
 	return expected == digest || expected == addKeyToDigest(digest, request.IdempotencyKey)
 }
 

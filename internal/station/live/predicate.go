@@ -1,4 +1,4 @@
-package engine
+package live
 
 import (
 	"errors"
@@ -38,8 +38,8 @@ type actionLink struct {
 }
 
 // acquireAction links a new live decision to its action.
-func (m *liveDecision) acquireAction() {
-	table, spec := m.engine.actions, &m.Latest.Spec
+func (m *Decision) acquireAction() {
+	table, spec := m.node.Actions, &m.Latest.Spec
 	acquire := table.Acquire
 	if !m.isRestored && spec.Lineage.IsZero() && !spec.ID.HasKey() {
 		acquire = table.AcquireNew
@@ -50,16 +50,20 @@ func (m *liveDecision) acquireAction() {
 	}
 }
 
-func (m *liveDecision) findObstacle() action.Obstacle {
+// GetAction returns the state of the action of which the decision is an attempt.
+func (m *Decision) GetAction() *actionsync.Action { return m.action.Action }
+
+func (m *Decision) findObstacle() action.Obstacle {
 	return m.action.State().FindObstacle(m.action.attempt)
 }
 
-func (m *liveDecision) isAllNoGo() bool {
+// IsAllNoGo reports whether the member has closed, and knows that no member has GO.
+func (m *Decision) IsAllNoGo() bool {
 	return m.member.IsClosed() && m.member.InferGroup() == protocol.GroupAllNoGo
 }
 
 // checkAction applies the predicate before each claim, and reports whether it allows one.
-func (m *liveDecision) checkAction(now clock.Now) (mayClaim bool) {
+func (m *Decision) checkAction(now clock.Now) (mayClaim bool) {
 	link, obstacle := &m.action, m.findObstacle()
 	if link.wakeAt = clock.Never; m.member.CanCancel() {
 		return m.checkActionBeforeLevels(now, obstacle)
@@ -70,7 +74,7 @@ func (m *liveDecision) checkAction(now clock.Now) (mayClaim bool) {
 	switch record, outcome := &m.Latest, m.member.GetLatest().Outcome; {
 	case outcome == protocol.OutcomeGo:
 		// The others execute whatever this member does, so it executes too, with an alarm.
-		_ = m.engine.records.MarkRepeatedSwitch(m.Entry) // A live entry needs no room.
+		_ = m.node.Records.MarkRepeatedSwitch(m.Entry) // A live entry needs no room.
 	case outcome != protocol.OutcomeNone && record.Outcome == protocol.OutcomeNone && record.Reason == decision.ReasonNone:
 		record.Reason, record.Note = obstacle.GetReason()
 		record.HeldUpBy = m.Self
@@ -78,10 +82,10 @@ func (m *liveDecision) checkAction(now clock.Now) (mayClaim bool) {
 	return false
 }
 
-func (m *liveDecision) checkActionBeforeLevels(now clock.Now, obstacle action.Obstacle) (mayClaim bool) {
-	e, link := m.engine, &m.action
+func (m *Decision) checkActionBeforeLevels(now clock.Now, obstacle action.Obstacle) (mayClaim bool) {
+	s, link := m.set, &m.action
 	held, _ := link.State().FindAttempt(link.attempt.ID)
-	isLate := now.Mono >= m.getVoteBy()
+	isLate := now.Mono >= m.GetVoteBy()
 	switch loadError := link.CheckLoaded(); {
 	case obstacle.Cause == action.CauseClosed && held.Endings == action.EndedOtherwise:
 		// The decision has ended for a reason that only the route or its timeout gives.
@@ -94,17 +98,17 @@ func (m *liveDecision) checkActionBeforeLevels(now clock.Now, obstacle action.Ob
 		m.voteNoForObstacle(now, obstacle, held.Endings)
 	case loadError != nil:
 		if !errors.Is(loadError, decision.ErrPending) && link.isRefreshDue(now, reloadInterval) {
-			e.actions.Reload(link.Action)
+			s.Actions.Reload(link.Action)
 		}
 	case obstacle.Cause == action.CauseAwaited:
 		if link.isRefreshDue(now, link.refreshInterval) {
-			e.actions.Spread(now, link.Action, actionsync.Question{Priority: rpc.PriorityNormal}, action.RoundTimeout)
+			s.Actions.Spread(now, link.Action, actionsync.Question{Priority: rpc.PriorityNormal}, action.RoundTimeout)
 			link.refreshInterval = min(2*link.refreshInterval, maxStatusInterval)
 		}
-		link.wakeAt = now.FindNextTime(link.wakeAt, m.getVoteBy())
+		link.wakeAt = now.FindNextTime(link.wakeAt, m.GetVoteBy())
 	case !link.isYesDeferred || isLate:
 		return true
-	case e.canVoteYes(now):
+	case s.CanVoteYes(now):
 		link.isYesDeferred = false
 		m.voteYes(now)
 		return true
@@ -124,7 +128,7 @@ func (l *actionLink) isRefreshDue(now clock.Now, interval time.Duration) (isDue 
 }
 
 // voteNoForObstacle takes the reasons for which other members have ended the attempt.
-func (m *liveDecision) voteNoForObstacle(now clock.Now, obstacle action.Obstacle, endings action.Endings) {
+func (m *Decision) voteNoForObstacle(now clock.Now, obstacle action.Obstacle, endings action.Endings) {
 	reason, note := obstacle.GetReason()
 	if obstacle.Cause == action.CauseClosed && endings&(action.EndedAsRefused|action.EndedAsDraft) != 0 {
 		reason, note = decision.ReasonRefused, ""
@@ -136,18 +140,18 @@ func (m *liveDecision) voteNoForObstacle(now clock.Now, obstacle action.Obstacle
 }
 
 // recordCancellation adds the caller and the note of a cancellation to a record that has ended without GO.
-func (m *liveDecision) recordCancellation() {
-	if cancellation := findEndingCancellation(m.action.State(), &m.action.attempt); cancellation != nil && m.isAllNoGo() && m.Latest.MarkCancelled(cancellation) {
+func (m *Decision) recordCancellation() {
+	if cancellation := m.action.State().FindEndingCancellation(&m.action.attempt); cancellation != nil && m.IsAllNoGo() && m.Latest.MarkCancelled(cancellation) {
 		m.MarkDirty()
 	}
 }
 
-// takeYes takes the controller's YES. The member then votes YES or NO, or waits for the status of another attempt.
-func (m *liveDecision) takeYes(now clock.Now) {
+// TakeYes takes the controller's YES. The member then votes YES or NO, or waits for the status of another attempt.
+func (m *Decision) TakeYes(now clock.Now) {
 	if m.action.CheckLoaded() == nil && m.findObstacle().Cause == action.CauseNone {
 		m.voteYes(now)
 	} else {
 		m.action.isYesDeferred = true
 	}
-	m.advance(now)
+	m.Advance(now)
 }

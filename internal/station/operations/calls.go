@@ -1,4 +1,4 @@
-package engine
+package operations
 
 import (
 	"errors"
@@ -21,7 +21,7 @@ const (
 	maxDeferredTasks = 256
 )
 
-// Call is an operation that may wait for the disk or for other nodes, and which the engine drives to its end. It appears in Output.Calls exactly once, unless it
+// Call is an operation that may wait for the disk or for other nodes, and which the Service drives to its end. Advance returns it exactly once, unless it
 // is abandoned. The exported fields are final from then on.
 type Call struct {
 	// ID is the decision that the call names, has opened or repeats. It is set as soon as it is known.
@@ -55,7 +55,7 @@ type step func(now clock.Now) (next step, err error)
 
 // callQueue holds the calls in progress.
 type callQueue struct {
-	// waiting is oldest first. done is the next Output.Calls.
+	// waiting is oldest first. done is the result of the next Advance.
 	waiting, done []*Call
 	// isDue means that something has happened that a call may wait for.
 	isDue bool
@@ -69,44 +69,44 @@ type callQueue struct {
 	lastLoadID uint64
 }
 
-func (e *Engine) startCall(now clock.Now, call *Call, first step) *Call {
-	e.now, call.next, call.stepStartedAt = now, first, now.Mono
-	if e.runCall(now, call); !call.IsDone {
-		e.calls.waiting = append(e.calls.waiting, call)
+func (s *Service) startCall(now clock.Now, call *Call, first step) *Call {
+	call.next, call.stepStartedAt = first, now.Mono
+	if s.runCall(now, call); !call.IsDone {
+		s.calls.waiting = append(s.calls.waiting, call)
 	}
 	return call
 }
 
 // RunQuery returns a call that ends once query, which must change nothing before that, returns anything but decision.ErrPending.
-func (e *Engine) RunQuery(now clock.Now, query func(now clock.Now) error) *Call {
-	return e.startCall(now, &Call{hasNoTimeout: true}, func(now clock.Now) (step, error) { return nil, query(now) })
+func (s *Service) RunQuery(now clock.Now, query func(now clock.Now) error) *Call {
+	return s.startCall(now, &Call{hasNoTimeout: true}, func(now clock.Now) (step, error) { return nil, query(now) })
 }
 
 // startWrite returns a call that ends with the decision id once what write has added to it is on disk.
-func (e *Engine) startWrite(now clock.Now, id decision.ID, write func(now clock.Now) (refusal, err error)) *Call {
+func (s *Service) startWrite(now clock.Now, id decision.ID, write func(now clock.Now) (refusal, err error)) *Call {
 	call := &Call{ID: id, hasNoTimeout: true}
-	return e.startCall(now, call, func(now clock.Now) (step, error) {
+	return s.startCall(now, call, func(now clock.Now) (step, error) {
 		refusal, err := write(now)
 		call.Err = refusal
-		return e.awaitSave(call), err
+		return s.awaitSave(call), err
 	})
 }
 
 // awaitSave returns the step that waits for the sync, and then ends the call with its refusal or else the view.
-func (e *Engine) awaitSave(call *Call) step {
-	m := e.live[call.ID]
-	wasAwaitingReservation := m != nil && m.isAwaitingReservation
+func (s *Service) awaitSave(call *Call) step {
+	m := s.live.Get(call.ID)
+	wasAwaitingReservation := m != nil && m.IsAwaitingReservation()
 	return func(now clock.Now) (next step, err error) {
 		switch {
-		case wasAwaitingReservation && m.refusal != nil:
+		case wasAwaitingReservation && m.GetRefusal() != nil:
 			// Its own code, such as busy, would invite a repetition of this request.
-			return nil, decision.NewError(decision.CodeTooLate, "", "the decision was refused while it was being opened: %v", m.refusal)
-		case !e.IsSaved(call.ID):
+			return nil, decision.NewError(decision.CodeTooLate, "", "the decision was refused while it was being opened: %v", m.GetRefusal())
+		case !s.IsSaved(call.ID):
 			return nil, decision.ErrPending
 		case call.Err != nil:
 			return nil, call.Err
 		}
-		if call.View, err = e.Get(now, call.ID); decision.GetErrorCode(err) != "" {
+		if call.View, err = s.Get(now, call.ID); decision.GetErrorCode(err) != "" {
 			// A *decision.Error would tell the client that the write had no effect.
 			err = fmt.Errorf("decision %s cannot be read after the write (%s); repeat the request", call.ID, err.Error())
 		}
@@ -114,14 +114,14 @@ func (e *Engine) awaitSave(call *Call) step {
 	}
 }
 
-func (e *Engine) runCall(now clock.Now, call *Call) {
+func (s *Service) runCall(now clock.Now, call *Call) {
 	for !call.IsDone {
 		switch next, err := call.next(now); {
 		case errors.Is(err, decision.ErrPending):
 			return
 		case err != nil || next == nil:
-			call.Err, e.calls.done = err, append(e.calls.done, call)
-			e.endCall(now, call)
+			call.Err, s.calls.done = err, append(s.calls.done, call)
+			s.endCall(now, call)
 		default:
 			call.next, call.stepStartedAt = next, now.Mono
 		}
@@ -129,27 +129,27 @@ func (e *Engine) runCall(now clock.Now, call *Call) {
 }
 
 // AbandonCall ends a call whose caller has left. What the call has already changed stays in force.
-func (e *Engine) AbandonCall(now clock.Now, call *Call) {
-	if e.now = now; !call.IsDone {
-		e.endCall(now, call)
+func (s *Service) AbandonCall(now clock.Now, call *Call) {
+	if !call.IsDone {
+		s.endCall(now, call)
 	}
 }
 
-func (e *Engine) endCall(now clock.Now, call *Call) {
+func (s *Service) endCall(now clock.Now, call *Call) {
 	if call.IsDone = true; call.cleanUp != nil {
 		call.cleanUp(now)
 	}
-	e.setRound(call, nil)
-	e.setSearch(call, nil)
+	s.setRound(call, nil)
+	s.setSearch(call, nil)
 	if call.action != nil {
-		e.actions.Release(call.action)
+		s.Actions.Release(call.action)
 	}
 }
 
 // chooseRoundPriority is for the round of a read or an opening call.
-func (e *Engine) chooseRoundPriority() rpc.Priority {
+func (s *Service) chooseRoundPriority() rpc.Priority {
 	urgentCount := 0
-	for _, call := range e.calls.waiting {
+	for _, call := range s.calls.waiting {
 		if call.round != nil && !call.IsDone {
 			if urgentCount++; urgentCount == maxUrgentRounds {
 				return rpc.PriorityNormal
@@ -160,52 +160,49 @@ func (e *Engine) chooseRoundPriority() rpc.Priority {
 }
 
 // setRound ends the call's previous round.
-func (e *Engine) setRound(call *Call, round *actionsync.Round) {
-	e.actions.EndRound(call.round)
+func (s *Service) setRound(call *Call, round *actionsync.Round) {
+	s.Actions.EndRound(call.round)
 	call.round = round
 }
 
 // advanceCalls reports whether it has run any call.
-func (e *Engine) advanceCalls(now clock.Now) (hasRun bool) {
-	q := &e.calls
+func (s *Service) advanceCalls(now clock.Now) (hasRun bool) {
+	q := &s.calls
 	if hasRun, q.isDue = q.isDue && len(q.waiting) > 0, false; hasRun {
 		for _, call := range q.waiting {
-			e.runCall(now, call)
+			s.runCall(now, call)
 		}
 		q.waiting = slices.DeleteFunc(q.waiting, func(call *Call) bool { return call.IsDone })
 	}
 	if !slices.ContainsFunc(q.waiting, func(call *Call) bool { return !call.hasNoTimeout }) {
-		e.timers.Set(&q.timer, clock.Never)
+		s.Timers.Set(&q.timer, clock.Never)
 	} else {
-		e.timers.Expedite(&q.timer, now.Mono+callPollInterval)
+		s.Timers.Expedite(&q.timer, now.Mono+callPollInterval)
 	}
 	return hasRun
 }
 
 // runOrDefer runs task, and repeats it after each read for as long as it returns decision.ErrPending.
-func (e *Engine) runOrDefer(now clock.Now, task func(now clock.Now) error) {
-	if errors.Is(task(now), decision.ErrPending) && len(e.calls.deferred) < maxDeferredTasks {
-		e.calls.deferred = append(e.calls.deferred, task)
+func (s *Service) runOrDefer(now clock.Now, task func(now clock.Now) error) {
+	if errors.Is(task(now), decision.ErrPending) && len(s.calls.deferred) < maxDeferredTasks {
+		s.calls.deferred = append(s.calls.deferred, task)
 	}
 }
 
-// resumeAfterRead follows the end or the timeout of a read.
-func (e *Engine) resumeAfterRead(now clock.Now) {
-	deferred := e.calls.deferred
-	e.calls.deferred, e.calls.isDue = nil, true
-	e.actions.ResumeReviews()
-	if e.centre.station != nil {
-		e.centre.station.RetryCalls()
-	}
+// ResumeAfterRead follows the end or the timeout of a read.
+func (s *Service) ResumeAfterRead(now clock.Now) {
+	deferred := s.calls.deferred
+	s.calls.deferred, s.calls.isDue = nil, true
+	s.Actions.ResumeReviews()
 	for _, task := range deferred {
-		e.runOrDefer(now, task)
+		s.runOrDefer(now, task)
 	}
 }
 
 // describeSpec returns the decision of spec, also if the station has yet to fetch its record.
-func (e *Engine) describeSpec(now clock.Now, spec *decision.Spec) (decision.View, error) {
-	if !e.self.IsCentre {
-		if view, err := e.Get(now, spec.ID); errors.Is(err, decision.ErrPending) || err == nil && view.Spec.Rounds > 0 {
+func (s *Service) describeSpec(now clock.Now, spec *decision.Spec) (decision.View, error) {
+	if !s.Self.IsCentre {
+		if view, err := s.Get(now, spec.ID); errors.Is(err, decision.ErrPending) || err == nil && view.Spec.Rounds > 0 {
 			return view, err
 		}
 	}

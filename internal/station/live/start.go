@@ -1,4 +1,4 @@
-package engine
+package live
 
 import (
 	"time"
@@ -13,19 +13,19 @@ import (
 
 // mayStart reports whether the member may claim level 0. A claim outlives a member that is lost, and
 // ends its right to cancel, so every member waits for all votes. The initiator also waits for unreachable members.
-func (m *liveDecision) mayStart() bool {
+func (m *Decision) mayStart() bool {
 	return m.getMissingVotes() == 0 && (m.start == nil || m.unreachable == 0)
 }
 
 // isWaitingToStart reports whether the member waits for other members, or is an initiator that waits for its controller.
-func (m *liveDecision) isWaitingToStart() bool {
+func (m *Decision) isWaitingToStart() bool {
 	hasVoted := m.member.GetLatest().Vote != protocol.VoteNone
 	return !m.isAwaitingReservation && m.member.CanCancel() && (hasVoted && !m.mayStart() || !hasVoted && m.start != nil)
 }
 
 // getTimeoutAt returns when a member that may not start ends the decision. The others leave that to the initiator
 // for as long as level 1 can be created.
-func (m *liveDecision) getTimeoutAt() time.Duration {
+func (m *Decision) getTimeoutAt() time.Duration {
 	if m.start == nil {
 		return m.CreatedAt + m.Latest.Spec.SettleAt
 	}
@@ -33,12 +33,12 @@ func (m *liveDecision) getTimeoutAt() time.Duration {
 }
 
 // hasMissedStartTimeout reports whether a paused process is about to close without the NO that would have ended its wait.
-func (m *liveDecision) hasMissedStartTimeout(now clock.Now) bool {
+func (m *Decision) hasMissedStartTimeout(now clock.Now) bool {
 	return m.member.CanCancel() && now.Mono >= max(m.getCloseAt(), m.getTimeoutAt()) && (m.isAwaitingReservation || m.isWaitingToStart())
 }
 
 // cancelAtStartTimeout cancels the decision in the name of the members that held it up.
-func (m *liveDecision) cancelAtStartTimeout() {
+func (m *Decision) cancelAtStartTimeout() {
 	reason, heldUpBy := decision.ReasonVotesMissing, m.getMissingVotes()
 	switch {
 	case m.member.GetLatest().Vote == protocol.VoteNone:
@@ -53,10 +53,10 @@ func (m *liveDecision) cancelAtStartTimeout() {
 }
 
 // startSchedule chooses the first cutoff, once, with the initiator's claim of level 0.
-func (m *liveDecision) startSchedule(now clock.Now) {
+func (m *Decision) startSchedule(now clock.Now) {
 	if spec := &m.Latest.Spec; m.start != nil && spec.CutoffSpan > 0 {
 		// The wire and the disk hold whole milliseconds, and zero stands for no first cutoff.
-		firstCutoff := m.engine.network.GetFirstCutoff(m.start, spec, now.Mono-m.CreatedAt).Truncate(time.Millisecond)
+		firstCutoff := m.node.Network.GetFirstCutoff(m.start, spec, now.Mono-m.CreatedAt).Truncate(time.Millisecond)
 		m.LearnFirstCutoff(max(min(firstCutoff, spec.SettleAt), time.Millisecond))
 	}
 	m.start = nil

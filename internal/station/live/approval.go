@@ -1,4 +1,4 @@
-package engine
+package live
 
 import (
 	"time"
@@ -12,30 +12,30 @@ import (
 // voted YES too. Until then it can still cancel.
 
 // SetApprovalRequired says whether a controller with an interlock is connected.
-func (e *Engine) SetApprovalRequired(isRequired bool) { e.isApprovalRequired = isRequired }
+func (s *Set) SetApprovalRequired(isRequired bool) { s.isApprovalRequired = isRequired }
 
 // SetApprovalGeneration voids all earlier approvals if generation has changed, as when a controller returns.
-func (e *Engine) SetApprovalGeneration(generation uint64) {
-	if generation == e.approvalGeneration {
+func (s *Set) SetApprovalGeneration(generation uint64) {
+	if generation == s.approvalGeneration {
 		return
 	}
-	e.approvalGeneration = generation
-	for _, m := range e.live {
+	s.approvalGeneration = generation
+	for _, m := range s.decisions {
 		m.isApproved = false
 	}
 }
 
 // ApproveVote records that such a controller holds the equipment for the decision, unless the spec's skew exceeds
 // maxSkew. It casts no vote, and needs no write, because a restarted member claims no level.
-func (e *Engine) ApproveVote(now clock.Now, id decision.ID, maxSkew time.Duration) {
-	if m := e.refreshLive(now, id); m != nil && m.Latest.Spec.GetMaxSkew() <= maxSkew {
+func (s *Set) ApproveVote(now clock.Now, id decision.ID, maxSkew time.Duration) {
+	if m := s.Refresh(now, id); m != nil && m.Latest.Spec.GetMaxSkew() <= maxSkew {
 		m.isApproved = true
-		m.advance(now)
+		m.Advance(now)
 	}
 }
 
 // hasController reports whether a connected controller would act on execute.
-func (m *liveDecision) hasController() bool {
-	e := m.engine
-	return e.isControllerConnected && (m.isApproved || !e.isApprovalRequired) && (e.confirmController == nil || e.confirmController())
+func (m *Decision) hasController() bool {
+	s := m.set
+	return s.isControllerConnected && (m.isApproved || !s.isApprovalRequired) && (s.confirmController == nil || s.confirmController())
 }
