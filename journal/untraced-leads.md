@@ -59,10 +59,6 @@ gives the same observation; it does not prove that the run took that path.
 
 ## Seen while testing the action state, the RPC layer and the timing component
 
-Wrong answers, seen in records of real processes and not reduced to a test:
-
-- From reading: a repeat is answered after 1 s on a faulty disk, before its key is synced. If that write is lost, the station accepts the key with another action text.
-
 Refusals and costs:
 
 - Simulated: `degraded` seed 774004 has 32.4% GO, against 39.7% before c9f6c90. [Fewer timer comparisons](bugs/clocks/timer-comparisons-load-slow-links.md) have not restored it.

@@ -123,8 +123,8 @@ func (s *actionScript) runAtStation(command string, station int, arguments []str
 		s.Kill(station, 100*time.Millisecond, scenario.DiskEmpty)
 	case "votes":
 		s.votes[station] = map[string]protocol.Vote{"yes": protocol.VoteYes, "no": protocol.VoteNo}[arguments[0]]
-	case "fails", "stalls":
-		kind := map[string]scenario.FaultKind{"fails": scenario.FaultSwitchFailure, "stalls": scenario.FaultDiskStall}[command]
+	case "fails", "stalls", "full":
+		kind := map[string]scenario.FaultKind{"fails": scenario.FaultSwitchFailure, "stalls": scenario.FaultDiskStall, "full": scenario.FaultDiskFull}[command]
 		s.applyFault(scenario.FaultSpec{Kind: kind, For: s.parseDuration(arguments[0])}, station)
 	case "clock":
 		s.stepClock(station, s.parseDuration(arguments[0]))

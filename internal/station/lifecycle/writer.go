@@ -54,16 +54,20 @@ func (w *Writer) IsFaulty(now clock.Now) bool {
 // IsBusy reports whether a batch is outstanding.
 func (w *Writer) IsBusy() bool { return w.isOutstanding }
 
-// BindKey queues the write of binding.
-func (w *Writer) BindKey(binding decision.KeyBinding) {
-	if !w.IsKeyUnsaved(binding) && len(w.keys) < maxUnsavedKeys {
+// BindKey queues the write of binding, unless its key has one. It returns false if too many keys wait for a faulty disk.
+func (w *Writer) BindKey(binding decision.KeyBinding) bool {
+	if w.FindUnsavedKey(binding.Key).IsZero() && len(w.keys) < maxUnsavedKeys {
 		w.keys = append(w.keys, binding)
 	}
+	return !w.FindUnsavedKey(binding.Key).IsZero()
 }
 
-// IsKeyUnsaved reports whether the write of BindKey has yet to succeed.
-func (w *Writer) IsKeyUnsaved(binding decision.KeyBinding) bool {
-	return slices.Contains(w.keys, binding)
+// FindUnsavedKey returns the decision of a binding of key whose write has yet to succeed, or zero.
+func (w *Writer) FindUnsavedKey(key string) decision.ID {
+	if index := slices.IndexFunc(w.keys, func(binding decision.KeyBinding) bool { return binding.Key == key }); index >= 0 {
+		return w.keys[index].ID
+	}
+	return decision.ID{}
 }
 
 // QueueWrite adds e to the next batch, if it is dirty or its member has a state that no batch holds.

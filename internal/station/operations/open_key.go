@@ -18,6 +18,9 @@ import (
 // This file has the steps of an opening call that find the decision of its idempotency key. The members' votes keep a
 // repeat from switching twice in any case, but its caller would then get a duplicate.
 
+// keySyncTimeout is how long a repeat waits for the write of its key, far above a healthy sync.
+const keySyncTimeout = time.Second
+
 type scopedKey struct {
 	key   string
 	scope decision.KeyScope
@@ -27,7 +30,7 @@ type scopedKey struct {
 type keyState struct {
 	scopedKey
 	loadID uint64
-	// boundID is the decision that the station has opened or returned for the key, or zero.
+	// boundID is the decision that the station has opened or returned for the key, or zero. Its write may be outstanding.
 	boundID decision.ID
 	// hasDuplicate means that a decision of the key has yielded to another, which this station may lack.
 	hasDuplicate bool
@@ -70,6 +73,8 @@ func (c *openCall) findKeyOwner(now clock.Now) (step, error) {
 	tags, stationKey := []decision.Tag{ownTag, decision.Tag(decision.NewKeyActionID(c.key.key, request.Action, request.Test))}, ""
 	if c.key.scope == decision.KeyScopeInitiator {
 		tags, stationKey = append(tags, c.getFormat1Tag()), c.key.key
+		// The read may be too early for the write of an earlier call, even if that ends first.
+		c.key.boundID = cmp.Or(c.key.boundID, s.Records.Writer.FindUnsavedKey(stationKey))
 	}
 	stored, err := s.Records.Reader.LoadKey(stationKey, tags, c.key.loadID)
 	// A faulty disk must not hide an open decision.
@@ -78,25 +83,25 @@ func (c *openCall) findKeyOwner(now clock.Now) (step, error) {
 	} else if err != nil {
 		return nil, err
 	}
-	c.key.boundID = stored.BoundID
+	c.key.boundID = cmp.Or(c.key.boundID, stored.BoundID)
 	var bound *decision.Record
 	for _, record := range stored.Records {
 		id := record.Spec.ID
 		if m := s.live.Get(id); m != nil {
 			record = &m.Latest
 		}
-		if id == stored.BoundID {
+		if id == c.key.boundID {
 			bound = record
 		}
-		if id == stored.BoundID || id.HasDigestOf(c.key.key) || record.IdempotencyKey == c.key.key {
+		if id == c.key.boundID || id.HasDigestOf(c.key.key) || record.IdempotencyKey == c.key.key {
 			owners = append(owners, record)
 		} else if record.IdempotencyKey == "" && !record.Spec.GathersResults() && request.RetryOf.IsZero() {
 			c.key.format1 = append(c.key.format1, id)
 		}
 	}
 	switch owner := selectKeyOwner(owners); {
-	case bound == nil && !stored.BoundID.IsZero():
-		return c.fetchRepeat(action.Attempt{ID: stored.BoundID, Members: c.members}), nil
+	case bound == nil && !c.key.boundID.IsZero():
+		return c.fetchRepeat(action.Attempt{ID: c.key.boundID, Members: c.members}), nil
 	case bound != nil && bound.Reason != decision.ReasonRefused && !c.hasSpecOfRequest(&bound.Spec):
 		return nil, newKeyConflictError(bound.Spec.ID)
 	case owner != nil && owner.Reason != decision.ReasonDuplicate:
@@ -312,9 +317,6 @@ func (c *openCall) compareRepeat(spec *decision.Spec) step {
 			return nil, newKeyConflictError(spec.ID)
 		}
 		c.IsRepeat = true
-		if m := c.service.live.Get(spec.ID); c.key.scope != decision.KeyScopeInitiator || c.key.key == "" || c.key.boundID == spec.ID || m != nil && m.Latest.IdempotencyKey == c.key.key {
-			return c.awaitAdmission(spec), nil
-		}
 		return c.bindKey(spec), nil
 	}
 }
@@ -351,16 +353,25 @@ func (c *openCall) isSameRequest(now clock.Now, spec *decision.Spec) (isSame boo
 	}), nil
 }
 
-// bindKey returns the step that saves that the station has answered the key with a decision that it has not stored under that key, so that it
-// refuses the key for any other request. A faulty disk delays the answer only briefly.
+// bindKey returns the step that answers with the decision of spec once the disk has the key for it, so that the station refuses
+// the key for any other request, also after a crash.
 func (c *openCall) bindKey(spec *decision.Spec) step {
-	w, binding := c.service.Records.Writer, decision.KeyBinding{Key: c.key.key, ID: spec.ID}
-	w.BindKey(binding)
+	w, key := c.service.Records.Writer, c.request.IdempotencyKey
+	m := c.service.live.Get(spec.ID)
+	if c.key.scope != decision.KeyScopeInitiator || c.key.key == "" || m != nil && m.Latest.IdempotencyKey == key {
+		return c.awaitAdmission(spec)
+	}
+	isQueued := c.key.boundID == spec.ID || w.BindKey(decision.KeyBinding{Key: key, ID: spec.ID})
 	return func(now clock.Now) (step, error) {
-		if w.IsKeyUnsaved(binding) && now.Mono < c.stepStartedAt+4*actionsync.OwnDiskTimeout {
+		switch {
+		case isQueued && w.FindUnsavedKey(key).IsZero():
+			return c.awaitAdmission(spec), nil
+		case isQueued && now.Mono < c.stepStartedAt+keySyncTimeout:
 			return nil, decision.ErrPending
 		}
-		return c.awaitAdmission(spec), nil
+		err := decision.NewError(decision.CodeTimeout, "", "the key belongs to decision %s, but the station's disk has not saved that; follow it, or repeat the request", spec.ID)
+		err.Attempt = spec.ID
+		return nil, err
 	}
 }
 
