@@ -104,6 +104,15 @@ func (c *Coder) Fixed(value []byte) {
 	}
 }
 
+// Embed codes a format that has a function for each direction.
+func (c *Coder) Embed(appendTo func([]byte) []byte, read func(*Reader)) {
+	if c.isDecoding {
+		read(&c.reader)
+	} else {
+		c.Output = appendTo(c.Output)
+	}
+}
+
 // Text codes a string of at most limit bytes.
 func (c *Coder) Text(value *string, limit int) {
 	if c.isDecoding {

@@ -30,7 +30,7 @@ func (e *trackedEntry) askCentresForLostWrites(now clock.Now) {
 }
 
 // isAwaitingCentres is first called once the members allow an abstention. A silent centre delays that beyond
-// lifecycle.AbstainDelay only if the members were late too, as after an outage.
+// AbstainDelay only if the members were late too, as after an outage.
 func (e *trackedEntry) isAwaitingCentres(now clock.Now) bool {
 	isUnanswered := slices.ContainsFunc(e.config.Centres, func(centre fleet.StationID) bool {
 		return e.hasRequest(centre, e.GetID())

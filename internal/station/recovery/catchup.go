@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/pelham-grid/gonogo/internal/base/clock"
+	"github.com/pelham-grid/gonogo/internal/base/codec"
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
 	"github.com/pelham-grid/gonogo/internal/domain/fleet"
 	"github.com/pelham-grid/gonogo/internal/overlay/rpc"
@@ -132,7 +133,7 @@ func (c *catchUp) requestListPage(now clock.Now, cursor *listCursor) {
 
 // newPageCall returns the request for a page of station. The request is the call's owner.
 func newPageCall(kind rpc.Kind, station fleet.StationID, request listing, timeout time.Duration) rpc.Call {
-	return rpc.Call{Kind: kind, Peers: []fleet.StationID{station}, Body: encodePageRequest(request), Timeout: timeout, Owner: &request}
+	return rpc.Call{Kind: kind, Peers: []fleet.StationID{station}, Body: codec.Encode(request.codeRequest), Timeout: timeout, Owner: &request}
 }
 
 // endListRequest takes the end of a call of requestListPage.

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/pelham-grid/gonogo/internal/base/clock"
+	"github.com/pelham-grid/gonogo/internal/base/codec"
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
 	"github.com/pelham-grid/gonogo/internal/domain/fleet"
 	"github.com/pelham-grid/gonogo/internal/domain/protocol"
@@ -50,7 +51,7 @@ func AnswerAtCentre(history CentreHistory, event *rpc.Event) (body []byte) {
 	} else if view != nil && lifecycle.GetMember(&view.Spec, request.from) != 0 {
 		answer.kind, answer.state = itemState, buildCentreState(view, threshold, request.from)
 	}
-	return appendItem(nil, &answer)
+	return codec.Encode(answer.code)
 }
 
 func listAtCentre(history CentreHistory, station fleet.StationID, request listing) []byte {

@@ -109,7 +109,7 @@ func (r *Reconciler) advanceEntry(now clock.Now, e *trackedEntry) {
 	if now.Mono < e.DueAt {
 		wakeAt := e.DueAt
 		if e.Latest.FirstCutoff != 0 && r.origin.IsSuspect(&e.Latest) {
-			wakeAt = now.Mono + minRetryDelay // dueAt is T(K), which no timer may show.
+			wakeAt = now.Mono + minRetryDelay // DueAt is T(K), which no timer may show.
 		}
 		r.timers.Set(&e.timer, wakeAt)
 		return
@@ -140,7 +140,7 @@ func (e *trackedEntry) settleRecord(now clock.Now) {
 	if record.Outcome == protocol.OutcomeNone {
 		e.settleOutcome(now)
 		if record.Outcome != protocol.OutcomeNone {
-			// A process that was paused past lifecycle.AbstainDelay still gets the planned time for the sync.
+			// A process that was paused past AbstainDelay still gets the planned time for the sync.
 			e.UnsavedAt = max(e.UnsavedAt, now.Mono+lifecycle.ReportTimeout-lifecycle.AbstainDelay)
 			e.isRetired = false
 		}

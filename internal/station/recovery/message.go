@@ -1,7 +1,7 @@
 package recovery
 
 import (
-	"encoding/binary"
+	"cmp"
 	"errors"
 	"math"
 	"slices"
@@ -94,19 +94,7 @@ const (
 	flagStartedBeforeClose byte = 1 << 5
 )
 
-// The first byte of a memberState holds these flags.
-const (
-	flagFinal byte = 1 << iota
-	flagLost
-	flagTimes
-	flagEcho
-	flagSpec
-	flagFirstCutoff
-	flagAllVotes
-	flagRareSets
-)
-
-// The last rareSetCount sets of a tally are usually empty, and are sent only with flagRareSets.
+// The last rareSetCount sets of a tally are usually empty, and are sent only with a flag.
 const rareSetCount = 2
 
 const (
@@ -133,171 +121,109 @@ func encodeFlag[T ~uint8 | ~uint64 | ~int](isSet bool, flag T) T {
 	return 0
 }
 
-func encodeStateRequest(request *item) []byte {
-	return appendItem(slices.Clone(request.id[:]), request)
+func encodeStateRequest(request *item) []byte { return codec.Encode(request.codeRequest) }
+
+func (it *item) codeRequest(c *codec.Coder) {
+	c.Fixed(it.id[:])
+	it.code(c)
 }
 
-// appendItem leaves out the ID, which a reply shares with its request.
-func appendItem(out []byte, it *item) []byte {
-	out = append(out, byte(it.kind)|encodeFlag(it.needsSpec, flagNeedsSpec)|encodeFlag(it.needsTimes, flagNeedsTimes)|
-		encodeFlag(it.state.hasStartedBeforeClose, flagStartedBeforeClose))
-	switch it.kind {
+// code leaves out the ID, which a reply shares with its request.
+func (it *item) code(c *codec.Coder) {
+	header := []byte{byte(it.kind) | encodeFlag(it.needsSpec, flagNeedsSpec) | encodeFlag(it.needsTimes, flagNeedsTimes) | encodeFlag(it.state.hasStartedBeforeClose, flagStartedBeforeClose)}
+	c.Fixed(header)
+	it.kind, it.needsSpec, it.needsTimes = itemKind(header[0]&itemKindMask), header[0]&flagNeedsSpec != 0, header[0]&flagNeedsTimes != 0
+	switch c.Require(it.kind <= itemForgotten); it.kind {
 	case itemLater:
-		return appendDuration(out, it.retryAfter)
+		c.Milliseconds(&it.retryAfter, decision.MaxDeadline)
 	case itemState:
-		return appendState(out, &it.state)
-	default:
-		return out
+		it.state.hasStartedBeforeClose = header[0]&flagStartedBeforeClose != 0
+		it.state.code(c, it.id)
 	}
 }
 
-func appendState(out []byte, state *memberState) []byte {
-	sets := state.memberStateSets.listSets()
+func (s *memberState) code(c *codec.Coder, id decision.ID) {
+	sets := s.memberStateSets.listSets()
 	hasRareSets := slices.ContainsFunc(sets[len(sets)-rareSetCount:], func(set *protocol.MemberSet) bool { return *set != 0 })
-	if !hasRareSets {
-		sets = sets[:len(sets)-rareSetCount]
+	hasEcho, hasSpec, hasFirstCutoff := s.echo != nil, s.spec != nil, s.firstCutoff != 0
+	c.Flags(&s.isFinal, &s.isLost, &s.hasTimes, &hasEcho, &hasSpec, &hasFirstCutoff, &s.hasAllVotes, &hasRareSets)
+	codeReport(c, &s.report)
+	for _, set := range sets[:len(sets)-encodeFlag(!hasRareSets, rareSetCount)] {
+		codec.Unsigned(c, set, math.MaxUint64)
 	}
-	out = append(out, encodeFlag(hasRareSets, flagRareSets)|encodeFlag(state.hasAllVotes, flagAllVotes)|
-		encodeFlag(state.isFinal, flagFinal)|encodeFlag(state.isLost, flagLost)|encodeFlag(state.firstCutoff != 0, flagFirstCutoff)|
-		encodeFlag(state.hasTimes, flagTimes)|encodeFlag(state.echo != nil, flagEcho)|encodeFlag(state.spec != nil, flagSpec))
-	out = appendReport(out, &state.report)
-	for _, set := range sets {
-		out = binary.AppendUvarint(out, uint64(*set))
+	if s.hasTimes {
+		codeTime(c, &s.report.VotedAt)
+		codeTime(c, &s.report.ResultAt)
 	}
-	if state.hasTimes {
-		out = appendTime(appendTime(out, state.report.VotedAt), state.report.ResultAt)
+	if hasEcho {
+		s.echo = cmp.Or(s.echo, &decision.MemberReport{})
+		codeReport(c, s.echo)
 	}
-	if state.echo != nil {
-		out = appendReport(out, state.echo)
+	if hasSpec {
+		c.Embed(s.spec.AppendBody, func(reader *codec.Reader) { s.spec = new(decision.ReadSpec(reader, id)) })
+		codec.Unsigned(c, &s.threshold, uint64(s.spec.Rounds))
 	}
-	if state.spec != nil {
-		out = binary.AppendUvarint(state.spec.AppendBody(out), uint64(state.threshold))
+	if hasFirstCutoff {
+		c.Milliseconds(&s.firstCutoff, decision.MaxDeadline)
 	}
-	if state.firstCutoff != 0 {
-		out = appendDuration(out, state.firstCutoff)
-	}
-	return out
 }
 
-func appendDuration(out []byte, duration time.Duration) []byte {
-	return binary.AppendUvarint(out, uint64(duration.Milliseconds()))
-}
-
-func appendTime(out []byte, at time.Time) []byte {
-	return binary.AppendUvarint(out, uint64(min(max(at.UnixMilli(), 0), maxUnixMillis)))
-}
-
-func appendReport(out []byte, report *decision.MemberReport) []byte {
-	out = append(out, encodeValue(voteCodes, report.Vote), encodeValue(outcomeCodes, report.Outcome),
-		encodeValue(groupCodes, report.Group), encodeValue(executionCodes, report.Execution), encodeValue(resultCodes, report.Result))
-	return binary.AppendUvarint(out, uint64(report.Level))
-}
-
-// encodeValue encodes a value that is never stored, such as ExecutionDue, as the empty value.
-func encodeValue[T comparable](codes []T, value T) byte {
-	return byte(max(slices.Index(codes, value), 0))
-}
-
-func encodePageRequest(request listing) []byte {
-	return appendTime(slices.Clone(request.from[:]), request.createdUntil)
-}
-
-func encodePage(page listing) []byte {
-	out := append([]byte{byte(len(page.IDs)<<1) | encodeFlag(page.hasEarlierDisk, byte(1))}, page.Next[:]...)
-	for _, id := range page.IDs {
-		out = append(out, id[:]...)
+func codeTime(c *codec.Coder, at *time.Time) {
+	millis := min(max(at.UnixMilli(), 0), maxUnixMillis)
+	if codec.Unsigned(c, &millis, maxUnixMillis); c.IsDecoding() && millis != 0 {
+		*at = time.UnixMilli(millis).UTC()
 	}
-	return out
 }
 
-func decodeMessage(event *rpc.Event) (message, error) {
-	m := message{kind: event.Kind, from: event.Peer, isRequest: event.Type == rpc.EventRequest, request: event.Request}
-	reader := codec.NewReader(event.Body)
+func codeReport(c *codec.Coder, report *decision.MemberReport) {
+	codeValue(c, &report.Vote, voteCodes)
+	codeValue(c, &report.Outcome, outcomeCodes)
+	codeValue(c, &report.Group, groupCodes)
+	codeValue(c, &report.Execution, executionCodes)
+	codeValue(c, &report.Result, resultCodes)
+	codec.Unsigned(c, &report.Level, protocol.MaxRounds+1)
+}
+
+// codeValue encodes a value that is never stored, such as ExecutionDue, as the empty value.
+func codeValue[T comparable](c *codec.Coder, value *T, codes []T) {
+	index := max(slices.Index(codes, *value), 0)
+	if codec.Unsigned(c, &index, uint64(len(codes)-1)); c.IsDecoding() {
+		*value = codes[index]
+	}
+}
+
+func (l *listing) codeRequest(c *codec.Coder) {
+	c.Fixed(l.from[:])
+	codeTime(c, &l.createdUntil)
+}
+
+func encodePage(page listing) []byte { return codec.Encode(page.codePage) }
+
+func (l *listing) codePage(c *codec.Coder) {
+	header := []byte{byte(len(l.IDs)<<1) | encodeFlag(l.hasEarlierDisk, byte(1))}
+	if c.Fixed(header); c.IsDecoding() {
+		l.hasEarlierDisk, l.IDs = header[0]&1 != 0, append(l.IDs, make([]decision.ID, header[0]>>1)...)
+	}
+	c.Fixed(l.Next[:])
+	for index := range l.IDs {
+		c.Fixed(l.IDs[index][:])
+	}
+}
+
+func decodeMessage(event *rpc.Event) (m message, err error) {
+	m = message{kind: event.Kind, from: event.Peer, isRequest: event.Type == rpc.EventRequest, request: event.Request}
+	code := m.list.codeRequest
 	switch {
 	case m.isRequest && m.kind == rpc.KindDecisionState:
-		m.item = readItem(&reader, readID(&reader))
+		code = m.item.codeRequest
 	case m.isRequest:
-		m.list = listing{from: readID(&reader), createdUntil: readTime(&reader)}
 	case event.Type != rpc.EventReply:
 		return m, errNoMessage
 	case m.kind == rpc.KindDecisionState:
-		m.item = readItem(&reader, event.Owner.(stateRequest).id)
+		m.item.id, code = event.Owner.(stateRequest).id, m.item.code
 	default:
-		header := reader.ReadUint8()
-		m.list.from, m.list.hasEarlierDisk, m.list.Next = event.Owner.(*listing).from, header&1 != 0, readID(&reader)
-		for range header >> 1 {
-			m.list.IDs = append(m.list.IDs, readID(&reader))
-		}
+		m.list.from, code = event.Owner.(*listing).from, m.list.codePage
 	}
-	return m, reader.Err()
-}
-
-func readID(reader *codec.Reader) decision.ID { return decision.ID(reader.ReadFixed(idBytes)) }
-
-func readItem(reader *codec.Reader, id decision.ID) item {
-	header := reader.ReadUint8()
-	it := item{id: id, kind: itemKind(header & itemKindMask), needsSpec: header&flagNeedsSpec != 0, needsTimes: header&flagNeedsTimes != 0}
-	switch it.kind {
-	case itemState:
-		it.state = readState(reader, it.id)
-		it.state.hasStartedBeforeClose = header&flagStartedBeforeClose != 0
-	case itemLater:
-		it.retryAfter = readDuration(reader)
-	case itemNotMember, itemNoRecord, itemForgotten:
-	default:
-		reader.Fail(codec.ErrOutOfRange)
-	}
-	return it
-}
-
-func readState(reader *codec.Reader, id decision.ID) memberState {
-	flags := reader.ReadUint8()
-	state := memberState{
-		report: readReport(reader), isFinal: flags&flagFinal != 0, isLost: flags&flagLost != 0,
-		hasTimes: flags&flagTimes != 0, hasAllVotes: flags&flagAllVotes != 0,
-	}
-	sets := state.memberStateSets.listSets()
-	if flags&flagRareSets == 0 {
-		sets = sets[:len(sets)-rareSetCount]
-	}
-	for _, set := range sets {
-		*set = protocol.MemberSet(reader.ReadUvarint(math.MaxUint64))
-	}
-	if state.hasTimes {
-		state.report.VotedAt, state.report.ResultAt = readTime(reader), readTime(reader)
-	}
-	if flags&flagEcho != 0 {
-		state.echo = new(readReport(reader))
-	}
-	if flags&flagSpec != 0 {
-		state.spec = new(decision.ReadSpec(reader, id))
-		state.threshold = protocol.Level(reader.ReadUvarint(uint64(state.spec.Rounds)))
-	}
-	if flags&flagFirstCutoff != 0 {
-		state.firstCutoff = readDuration(reader)
-	}
-	return state
-}
-
-func readDuration(reader *codec.Reader) time.Duration {
-	return time.Duration(reader.ReadUvarint(uint64(decision.MaxDeadline.Milliseconds()))) * time.Millisecond
-}
-
-func readTime(reader *codec.Reader) time.Time {
-	if millis := reader.ReadUvarint(maxUnixMillis); millis != 0 {
-		return time.UnixMilli(int64(millis)).UTC()
-	}
-	return time.Time{}
-}
-
-func readReport(reader *codec.Reader) (report decision.MemberReport) {
-	report.Vote, report.Outcome = readValue(reader, voteCodes), readValue(reader, outcomeCodes)
-	report.Group, report.Execution = readValue(reader, groupCodes), readValue(reader, executionCodes)
-	report.Result = readValue(reader, resultCodes)
-	report.Level = protocol.Level(reader.ReadUvarint(protocol.MaxRounds + 1))
-	return report
-}
-
-func readValue[T any](reader *codec.Reader, codes []T) T {
-	return codes[reader.ReadUvarint(uint64(len(codes)-1))]
+	err = codec.DecodePrefix(event.Body, code)
+	return m, err
 }

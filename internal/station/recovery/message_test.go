@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/pelham-grid/gonogo/internal/base/codec"
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
 	"github.com/pelham-grid/gonogo/internal/domain/fleet"
 	"github.com/pelham-grid/gonogo/internal/domain/protocol"
@@ -22,9 +23,9 @@ func buildEvent(m message) *rpc.Event {
 	case m.isRequest && m.kind == rpc.KindDecisionState:
 		event.Type, event.Body = rpc.EventRequest, encodeStateRequest(&m.item)
 	case m.isRequest:
-		event.Type, event.Body = rpc.EventRequest, encodePageRequest(m.list)
+		event.Type, event.Body = rpc.EventRequest, codec.Encode(m.list.codeRequest)
 	case m.kind == rpc.KindDecisionState:
-		event.Owner, event.Body = stateRequest{2, m.item.id}, appendItem(nil, &m.item)
+		event.Owner, event.Body = stateRequest{2, m.item.id}, codec.Encode(m.item.code)
 	default:
 		event.Owner, event.Body = &listing{from: m.list.from}, encodePage(m.list)
 	}

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/pelham-grid/gonogo/internal/base/codec"
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
 	"github.com/pelham-grid/gonogo/internal/domain/fleet"
 	"github.com/pelham-grid/gonogo/internal/domain/protocol"
@@ -368,7 +369,7 @@ func TestNonMemberLearnsNothingAndChangesNothing(t *testing.T) {
 	c.stations[0].receiveRequest(3, request)
 	c.runFor(time.Second)
 	const replyHeaderBytes = 7
-	if len(c.sent) != 1 || c.sent[0].payload[replyHeaderBytes:] != string(appendItem(nil, &item{kind: itemNotMember})) {
+	if len(c.sent) != 1 || c.sent[0].payload[replyHeaderBytes:] != string(codec.Encode((&item{kind: itemNotMember}).code)) {
 		t.Errorf("messages = %v, expected one itemNotMember", c.sent)
 	}
 	c.stations[0].assertAnswer(id, "go/all_go/executed")

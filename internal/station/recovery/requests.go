@@ -4,6 +4,7 @@ import (
 	"errors"
 
 	"github.com/pelham-grid/gonogo/internal/base/clock"
+	"github.com/pelham-grid/gonogo/internal/base/codec"
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
 	"github.com/pelham-grid/gonogo/internal/domain/fleet"
 	"github.com/pelham-grid/gonogo/internal/overlay/rpc"
@@ -84,7 +85,7 @@ func (r *Reconciler) answerMessage(now clock.Now, m *message) (body []byte, err 
 	if l := r.finder.lookups[m.item.id]; l != nil && m.request.Priority == rpc.PriorityUrgent {
 		r.finder.expediteLookup(now, l, m.from)
 	}
-	return appendItem(nil, &answer), nil
+	return codec.Encode(answer.code), nil
 }
 
 // prefetchRecords starts all the reads of records that m needs, and returns decision.ErrPending until they are done.
