@@ -13,6 +13,9 @@ const vetoDeliveryTime = time.Second
 // reportDeliveryTimeout is how long an otherwise drained station stays up for the centres' acknowledgements.
 const reportDeliveryTimeout = 3 * time.Second
 
+// handoverTime is how long a draining relay announces its exit, so that other relays take its members over.
+const handoverTime = 3 * time.Second
+
 type drainState struct {
 	// isLingering means that the station stays up for its peers, until timer fires.
 	isLingering bool
@@ -28,7 +31,10 @@ func (e *Engine) Drain(now clock.Now) {
 		return
 	}
 	e.node.IsDraining, e.node.Records.Writer.DrainMark = true, decision.DrainSet
-	lingerTime := e.drainNetwork(now)
+	var lingerTime time.Duration
+	if hasBusyCells := e.node.Cells != nil && e.node.Cells.Drain(now); e.node.Network.Drain(now) || hasBusyCells {
+		lingerTime = handoverTime
+	}
 	if station := e.centre.station; station != nil {
 		station.Drain(now)
 	}

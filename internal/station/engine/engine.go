@@ -46,7 +46,6 @@ type Engine struct {
 	node       *node.Node
 	live       *live.Set
 	operations *operations.Service
-	directory  directory
 	clockWatch clockWatch
 	syncProbe  syncProbe
 	wired      wiredRelay
@@ -75,7 +74,7 @@ func New(now clock.Now, config Config) (*Engine, error) {
 		Sessions: mux.New(sessions), JoinAfterMono: now.Mono + 2*config.MaxClockError,
 	}
 	e := &Engine{node: n, live: live.NewSet(n, config.ConfirmController), now: now}
-	e.startLowerLayers(now, &config, seed)
+	startLowerLayers(now, n, &config, seed)
 	e.operations = operations.New(n, e.live)
 	e.Operations, e.Controller = e.operations, e.live
 	for _, record := range config.Recovered.Unfinished {
@@ -94,8 +93,8 @@ func New(now clock.Now, config Config) (*Engine, error) {
 	return e, nil
 }
 
-func (e *Engine) startLowerLayers(now clock.Now, config *Config, seed [32]byte) {
-	n, jitter := e.node, rand.New(rand.NewChaCha8(seed))
+func startLowerLayers(now clock.Now, n *node.Node, config *Config, seed [32]byte) {
+	jitter := rand.New(rand.NewChaCha8(seed))
 	clockID := cmp.Or(config.ClockID, decision.ClockID(binary.LittleEndian.Uint64(seed[:])|1))
 	n.Network = network.New(now, network.Config{
 		Self: n.Self, Fleet: n.Fleet, Sessions: n.Sessions.GetRoot(), Clocks: &n.Clocks, Random: jitter, MaxClockError: n.MaxClockError, ToMono: n.ToMono,
@@ -107,9 +106,9 @@ func (e *Engine) startLowerLayers(now clock.Now, config *Config, seed [32]byte) 
 		Self: n.Self.ID, Archive: config.Archive, Recovered: config.Recovered, UnsavedAlarms: config.UnsavedAlarms, Dater: n.Timing, MaxClockError: n.MaxClockError,
 		Retention: n.Retention, ConfirmTimeout: n.ConfirmTimeout, IsStartProvisional: len(n.Fleet.Stations()) >= minQuorumFleetSize,
 	}
-	n.Records, e.directory = lifecycle.New(now, recordsConfig), directory{n.Self.ID, n.Fleet, n.Network}
+	n.Records = lifecycle.New(now, recordsConfig)
 	n.Origin, n.Reconciler = n.Records.Origin, recovery.New(now, recovery.Config{
-		Config: recordsConfig, Records: n.Records, Directory: &e.directory, Neighbors: n.Network.ListNeighbors(neighborCount), Random: jitter, ClockID: clockID, RPC: n.RPC(),
+		Config: recordsConfig, Records: n.Records, Directory: n, Neighbors: n.Network.ListNeighbors(neighborCount), Random: jitter, ClockID: clockID, RPC: n.RPC(),
 	})
 	n.Actions = actionsync.NewTable(n.Self.ID, n.Fleet, n.RPC())
 }
@@ -169,7 +168,6 @@ func (e *Engine) Advance(now clock.Now) Output {
 	n.Reconciler.ApplyChanges(n.CorrectClock(now))
 	fleetOutput := e.advanceFleetSync(now)
 	output := Output{Batch: e.takeBatch(now), Calls: calls, FleetUpdate: fleetOutput.Update}
-	e.observeRecords(now, output.Batch)
 	output.Datagrams, output.WakeAt = n.Network.Transmit(now)
 	e.wired.advanceCells(now, &output)
 	output.Read = n.Records.Reader.TakeRead(now)
@@ -191,7 +189,7 @@ func (e *Engine) SetFleet(now clock.Now, f *fleet.Fleet, key fleet.PrivateKey) e
 		return fmt.Errorf("the private key does not match the fleet's public key of station %q", self.Name)
 	}
 	previous := n.Fleet
-	n.Self, n.Fleet, e.directory.fleet = self, f, f
+	n.Self, n.Fleet = self, f
 	n.Network.SetFleet(now, self, f, e.wired.replaceKeys(now, key))
 	e.wired.startCells(now)
 	n.Reconciler.SetNeighbors(n.CorrectClock(now), n.Network.ListNeighbors(neighborCount))

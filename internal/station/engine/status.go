@@ -8,16 +8,22 @@ import (
 
 // GetStatus returns a snapshot.
 func (e *Engine) GetStatus(now clock.Now) Status {
+	n := e.node
 	status := Status{
-		NotReadyReason: e.node.FindNotReadyReason(now), Draining: e.node.IsDraining, ControllerConnected: e.live.IsControllerConnected(),
-		ClockOffset: e.node.Clocks.GetOffset(now).Proven, ClonedStations: e.node.Sessions.ListClones(now.Mono),
-		LiveDecisions: e.live.Len(), UnresolvedDecisions: e.node.Reconciler.CountUnresolved(), Counters: e.node.Counters,
-		OpenAlarms: e.node.Reconciler.CountAlarms(e.node.CorrectClock(now)),
+		NotReadyReason: n.FindNotReadyReason(now), Draining: n.IsDraining, ControllerConnected: e.live.IsControllerConnected(),
+		ClockOffset: n.Clocks.GetOffset(now).Proven, ClonedStations: n.Sessions.ListClones(now.Mono),
+		LiveDecisions: e.live.Len(), UnresolvedDecisions: n.Reconciler.CountUnresolved(), Counters: n.Counters,
+		OpenAlarms: n.Reconciler.CountAlarms(n.CorrectClock(now)), HasBackup: n.Self.HasBackup(),
 	}
 	status.Ready = status.NotReadyReason == ""
 	for m := range e.live.All() {
-		status.OpenAlarms.Add(lifecycle.GetAlarms(&m.Latest, e.node.Self.ID) | alarm.Unsaved.If(e.node.Records.IsUnsaved(now, m.Entry)))
+		status.OpenAlarms.Add(lifecycle.GetAlarms(&m.Latest, n.Self.ID) | alarm.Unsaved.If(n.Records.IsUnsaved(now, m.Entry)))
 	}
-	e.addNetworkStatus(now, &status)
+	lower := n.Network.GetStatus(now)
+	if n.Cells != nil {
+		status.Cells = n.Cells.AddStatus(now, &lower)
+	}
+	status.IsRelay, status.BusyShare, status.RelayedDecisions = lower.IsRelay, lower.BusyShare, lower.RelayedDecisions
+	status.Peers, status.Counters.TrafficCounters, status.Uplinks = lower.Peers, lower.Counters, n.Network.GetUplinkStatuses(now.Mono)
 	return status
 }

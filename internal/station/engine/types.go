@@ -8,6 +8,7 @@ import (
 	"github.com/pelham-grid/gonogo/internal/domain/alarm"
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
 	"github.com/pelham-grid/gonogo/internal/domain/fleet"
+	"github.com/pelham-grid/gonogo/internal/link/transport"
 	"github.com/pelham-grid/gonogo/internal/overlay/cellhost"
 	"github.com/pelham-grid/gonogo/internal/overlay/fleetsync"
 	"github.com/pelham-grid/gonogo/internal/overlay/rpc"
@@ -18,12 +19,16 @@ import (
 
 // These types are defined by the components that use them.
 type (
-	Settings      = node.Settings
-	Counters      = node.Counters
-	Call          = operations.Call
-	Subject       = operations.Subject
-	ActionHistory = operations.ActionHistory
-	UnsavedAlarm  = lifecycle.UnsavedAlarm
+	Datagram       = transport.Datagram
+	PeerStatus     = transport.PeerStatus
+	UplinkStatuses = transport.UplinkStatuses
+	Read           = lifecycle.Read
+	Settings       = node.Settings
+	Counters       = node.Counters
+	Call           = operations.Call
+	Subject        = operations.Subject
+	ActionHistory  = operations.ActionHistory
+	UnsavedAlarm   = lifecycle.UnsavedAlarm
 )
 
 // Operations is what clients ask of a station. operations.Service documents the methods.

@@ -96,3 +96,22 @@ func (n *Node) IsMemberOf(spec *decision.Spec) bool {
 	_, isMember := spec.FindMember(n.Self.ID)
 	return isMember
 }
+
+// HasStation reports whether the fleet includes station. It and the next two methods make a Node a recovery.Directory.
+func (n *Node) HasStation(station fleet.StationID) bool { return n.Fleet.FindByID(station) != nil }
+
+// ListStations returns the other stations that can be members, nearest first.
+func (n *Node) ListStations() []fleet.StationID {
+	return n.Network.ListNeighbors(len(n.Fleet.Stations()))
+}
+
+// ListRelayOnlyStations returns the other stations that are relay_only.
+func (n *Node) ListRelayOnlyStations() (ids []fleet.StationID) {
+	stations := n.Fleet.Stations()
+	for index := range stations {
+		if station := &stations[index]; station.RelayOnly && station.ID != n.Self.ID {
+			ids = append(ids, station.ID)
+		}
+	}
+	return ids
+}

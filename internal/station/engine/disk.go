@@ -13,6 +13,12 @@ func (e *Engine) takeBatch(now clock.Now) *decision.Batch {
 	e.node.Reconciler.AppendWrites(batch)
 	e.operations.ObserveBatch(batch)
 	e.node.Actions.AppendWrites(batch)
+	for index := range batch.Records {
+		// The Monitor must see the results that the reconciler has gathered.
+		if record := &batch.Records[index]; record.UnverifiedTimerMembers != 0 {
+			e.node.Timing.ObserveRecord(now, record)
+		}
+	}
 	return e.node.Records.StartBatch(now)
 }
 
@@ -30,14 +36,10 @@ func (e *Engine) CompleteSync(now clock.Now, err error) {
 	e.live.ApplyChanges(now)
 }
 
-// observeRecords lets the Monitor see the results that the reconciler has gathered. batch may be nil.
-func (e *Engine) observeRecords(now clock.Now, batch *decision.Batch) {
-	if batch == nil {
-		return
-	}
-	for index := range batch.Records {
-		if record := &batch.Records[index]; record.UnverifiedTimerMembers != 0 {
-			e.node.Timing.ObserveRecord(now, record)
-		}
-	}
+// CompleteRead says that Run of the outstanding Output.Read has returned.
+func (e *Engine) CompleteRead(now clock.Now) { e.node.Records.Reader.CompleteRead(now) }
+
+// CheckHistory is recovery.Reconciler.CheckHistory.
+func (e *Engine) CheckHistory(now clock.Now, from, before decision.ID, canWait bool) error {
+	return e.node.Reconciler.CheckHistory(e.node.CorrectClock(now), from, before, canWait)
 }
