@@ -137,12 +137,12 @@ func (s *memorySocket) dropInput() { s.network.update(func() { s.isDroppingInput
 
 func hasPassed(deadline time.Time) bool { return !deadline.IsZero() && !time.Now().Before(deadline) }
 
-func (s *memorySocket) sendSegment(data *bytes.Reader) {
+func (s *memorySocket) sendSegment(data *bytes.Reader, delay time.Duration) {
 	if s.peer.isDroppingInput {
 		s.peer.hasDroppedInput = true
 		return
 	}
-	arrivesAt := time.Now().Add(memoryDelay)
+	arrivesAt := time.Now().Add(delay)
 	s.peer.input = append(s.peer.input, segment{data, arrivesAt})
 	s.network.wakeWaitersAt(arrivesAt)
 }
@@ -190,7 +190,7 @@ func (s *memorySocket) Write(data []byte) (byteCount int, err error) {
 			err = os.ErrDeadlineExceeded
 		case len(data) > 0:
 			byteCount = len(data)
-			s.sendSegment(bytes.NewReader(bytes.Clone(data)))
+			s.sendSegment(bytes.NewReader(bytes.Clone(data)), memoryDelay)
 		}
 	})
 	return byteCount, err
@@ -199,7 +199,7 @@ func (s *memorySocket) Write(data []byte) (byteCount int, err error) {
 func (s *memorySocket) Close() error {
 	s.network.update(func() {
 		s.isClosed = true
-		s.sendSegment(nil)
+		s.sendSegment(nil, 0) // As on a loopback interface, the peer can see the closing once Close has returned.
 	})
 	return nil
 }
