@@ -41,7 +41,7 @@ My wrong guesses, and what showed them:
 | Any member's reply shows that it could not end an open attempt. It had not heard of that attempt yet, and the cancellation was `too_late` | The random test with partitions |
 | A member may mark a retry that it has seen only in its round as `refused`. If that retry was proposed after all, a read left its number open, and another retry with that number switched | The random test, in 1 of 3,000 seeds with partitions. Such a veto now has its own ending |
 | Only the initiator need close a number, since every repeat includes it. A repeat with another group does not, and switched beside a retry | An independent model's test on real processes. A member that holds an ended attempt now refuses a first attempt of another group. The search has only one first group |
-| That member has seen the first attempt end. One that was cut off voted no in the first and yes in the second, while a retry of the first ran without it | A script. Letting the earlier ID win has the same fault in reverse, so a member that holds both votes no in both. A centre that has both reports sends them to the members of both |
+| That member has seen the first attempt end. One that was cut off voted no in the first and yes in the second, while a retry of the first ran without it | A script. Letting the earlier ID win has the same fault in reverse, so a member that holds both ends both. It first waits for the status of an open one, which may prove refused. A centre that has both reports sends them to the members of both |
 | A quorum of a duplicate's own group knows the attempt to which it has yielded. That one had another group, and a retry of the duplicate switched again | The same test. Every member must reply until that attempt is known |
 
 The liveness check also found that every retry without a dead member was `busy`: the route's timeout counted from the ID's time, which precedes the round.

@@ -82,6 +82,13 @@ run that published nothing. Both lack that station's decisions. The simulator ve
 The bytes are those of the 2,308 stations that were in no decision, because a decision's bytes differ between two runs by more than the revocation's. The difference also holds the chance of each run's
 losses and keepalives, so the tail overstates the cost. It was not separated, and the 2 kB are shown only for nine stations in ten.
 
+With the patch in the announcement, the same pair of runs gave a mean of 651 bytes, a median of 631, 1,349 at the 90th percentile and 2,235 at the 99th. 2,272 of the 2,308 stations were under 2 kB.
+Every node had the revision after 2 s, and the GO rate was 0.9997 without and 0.9998 with it. The 1st percentile was -703 bytes, so chance alone spreads the difference by about 1.3 kB each way.
+In traces of 400 idle stations, the tail was the link's repeats during a fade, of keepalives as well as of the revocation's packets. A station's next 300 bytes are the secondary relay's announcement. It stays, since it is what
+defeats a relay that withholds a revision from some members. Counting all bytes in the announcements' seconds was tried as an upper bound, and mostly counted the traffic that follows a start.
+
+One removal in such a trace cost a tenth of the stations about 5 kB for a new measurement of their links, apparently those of the removed station's tower. That was not traced further.
+
 On real processes, 200 stations in 5 towers behind the proxy, with the target's links and 10% loss, and no load. One tower was dark from before the publication until 24 s after it. The centre was killed as soon as it had
 answered, and started 5 s later. In each run all nodes saved the revision, no member joined the removed station's next decision, and they did join another station's.
 
@@ -91,10 +98,12 @@ answered, and started 5 s later. In each run all nodes saved the revision, no me
 | 2, seed 2 | 6.3 s | 25.1 s | 32 s |
 | 0, seed 3 | 6.9 s | 27.7 s | 32 s |
 
-With a file of 20,002 rows and two real processes, a publication took 0.7 s at the centre. A new station whose part of its tower is 75 kbit/s fetched the 1,070,233 bytes in 12 min 46 s, and counted 1.6 MB on its link. Its
+Three more runs with the patch in the announcement gave 6.0, 6.4 and 6.8 s for the others, and 24.7, 24.9 and 27.3 s for the dark tower.
+
+Building a file from a list of 20,000 rows takes 1.2 s, and signing it 0.4 s. With a file of 20,002 rows and two real processes, a publication took 0.7 s at the centre. A new station whose part of its tower is 75 kbit/s fetched the 1,070,233 bytes in 12 min 46 s, and counted 1.6 MB on its link. Its
 RSS was 85 MB, and 101 MB after the next revision.
 
-The fetch takes 15% of the station's rate, and could be faster on an idle tower. That was left alone, since a copied file avoids it.
+The fetch takes 15% of the station's rate, and could be faster on an idle tower. That was left alone, since a copied file avoids it. The keys alone are 640 kB, which take over a minute at the whole 75 kbit/s.
 
 ## Bytes of the month
 

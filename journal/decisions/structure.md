@@ -93,3 +93,9 @@ The first has a test, and [its entry](loose-bounds.md) says why it is open. The 
 - `bindKey` answers a repeat after 1 s without its sync, and `findKeyOwner` reads only the disk. If that write is then lost, the station accepts the key with another action text.
 - `codec.Flags` rejects unknown bits, and an older node drops appended fields when it encodes a spec's links or an action state again. A field that must pass through
   older nodes needs `codec.Fields`.
+
+## The centre and the controller
+
+`centre.Centre` now has 50 methods, beside six types with their own state: the stations' state and alarms, the alarms of decisions, the queues of reports, the calls, the refreshes and the writes.
+`control.controller` has 52, beside the restoration after a start, the station's times and the shutdown gate. The splits alone made each source about 20 lines longer, for the new structs.
+They ended 7 and 3 lines shorter through what they exposed as repeated: three sweeps of an index, two functions for events, three loops over pages, three timers before `commit_at` and two copies of the station's clock.
