@@ -153,7 +153,7 @@ func (l *Link) getProbeAt(now time.Duration) time.Duration {
 	case now < v.probeUntil:
 		probeAt = pacer.getSlot(pacer.getProbeSpacing())
 	case l.role.Keepalive > 0:
-		keepalive := l.paths.active.wakeup.getKeepalive(now, &l.role, l.openCount > 0)
+		keepalive := l.paths.active.wakeup.getKeepalive(&l.role, l.openCount > 0)
 		probeAt = max(min(v.heardAt, pacer.lastSentAt)+keepalive, pacer.getSlot(keepalive/2), v.startAt)
 	}
 	if l.IsMeasuring() {

@@ -14,8 +14,12 @@ type wakeup struct {
 	trial wakeupTrial
 	// safeIdleTime is the longest time without frames after which the peer has answered promptly.
 	safeIdleTime time.Duration
-	// Until limitUntil, keepaliveLimit replaces a longer Role.Keepalive. That lasts limitLifetime in all.
-	keepaliveLimit, limitUntil, limitLifetime time.Duration
+	// Unless it is zero, doubtedIdleTime has had a late answer, and neededLateCount further ones in a row show a modem.
+	doubtedIdleTime time.Duration
+	neededLateCount int
+	// keepaliveLimit, unless zero, replaces a longer Role.Keepalive for good. Only an idle modem could show that it is
+	// no longer needed, and a decision that met that modem would be late.
+	keepaliveLimit time.Duration
 }
 
 // wakeupTrial follows the first frame after an idle time, which is zero if there is no trial.
@@ -31,12 +35,12 @@ type wakeupTrial struct {
 }
 
 // getKeepalive returns the longest time for which a link with role stays idle. isBusy means that it has an open channel.
-func (w *wakeup) getKeepalive(now time.Duration, role *Role, isBusy bool) time.Duration {
+func (w *wakeup) getKeepalive(role *Role, isBusy bool) time.Duration {
 	keepalive := role.Keepalive
 	if role.IdleKeepalive > 0 && !isBusy {
 		keepalive = role.IdleKeepalive
 	}
-	if now < w.limitUntil {
+	if w.keepaliveLimit > 0 {
 		return min(keepalive, max(w.keepaliveLimit, role.MinKeepalive))
 	}
 	return keepalive
@@ -60,7 +64,7 @@ func (l *Link) MayNeedWakeup(now time.Duration) bool {
 	if w.trial.answerTime == 0 || w.trial.isLate {
 		idleTime = max(idleTime, w.trial.idleTime)
 	}
-	return idleTime > max(w.safeIdleTime+w.safeIdleTime/4, minModemIdleTime) || now < w.limitUntil && w.safeIdleTime == 0
+	return idleTime > max(w.safeIdleTime+w.safeIdleTime/4, minModemIdleTime) || w.doubtedIdleTime > 0 || w.keepaliveLimit > 0 && w.safeIdleTime == 0
 }
 
 // startTrial precedes a frame that asks for a prompt acknowledgement.
@@ -94,9 +98,7 @@ func (w *wakeup) recordAck(now, sentAt, hostDelay time.Duration, largest, arrive
 	}
 	trial.hasArrived = trial.hasArrived || arrived>>(largest-trial.counter)&1 != 0
 	if trial.isLate && sentAt >= trial.sentAt+trial.answerTime {
-		if isShortened = trial.answerTime-(now-sentAt) > minWakeupTime; isShortened {
-			w.limitKeepalive(now)
-		}
+		isShortened = trial.answerTime-(now-sentAt) > minWakeupTime && w.recordLateAnswer()
 		*trial = wakeupTrial{}
 	}
 	return isShortened
@@ -108,6 +110,9 @@ func (w *wakeup) reviewTrial(largest, arrived uint64) (needsProbe bool) {
 	switch trial := &w.trial; {
 	case trial.answerTime == 0 || trial.isLate:
 	case trial.answerTime < trial.timeout+minWakeupTime:
+		if trial.idleTime+trial.idleTime/4 >= w.doubtedIdleTime {
+			w.doubtedIdleTime = 0
+		}
 		w.safeIdleTime, *trial = max(w.safeIdleTime, trial.idleTime), wakeupTrial{}
 	case trial.hasArrived && uint64(bits.TrailingZeros64(^arrived)) >= largest-trial.peerCounter:
 		trial.isLate, needsProbe = true, true
@@ -115,14 +120,20 @@ func (w *wakeup) reviewTrial(largest, arrived uint64) (needsProbe bool) {
 	return needsProbe
 }
 
-// limitKeepalive ends after a while, since one late answer may be chance. It lasts longer each time that the wake-up then returns.
-func (w *wakeup) limitKeepalive(now time.Duration) {
-	switch {
-	case now < w.limitUntil:
-	case w.limitUntil > 0 && w.safeIdleTime <= w.keepaliveLimit+w.keepaliveLimit/4:
-		w.limitLifetime = min(limitLifetimeFactor*w.limitLifetime, maxLimitLifetime)
+// recordLateAnswer halves the keepalive, unless the answer may have been late by chance.
+func (w *wakeup) recordLateAnswer() (isShortened bool) {
+	switch idleTime := w.trial.idleTime; {
+	case w.doubtedIdleTime > 0:
+		w.neededLateCount--
+	case w.safeIdleTime+w.safeIdleTime/4 >= idleTime:
+		w.doubtedIdleTime, w.neededLateCount = idleTime, 2 // Such a link has thousands of trials a day.
+	case w.keepaliveLimit == 0:
+		w.doubtedIdleTime, w.neededLateCount = idleTime, 1
 	default:
-		w.limitLifetime = minLimitLifetime
+		w.neededLateCount = 0
 	}
-	w.keepaliveLimit, w.limitUntil, w.safeIdleTime = w.trial.idleTime/2, now+w.limitLifetime, 0
+	if w.neededLateCount == 0 {
+		w.keepaliveLimit, w.safeIdleTime, w.doubtedIdleTime = w.trial.idleTime/2, 0, 0
+	}
+	return w.neededLateCount == 0
 }

@@ -97,25 +97,22 @@ func TestKeepalivesKeepModemsAwake(t *testing.T) {
 }
 
 func TestKeepaliveRecoversAfterASingleLateAnswer(t *testing.T) {
-	f, _ := startUniformFleet(t, 1, 8, 2)
-	f.setModems(5*time.Second, time.Second)
-	f.advance(10 * time.Second)
-	datagramCount := f.setModems(time.Hour, 0)
-	countDatagrams := func(after time.Duration) int {
-		f.advance(after)
+	countIdleDatagrams := func(modemTime time.Duration) int {
+		f, _ := startUniformFleet(t, 1, 8, 2)
+		f.setModems(5*time.Second, time.Second)
+		f.advance(modemTime)
+		datagramCount := f.setModems(time.Hour, 0)
+		f.advance(2 * time.Minute)
 		*datagramCount = 0
 		f.advance(80 * time.Second)
 		return *datagramCount
 	}
-	shortenedCount, usualCount := countDatagrams(2*time.Minute), countDatagrams(10*time.Minute)
-	require.Less(t, 3*usualCount, 2*shortenedCount, "the idle datagrams after 13 minutes, against those after 2")
+	require.Less(t, 3*countIdleDatagrams(10*time.Second), 2*countIdleDatagrams(time.Minute), "the idle datagrams after one late answer, against those after many")
 }
 
-// The short keepalive ends 10 minutes after the wake-up that caused it, to find out whether it is still needed.
-func TestKnownIssueDecisionAtTheEndOfTheShortKeepaliveIsNoGo(t *testing.T) {
-	t.Parallel()
-	var violation error
-	for openAt := 10 * time.Minute; openAt < 10*time.Minute+30*time.Second && violation == nil; openAt += time.Second {
+// findNoGoBehindModems opens a decision with a short deadline in each second of half a minute, in a new fleet each time.
+func findNoGoBehindModems(t *testing.T, firstOpenAt time.Duration) (refusedCount int, violation error) {
+	for openAt := firstOpenAt; openAt < firstOpenAt+30*time.Second; openAt += time.Second {
 		f, cells := startUniformFleet(t, 1, 8, 2)
 		members := []int{cells[0][2], cells[0][3], cells[1][2]}
 		request := f.buildShortestRequest(members...)
@@ -124,11 +121,24 @@ func TestKnownIssueDecisionAtTheEndOfTheShortKeepaliveIsNoGo(t *testing.T) {
 		f.advance(openAt)
 		id, err := f.tryOpen(members[0], request)
 		if err != nil || f.waitForAnswer(id) != nil {
-			continue
-		}
-		if f.advance(request.Deadline + time.Second); len(f.executeTimes[id]) == 0 {
-			violation = fmt.Errorf("the decision that was admitted after %v is NO-GO without loss", openAt)
+			refusedCount++
+		} else if f.advance(request.Deadline + time.Second); len(f.executeTimes[id]) == 0 {
+			return refusedCount, fmt.Errorf("the decision that was admitted after %v is NO-GO without loss", openAt)
 		}
 	}
+	return refusedCount, nil
+}
+
+func TestModemsStayAwake(t *testing.T) {
+	t.Parallel()
+	refusedCount, violation := findNoGoBehindModems(t, 10*time.Minute)
+	require.NoError(t, violation)
+	require.Zero(t, refusedCount, "the refusals")
+}
+
+// A link learns of its modem only by letting it go idle.
+func TestKnownIssueDecisionThatMeetsTheFirstWakeupIsNoGo(t *testing.T) {
+	t.Parallel()
+	_, violation := findNoGoBehindModems(t, 0)
 	testutil.RequireKnownIssue(t, violation)
 }
