@@ -6,6 +6,10 @@ import (
 	"github.com/pelham-grid/gonogo/internal/link/wire"
 )
 
+// Where all cells have long fades, a few of them double the loss of any one cell for about a minute. An excess then counts only
+// after fadeAnomalyFades of them.
+const fadeAnomalyFades = 25
+
 // lossExcess compares the loss of one cell with the pooled one.
 type lossExcess struct {
 	// usualAt is when the cell's loss last was no higher than usual.
@@ -18,5 +22,5 @@ func (e *lossExcess) reviewLoss(now time.Duration, cell, pooled *wire.Advert) bo
 		e.usualAt = now
 		return false
 	}
-	return cell.Fade == 0 || now-e.usualAt >= minFadeAnomalyTime
+	return cell.Fade == 0 || now-e.usualAt >= max(minFadeAnomalyTime, fadeAnomalyFades*pooled.Fade)
 }
