@@ -28,6 +28,11 @@ func TestDeadBackupLinkIsAnAlarm(t *testing.T) {
 		require.Len(t, listAlarms(), 1)
 		require.Equal(t, []string{"s4"}, listAlarms()[0].Stations)
 		require.Equal(t, "its backup link is down", listAlarms()[0].Detail)
+		f.nodes[3].startProcess()
+		for range 90 {
+			f.runFor(time.Second)
+			require.Len(t, listAlarms(), 1, "after a restart")
+		}
 		setBackup(fleet.Uplink{})
 		f.runFor(10 * time.Second)
 		require.Empty(t, listAlarms())

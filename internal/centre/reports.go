@@ -75,6 +75,10 @@ func advanceStation(station *database.Station, now time.Time, report *feed.Repor
 	if !report.HasTexts {
 		health.Version, health.NotReadyReason = station.Health.Version, station.Health.NotReadyReason
 	}
+	if health.HasUntestedLink && !slices.Contains(health.IsLinkDown[:], true) {
+		health.IsLinkDown = station.Health.IsLinkDown // A restart repairs no link.
+	}
+	health.HasUntestedLink = false
 	station.Health, station.LastContact = health, decision.TruncateTime(now)
 	isComplete := station.Receipt.Covers(report.Receipt) || station.PreviousReceipt.Covers(report.Receipt)
 	if station.LastAcknowledgement.Receipt == 0 {

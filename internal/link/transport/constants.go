@@ -73,7 +73,7 @@ const (
 	minPathProbeSpacing, busyPathProbeSpacing, pathBackoffDivisor = 400 * time.Millisecond, 2 * time.Second, 4
 	// searchSpacingRatio times Role.ProbeSpacing keeps the search for a working path to about a tenth of a relay's capacity.
 	searchSpacingRatio = 4
-	// A new path counts as up for outageTime and firstTestRoundTrips, which allows for two lost probes.
+	// A new path counts as untested for outageTime and firstTestRoundTrips, which allows for two lost probes.
 	firstTestRoundTrips = 8
 	// backupKeepalive is below the 30 s after which common NATs forget a path. One keepalive in each backupProofInterval
 	// asks for an answer. Together they take about 6.5 MB a month.
@@ -96,8 +96,6 @@ const (
 	// above maxWakeupTime as an outage.
 	minModemIdleTime             = 2 * time.Second
 	minWakeupTime, maxWakeupTime = 200 * time.Millisecond, 6 * time.Second
-	// A wake-up shortens the keepalive for minLimitLifetime, and limitLifetimeFactor times longer whenever it then returns.
-	minLimitLifetime, maxLimitLifetime, limitLifetimeFactor = 10 * time.Minute, 7 * 24 * time.Hour, 10
 
 	// outageTime separates fades, which shape the estimates, from outages, which must not. Where long fades recur,
 	// silences up to maxFadeTime count too. They are rare, so their estimate has longFadeHalfLife.

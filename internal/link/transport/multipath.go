@@ -178,7 +178,7 @@ type UplinkStatus uint8
 
 // States of a link.
 const (
-	// UplinkUnknown is that of a link which does not exist, or which no reachable peer tests.
+	// UplinkUnknown is that of a link which does not exist, or which no reachable peer has tested.
 	UplinkUnknown UplinkStatus = iota
 	UplinkUp
 	// UplinkDown means that the station communicates, but not through this link.
@@ -190,16 +190,6 @@ func (s UplinkStatus) String() string { return [...]string{"unknown", "up", "dow
 
 // UplinkStatuses is indexed by fleet.UplinkID.
 type UplinkStatuses [fleet.UplinkCount]UplinkStatus
-
-func (s *UplinkStatuses) addEvidence(isWorking [fleet.UplinkCount]bool) {
-	for id := range fleet.UplinkCount {
-		if isWorking[id] {
-			s[id] = UplinkUp
-		} else if s[id] == UplinkUnknown {
-			s[id] = UplinkDown
-		}
-	}
-}
 
 func (l *Link) testsUplinks() bool {
 	return l.role.KeepsBackupOpen && l.HasSession() && !l.liveness.isSuspected
@@ -213,13 +203,16 @@ func (t *Transport) GetUplinkStatuses(station *fleet.Station, failedAfter time.D
 	case station.ID == t.self.ID:
 		for _, l := range t.links {
 			if l.testsUplinks() {
-				local, _ := l.paths.findWorkingUplinks(failedAfter)
-				statuses.addEvidence(local)
+				local, _ := l.paths.getUplinkStatuses(failedAfter)
+				for id, status := range local {
+					if status == UplinkUp || statuses[id] == UplinkUnknown {
+						statuses[id] = status
+					}
+				}
 			}
 		}
 	case l != nil && l.testsUplinks():
-		_, remote := l.paths.findWorkingUplinks(failedAfter)
-		statuses.addEvidence(remote)
+		_, statuses = l.paths.getUplinkStatuses(failedAfter)
 	}
 	return statuses
 }

@@ -183,7 +183,9 @@ func TestOutageAddsLittleTraffic(t *testing.T) {
 func TestUntestedBackupLinkIsNotDown(t *testing.T) {
 	p := newBackedUpPair(t, 1, backupLayouts[2])
 	p.openChannel()
-	p.expectMemberUplinks(UplinkUp, UplinkUp, "just after the handshake")
+	for side, e := range p.ends {
+		require.NotContains(t, e.GetUplinkStatuses(p.ends[0].self, p.now.Mono), UplinkDown, "side %d, just after the handshake", side)
+	}
 }
 
 func TestSessionStartsAndRestartsOverTheBackupLink(t *testing.T) {

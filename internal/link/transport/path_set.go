@@ -261,12 +261,19 @@ func (s *pathSet) getFailoverTime() (failoverTime time.Duration) {
 	return failoverTime
 }
 
-// findWorkingUplinks returns, for each end, the links of the paths that are up, or have failed only after failedAfter.
-func (s *pathSet) findWorkingUplinks(failedAfter time.Duration) (local, remote [fleet.UplinkCount]bool) {
+// getUplinkStatuses returns the state of the links at each end. A path that has failed after failedAfter still counts as up,
+// or as unknown if it has never been confirmed.
+func (s *pathSet) getUplinkStatuses(failedAfter time.Duration) (local, remote UplinkStatuses) {
+	local, remote = UplinkStatuses{UplinkDown, UplinkDown}, UplinkStatuses{UplinkDown, UplinkDown}
 	for _, p := range s.all {
-		isUntested := p.id != 0 && p.confirmedAt == distantPast && s.testedBy > failedAfter
-		if !p.isDown || isUntested || p.unconfirmedSince != clock.Never && p.unconfirmedSince > failedAfter {
-			local[p.id.GetLocal()], remote[p.id.GetRemote()] = true, true
+		isWorking := !p.isDown || p.unconfirmedSince != clock.Never && p.unconfirmedSince > failedAfter
+		isTested := p.confirmedAt > distantPast || !p.isDown && p.heardAt > distantPast && p.unconfirmedSince == clock.Never
+		for _, status := range [...]*UplinkStatus{&local[p.id.GetLocal()], &remote[p.id.GetRemote()]} {
+			if isWorking && isTested {
+				*status = UplinkUp
+			} else if *status == UplinkDown && !isTested && (isWorking || p.id != 0 && s.testedBy > failedAfter) {
+				*status = UplinkUnknown
+			}
 		}
 	}
 	return local, remote

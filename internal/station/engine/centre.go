@@ -2,6 +2,7 @@ package engine
 
 import (
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"github.com/pelham-grid/gonogo/internal/base/clock"
@@ -73,8 +74,9 @@ func (c *centreFeed) GetHealth(now clock.Now) feed.Health {
 	}
 	uplinks := c.Network.GetUplinkStatuses(now.Mono - linkAlarmDelay)
 	return feed.Health{
-		IsLinkDown: [...]bool{uplinks[fleet.Primary] == transport.UplinkDown, uplinks[fleet.Backup] == transport.UplinkDown},
-		IsReady:    reason == "", NotReadyReason: reason, IsDraining: c.IsDraining, HasController: c.live.IsControllerConnected(), Version: c.version,
+		IsLinkDown:      [...]bool{uplinks[fleet.Primary] == transport.UplinkDown, uplinks[fleet.Backup] == transport.UplinkDown},
+		HasUntestedLink: c.Self.HasBackup() && slices.Contains(uplinks[:], transport.UplinkUnknown),
+		IsReady:         reason == "", NotReadyReason: reason, IsDraining: c.IsDraining, HasController: c.live.IsControllerConnected(), Version: c.version,
 	}
 }
 

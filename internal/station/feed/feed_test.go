@@ -56,7 +56,7 @@ func newSampleReport() *Report {
 	}
 	older := &Entry{ID: decision.NewID(testTime.Add(-time.Hour), fleet.MaxStationID, [6]byte{9}), Own: full.Own, GroupState: getUsualGroupState(&full.Own, time.Minute)}
 	return &Report{
-		Sequence: 1 << 31, Receipt: 7, ResumeFrom: testTime, Health: Health{true, true, true, 5, "v1", "why", [2]bool{false, true}}, HasTexts: true, IsBehind: true, Name: "alder",
+		Sequence: 1 << 31, Receipt: 7, ResumeFrom: testTime, Health: Health{true, true, true, 5, "v1", "why", [2]bool{false, true}, true}, HasTexts: true, IsBehind: true, Name: "alder",
 		Entries: []*Entry{full, older, {ID: testID}},
 	}
 }

@@ -22,11 +22,13 @@ type Health struct {
 	Version, NotReadyReason            string
 	// IsLinkDown is indexed by fleet.UplinkID, and is false at a station without a backup link.
 	IsLinkDown [fleet.UplinkCount]bool
+	// HasUntestedLink means that IsLinkDown may lack a link, as after a restart.
+	HasUntestedLink bool
 }
 
 // CodeHealth codes health, and returns whether that included its texts. An encoder omits them unless withTexts.
 func CodeHealth(c *codec.Coder, health *Health, withTexts bool) bool {
-	c.Flags(&health.IsReady, &health.IsDraining, &health.HasController, &withTexts, &health.IsLinkDown[fleet.Primary], &health.IsLinkDown[fleet.Backup])
+	c.Flags(&health.IsReady, &health.IsDraining, &health.HasController, &withTexts, &health.IsLinkDown[fleet.Primary], &health.IsLinkDown[fleet.Backup], &health.HasUntestedLink)
 	codeUint32(c, (*uint32)(&health.Revision))
 	if withTexts {
 		c.Text(&health.Version, maxVersionBytes)
