@@ -73,6 +73,9 @@ const (
 	minPathProbeSpacing, busyPathProbeSpacing, pathBackoffDivisor = 400 * time.Millisecond, 2 * time.Second, 4
 	// searchSpacingRatio times Role.ProbeSpacing keeps the search for a working path to about a tenth of a relay's capacity.
 	searchSpacingRatio = 4
+	// Suspicion waits for an answer on a slower path for at most maxFailoverWait. It admits a guaranteed decision that
+	// would otherwise be refused after 0.9 s.
+	maxFailoverWait = 300 * time.Millisecond
 	// A new path counts as untested for outageTime and firstTestRoundTrips, which allows for two lost probes.
 	firstTestRoundTrips = 8
 	// backupKeepalive is below the 30 s after which common NATs forget a path. One keepalive in each backupProofInterval

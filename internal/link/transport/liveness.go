@@ -109,7 +109,7 @@ func (v *liveness) getSuspicionAt() time.Duration {
 	if v.overdueAt == clock.Never {
 		return clock.Never
 	}
-	return v.overdueAt + max(minSuspicionTime, v.pacer.paths.active.getTimeout(), v.pacer.paths.getFailoverTime()) + 2*v.pacer.getProbeSpacing() + clock.Scale(v.pacer.redundancy.Fade, suspicionAssurance)
+	return v.overdueAt + max(minSuspicionTime, v.pacer.paths.active.getTimeout(), min(v.pacer.paths.getFailoverTime(), maxFailoverWait)) + 2*v.pacer.getProbeSpacing() + clock.Scale(v.pacer.redundancy.Fade, suspicionAssurance)
 }
 
 // getProbeCount returns how many probes in a row loss alone cannot plausibly leave unanswered.

@@ -127,6 +127,7 @@ func (l *Link) updatePaths(now time.Duration) {
 	if !l.paths.hasBackup() {
 		return
 	}
+	l.paths.testedBy = cmp.Or(l.paths.testedBy, now+outageTime+firstTestRoundTrips*max(l.paths.getFailoverTime(), l.getSearchSpacing()))
 	redundancy := l.pacer.redundancy
 	downTime := min(max(minPathDownTime, pathDownFades*redundancy.Fade), outageTime)
 	previous, wasInOutage := l.paths.active, l.paths.isPrimaryInOutage

@@ -28,7 +28,7 @@ type pathSet struct {
 	source   sourceSelector
 	// missedCount is Link.countMissedFrames as of the newest frame, or zero if that asked for no acknowledgement.
 	missedCount int
-	// testedBy is when each path has had the time for its first confirmation.
+	// testedBy is when each path has had the time for its first confirmation, or zero before the peer's next frame.
 	testedBy time.Duration
 	// searchedAt is when Link.getSearchSpacing last began.
 	searchedAt time.Duration
@@ -207,6 +207,12 @@ func (s *pathSet) updateActive(now, downTime time.Duration, minCount int) {
 			}
 		}
 	}
+	// A path between two backup links gives way to one that needs only one of them.
+	for _, p := range s.all {
+		if s.active.id == wire.PathCount-1 && !p.isDown && min(p.confirmedAt, p.heardAt) > s.all[0].unconfirmedSince+downTime {
+			s.active = p
+		}
+	}
 	s.isPrimaryInOutage = s.active != s.all[0] && now-s.all[0].unconfirmedSince > outageTime
 }
 
@@ -271,7 +277,7 @@ func (s *pathSet) getUplinkStatuses(failedAfter time.Duration) (local, remote Up
 		for _, status := range [...]*UplinkStatus{&local[p.id.GetLocal()], &remote[p.id.GetRemote()]} {
 			if isWorking && isTested {
 				*status = UplinkUp
-			} else if *status == UplinkDown && !isTested && (isWorking || p.id != 0 && s.testedBy > failedAfter) {
+			} else if *status == UplinkDown && !isTested && (isWorking || p.id != 0 && (s.testedBy == 0 || s.testedBy > failedAfter)) {
 				*status = UplinkUnknown
 			}
 		}

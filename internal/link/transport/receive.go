@@ -51,7 +51,7 @@ func (l *Link) receiveFrame(now clock.Now, from arrival, counter uint64, frame *
 	}
 	if isFirst {
 		// The handshake has shown that the peer is alive.
-		l.liveness.startAt, l.paths.testedBy = 0, now.Mono+outageTime+firstTestRoundTrips*max(l.paths.getFailoverTime(), l.getSearchSpacing())
+		l.liveness.startAt = 0
 		l.confirmAlive(now.Mono, l.liveness.lastNeedsAck)
 		l.pacer.wakeBy(now.Mono, l.pacer.spacing)
 		t.emit(Event{Kind: EventConnected, Link: l})

@@ -39,7 +39,12 @@ func (s *Monitor) listOwnDownLinks(now time.Duration) []wire.DownLink {
 		if counts == nil {
 			counts = map[string]towerCount{}
 		}
-		for id, status := range s.config.Transport.GetUplinkStatuses(member, now-downLinkFades*s.conditions.Fade) {
+		statuses := s.config.Transport.GetUplinkStatuses(member, now-downLinkFades*s.conditions.Fade)
+		// Without fades the path in use is enough. It takes several round trips on each of the others to show which end has failed.
+		if s.conditions.Fade == 0 && s.usesBackup(member) {
+			statuses[fleet.Primary] = transport.UplinkDown
+		}
+		for id, status := range statuses {
 			tower := member.GetUplink(fleet.UplinkID(id)).Tower.Name
 			count := counts[tower]
 			switch status {
@@ -62,6 +67,22 @@ func (s *Monitor) listOwnDownLinks(now time.Duration) []wire.DownLink {
 		}
 	}
 	return append(towerWide, single...)
+}
+
+// usesBackup reports whether a member's frames cross its backup link. Of the relay's own, most must.
+func (s *Monitor) usesBackup(member *fleet.Station) bool {
+	if member.ID != s.self.ID {
+		l := s.config.Transport.FindLink(member.ID)
+		_, remote := l.GetUplinks()
+		return remote == fleet.Backup && l.IsReachable()
+	}
+	count := 0
+	for _, other := range s.cell.Members {
+		if local, _ := s.config.Transport.FindLink(other.ID).GetUplinks(); local == fleet.Backup {
+			count++
+		}
+	}
+	return 2*count >= len(s.cell.Members)
 }
 
 // appendPeerDownLinks adds those of other cells, as far as an advert has room. Whole towers, and then used cells, go first.

@@ -88,6 +88,11 @@ func TestSlowBackupLinksLoseNoDecisionThatOutlastsAnOutage(t *testing.T) {
 	require.Equal(t, 1.0, getGoRateInOutage(t, slowBackups, "fleet.wired_relays=1"))
 }
 
+// An opening call waits 0.9 s for the route's answer, which takes longer over these links.
+func TestSlowAnswersOverBackupLinksRefuseFewGuaranteedPlans(t *testing.T) {
+	require.Greater(t, getGoRateInOutage(t, "network.loss=0", "fleet.backup_links=[{delay: 300ms, jitter: 100ms, rate: 1Mbit}]"), 0.9)
+}
+
 // The relay answers, so its cell's decisions do not wait for the tower's return.
 func TestKnownIssueFieldRelayOnANarrowBackupLinkLowersTheGoRate(t *testing.T) {
 	var violation error
