@@ -1,5 +1,7 @@
 # A second link for each station
 
+The copies on every path, the slow backup link and the moved traffic have [since been redesigned](../bugs/network/moved-traffic-breaks-guarantees.md).
+
 ## Problem
 
 A storm takes out 5 to 27% of cell sites, for days, and every decision with one member under such a tower failed. In a simulated hurricane (400 stations, 300 ms fades, a tenth of

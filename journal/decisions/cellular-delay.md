@@ -69,6 +69,9 @@ Four kinds of modem, 56 opening times from 1 to 40 s and both kinds of execution
 Other models then found 1 NO-GO in 360 further seeds. They also found that all links try the long keepalive again together after 10 minutes: 3 to 6 of 30 decisions opened then were NO-GO,
 with a free deadline only if the wake-up took 2.5 s. A sawtooth of 60 s still gave 11 NO-GO in 60.
 
+That second try is gone. A trial cannot be made harmless, since it must let the modem go idle. So a late answer is now tried again at once, twice on a link that has answered promptly before, and a
+confirmed wake-up shortens the keepalive until the next start. The 30 decisions at 10 minutes are all GO. The cost is one more wake-up after a start, where a decision with little spare time can still be NO-GO.
+
 ## Deadlines of minutes
 
 After a delay of 1.5 s for 2 s, plans of 20 rounds had deadlines of 190 to 230 s for some seconds, and after 3 s for 10 s about 1,200 s. The few round trips of the held frames passed for jitter, which a plan
