@@ -22,8 +22,9 @@ import (
 type controlBudgets struct {
 	// own limits all that the station sends. relayed also limits what is not urgent, to what its relay will forward.
 	own, relayed scheduler.ControlBudget
-	// critical replaces them for rpc.PriorityCritical.
-	critical scheduler.ControlBudget
+	// critical replaces them for rpc.PriorityCritical. rpc.PriorityPaced needs paced too while isLedgerFull.
+	critical, paced scheduler.ControlBudget
+	isLedgerFull    bool
 	// peak spreads the burst of own, since all stations of a tower may spend theirs at once.
 	peak scheduler.ControlBudget
 	// A relay forwards any message within forwarded or spare, and one of a higher class also within the budget of that.
@@ -120,13 +121,16 @@ func getControlOverbooking(cell *placement.Cell) float64 {
 func (n *Network) updateOwnBudgets(now clock.Now) {
 	b, linkRate := &n.budgets, scheduler.GetUsableRate(n.config.Self.Link.Rate)
 	b.critical.SetRate(now, n.getStationRate(n.config.Self, 1), urgentBurstBytes)
+	b.paced.SetRate(now, n.getStationRate(n.config.Self, pacedShare), peakBurstBytes)
 	b.peak.SetRate(now, n.getStationRate(n.config.Self, spareControlShare), peakBurstBytes)
 	if n.home == nil {
 		b.own.SetRate(now, linkRate, max(linkRate*controlBurst.Seconds(), urgentBurstBytes))
 		b.relayed.SetRate(now, linkRate/2, linkRate/2*controlBurst.Seconds())
 		return
 	}
-	b.own.SetRate(now, n.getControlShare(now, n.home.Relay)*n.getStationRate(n.config.Self, 1), urgentBurstBytes)
+	share := n.getControlShare(now, n.home.Relay)
+	b.isLedgerFull = share == admission.ControlShare
+	b.own.SetRate(now, share*n.getStationRate(n.config.Self, 1), urgentBurstBytes)
 	overbooking := getControlOverbooking(n.home)
 	memberRate := overbooking * n.getCellRate() / float64(len(n.home.Members))
 	reservedRate, spareRate := min(controlShare*memberRate, linkRate/4), 0.0
@@ -149,7 +153,7 @@ func (n *Network) updateOwnBudgets(now clock.Now) {
 // listPriorities returns the order in which the priorities get the budget.
 func (b *controlBudgets) listPriorities() [len(rpc.Priorities)]rpc.Priority {
 	if b.normalCount >= normalPacketsPerBulk {
-		return [...]rpc.Priority{rpc.PriorityCritical, rpc.PriorityUrgent, rpc.PriorityBulk, rpc.PriorityNormal}
+		return [...]rpc.Priority{rpc.PriorityCritical, rpc.PriorityPaced, rpc.PriorityUrgent, rpc.PriorityBulk, rpc.PriorityNormal}
 	}
 	return rpc.Priorities
 }
@@ -157,7 +161,10 @@ func (b *controlBudgets) listPriorities() [len(rpc.Priorities)]rpc.Priority {
 // getDelay returns the time until a packet of priority may be sent.
 func (b *controlBudgets) getDelay(now clock.Now, priority rpc.Priority) time.Duration {
 	switch priority {
-	case rpc.PriorityCritical:
+	case rpc.PriorityCritical, rpc.PriorityPaced:
+		if priority == rpc.PriorityPaced && b.isLedgerFull {
+			return min(max(b.critical.GetDelay(now), b.paced.GetDelay(now)), controlInterval) // The relay may report spare capacity meanwhile.
+		}
 		return b.critical.GetDelay(now)
 	case rpc.PriorityUrgent:
 		return max(b.peak.GetDelay(now), b.own.GetDelay(now))
@@ -174,6 +181,9 @@ func (b *controlBudgets) chargePacket(now clock.Now, packet *rpc.Packet) {
 	switch cost := len(packet.Payload) + packet.ReplyBytes; packet.Priority {
 	case rpc.PriorityCritical:
 		b.critical.Spend(now, cost)
+	case rpc.PriorityPaced:
+		b.critical.Spend(now, cost)
+		b.paced.Spend(now, cost)
 	case rpc.PriorityUrgent:
 		b.own.Spend(now, cost)
 	case rpc.PriorityNormal:

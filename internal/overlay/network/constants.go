@@ -28,6 +28,8 @@ const (
 	urgentBurstBytes = 16 * 464
 	// peakBurstBytes lets one alarm leave for each of two centres at once.
 	peakBurstBytes = 2 * 464
+	// Paced messages get pacedShare of a station's part of the tower. With their replies they cross it up to three times in each direction.
+	pacedShare = 0.2
 	// The members' budgets add up to the relay's for each controlOverbookingRate bytes per second that it
 	// has, up to maxControlOverbooking times.
 	controlOverbookingRate = 20_000

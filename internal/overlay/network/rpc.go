@@ -38,7 +38,7 @@ func (n *Network) sendPackets(now clock.Now) (wakeAt time.Duration) {
 
 func getClass(priority rpc.Priority) wire.Class {
 	switch priority {
-	case rpc.PriorityCritical:
+	case rpc.PriorityCritical, rpc.PriorityPaced:
 		return wire.ClassCritical
 	case rpc.PriorityUrgent:
 		return wire.ClassUrgent

@@ -34,7 +34,7 @@ type exchange struct {
 
 // needsProbe applies to the next transmission. At 20% loss a third of the requests need a second one, so only an urgent one probes then.
 func (x *exchange) needsProbe() bool {
-	return x.call.NeedsProbe || x.sentCount > 1 || x.sentCount == 1 && (x.call.Priority == PriorityUrgent || x.call.Priority == PriorityCritical)
+	return x.call.NeedsProbe || x.sentCount > 1 || x.sentCount == 1 && (x.call.Priority == PriorityUrgent || x.call.Priority >= PriorityCritical)
 }
 
 type transmission struct {
@@ -152,7 +152,7 @@ func (e *Endpoint) recordTransmission(now clock.Now, x *exchange, id requestID) 
 	}
 	var delay time.Duration
 	switch c, elapsed := x.call, now.Mono-x.firstSentAt; c.Priority {
-	case PriorityUrgent, PriorityCritical:
+	case PriorityUrgent, PriorityCritical, PriorityPaced:
 		delay = e.drawRetryDelay(elapsed, cmp.Or(c.RetryInterval, urgentRetryInterval), 8)
 	case PriorityNormal:
 		delay = e.drawRetryDelay(elapsed, cmp.Or(c.RetryInterval, retryInterval), 4)

@@ -121,7 +121,7 @@ func (w *packetWriter) addMessage(m *message, replyBytes int) (isAdded bool) {
 
 // finishPacket sets the payload of packet from its other fields and the added messages.
 func (w *packetWriter) finishPacket(packet *Packet) {
-	w.output[0] |= byte(packet.Priority)
+	w.output[0] |= byte(min(packet.Priority, PriorityCritical))
 	if packet.IsDirect {
 		w.output[0] |= flagDirect
 	}

@@ -24,13 +24,15 @@ const (
 	// PriorityBulk is for background work. One packet of such requests is outstanding for each peer, and a
 	// silent peer gets one request at a time.
 	PriorityBulk
-	// PriorityCritical is for cancellations, and the few messages that an admitted decision needs in order to execute on time.
+	// PriorityCritical is for the few messages that a decision needs in order to execute on time, or not against a cancellation.
 	PriorityCritical
+	// PriorityPaced is PriorityCritical with a budget that leaves room for guaranteed decisions. Only its sender can tell them apart.
+	PriorityPaced
 	priorityCount
 )
 
 // Priorities lists the priorities from the highest to the lowest.
-var Priorities = [...]Priority{PriorityCritical, PriorityUrgent, PriorityNormal, PriorityBulk}
+var Priorities = [...]Priority{PriorityCritical, PriorityPaced, PriorityUrgent, PriorityNormal, PriorityBulk}
 
 // CallID identifies a call at its Endpoint. It is never zero.
 type CallID uint64

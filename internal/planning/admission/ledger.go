@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/pelham-grid/gonogo/internal/base/clock"
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
 	"github.com/pelham-grid/gonogo/internal/domain/fleet"
 	"github.com/pelham-grid/gonogo/internal/link/scheduler"
@@ -41,6 +42,8 @@ type Reservation struct {
 	cost            Cost
 	offer, deferred work
 	isWaiting       bool
+	// latestAt is the last time for the dispatch that keeps a guarantee, or clock.Never without one.
+	latestAt time.Duration
 	// entries is indexed like cost.Links.
 	entries []linkEntry
 }
@@ -164,6 +167,9 @@ func (l *Ledger) Reserve(now time.Duration, id decision.ID, cost Cost, isForced 
 		// A forced decision must not make the admitted ones late.
 		r.cost.DueAt = max(cost.DueAt, l.queue.waiting[count-1].cost.DueAt)
 	}
+	if waitRatio <= 1 && !cost.IsLossy {
+		r.latestAt = cost.DueAt - clock.FromSeconds(r.deferred.getTime(l.queue.shares))
+	}
 	l.messages.add(now, r.offer)
 	l.applyFrames(r, 1)
 	for _, entry := range r.entries {
@@ -193,7 +199,7 @@ func (l *Ledger) newReservation(id decision.ID, cost Cost) *Reservation {
 		entry.deferred = l.capacity.GetMessageTimes(link).Member - entry.offer
 	}
 	offer, all := l.capacity.GetOfferTimes(cost.Links), l.capacity.GetMessageTimes(cost.Links)
-	return &Reservation{id: id, cost: cost, offer: toWork(offer), deferred: work{all.Link - offer.Link, all.Tower - offer.Tower}, entries: entries}
+	return &Reservation{id: id, cost: cost, latestAt: clock.Never, offer: toWork(offer), deferred: work{all.Link - offer.Link, all.Tower - offer.Tower}, entries: entries}
 }
 
 func (l *Ledger) dispatchToLinks(now time.Duration, r *Reservation) {
@@ -201,11 +207,17 @@ func (l *Ledger) dispatchToLinks(now time.Duration, r *Reservation) {
 	for index := range r.entries {
 		entry := &r.entries[index]
 		entry.at = l.enqueueOnLink(now, entry.account, entry.deferred)
+		if r.latestAt != clock.Never {
+			entry.at = min(entry.at, r.cost.DueAt)
+		}
 	}
 }
 
 // GetDispatchAt returns when DispatchNext next has a decision, or clock.Never.
-func (l *Ledger) GetDispatchAt() time.Duration { return l.queue.getDispatchAt() }
+func (l *Ledger) GetDispatchAt() time.Duration {
+	_, dispatchAt := l.queue.findNext()
+	return dispatchAt
+}
 
 // DispatchNext returns the next decision that may invite its members now.
 func (l *Ledger) DispatchNext(now time.Duration) (id decision.ID, found bool) {

@@ -119,22 +119,28 @@ func (q *dispatchQueue) remove(r *Reservation) {
 	}
 }
 
-func (q *dispatchQueue) getDispatchAt() time.Duration {
+// findNext returns the reservation that is dispatched next and the time, or nil and clock.Never. A forced reservation or a
+// lower capacity can slow the queue down after it has given a guarantee, which then leaves at its due time all the same.
+func (q *dispatchQueue) findNext() (r *Reservation, dispatchAt time.Duration) {
 	if len(q.waiting) == 0 {
-		return clock.Never
+		return nil, clock.Never
 	}
-	return q.updatedAt + clock.FromSeconds(q.started.getTime(q.shares))
+	r, dispatchAt = q.waiting[0], q.updatedAt+clock.FromSeconds(q.started.getTime(q.shares))
+	if index := slices.IndexFunc(q.waiting, func(r *Reservation) bool { return r.latestAt != clock.Never }); index >= 0 && q.waiting[index].latestAt < dispatchAt {
+		return q.waiting[index], max(q.waiting[index].latestAt, q.updatedAt)
+	}
+	return r, dispatchAt
 }
 
 // dispatchNext returns the next decision if its dispatch is due, or else nil.
 func (q *dispatchQueue) dispatchNext(now time.Duration) *Reservation {
-	dispatchAt := q.getDispatchAt()
+	r, dispatchAt := q.findNext()
 	if dispatchAt > now {
 		return nil
 	}
 	// The work starts at the dispatch time, so that a timer that fires late costs no capacity, but a stall causes no burst.
-	r := q.waiting[0]
 	q.remove(r)
-	q.started, q.offers, q.updatedAt = r.deferred, work{}, max(dispatchAt, now-maxDispatchLag)
+	q.setShares(max(dispatchAt, now-maxDispatchLag), q.shares)
+	q.started = q.started.add(r.deferred)
 	return r
 }

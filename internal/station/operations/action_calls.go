@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"time"
 
 	"github.com/pelham-grid/gonogo/internal/base/clock"
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
@@ -122,6 +123,9 @@ func (c *cancelCall) validate(clock.Now) (step, error) {
 	return c.findSubject, cmp.Or(validateText("note", c.cancellation.Note, decision.MaxNoteBytes), validateText("cancelled_by", c.cancellation.Caller, decision.MaxCallerBytes))
 }
 
+// criticalCancelTime before commit_at leaves a caller the time to repeat a cancellation that has timed out, also with a wrong clock.
+const criticalCancelTime = time.Minute
+
 func (c *cancelCall) addCancellation(now clock.Now) (step, error) {
 	s, attempts := c.service, c.action.State().Attempts
 	if index := slices.IndexFunc(attempts, func(attempt action.Attempt) bool { return attempt.Status == action.StatusSwitched }); index >= 0 {
@@ -131,8 +135,12 @@ func (c *cancelCall) addCancellation(now clock.Now) (step, error) {
 	}
 	change := action.FromSpec(c.spec)
 	change.Cancellations = []decision.ActionCancellation{c.cancellation}
-	// A cancellation that waits behind reads and retries can miss commit_at.
-	c.round = s.Actions.StartRound(now, c.action, actionsync.Question{Change: change, Priority: rpc.PriorityCritical})
+	// A cancellation that waits behind reads and retries can miss commit_at. Only one that is close to it may displace other decisions.
+	priority := rpc.PriorityCritical
+	if c.spec.ID.CreatedAt().Add(c.spec.CommitAt).Sub(now.Wall) > criticalCancelTime {
+		priority = rpc.PriorityPaced
+	}
+	c.round = s.Actions.StartRound(now, c.action, actionsync.Question{Change: change, Priority: priority})
 	// A member that the proposal has yet to reach saves a record, so that it can show the decision.
 	record := decision.Record{Spec: *c.spec, Reason: decision.ReasonCancelled, VotedAt: c.cancellation.At}
 	record.MarkCancelled(&c.cancellation)

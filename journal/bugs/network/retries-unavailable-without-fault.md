@@ -21,3 +21,17 @@ Normal messages keep the old limit, because recovery after an outage would fill 
 
 **Floods.** Urgent requests between all stations, beside many decisions with the shortest deadline, gave no NO-GO. They first seemed to: the test ended before deadlines of 77 s.
 100 cancellations at once all succeeded. With field relays they gave 1 of 5 or 6 admitted decisions NO-GO, before and after this fix, and with wired relays 0 of 39. A cancellation may take a relay's whole rate by design, so this is a known issue.
+
+**The flood of cancellations, later.** 100 of them made 2.2 MB on four towers of 50 kB/s. A station may send 7.4 kB at once, each byte crosses towers three times in each direction, and the queues then caused retransmissions.
+A cancellation that is over a minute before `commit_at` now has a budget of its own while the relay's ledger has nothing to spare: a fifth of the station's part of the tower, two packets at once. It still goes before other messages.
+
+| Rate, as a share of the station's part; burst | NO-GO among the admitted, 6 seeds |
+|---|---|
+| 1; 7.4 kB (before) | 7 of 35 |
+| 0.4; 7.4 kB | 8 of 45 |
+| 0.25; 7.4 kB, with retransmissions after 1 s | 17 of 60 |
+| 0.4; 1 kB | 2 of 109 |
+| 0.2; 0.9 kB (kept), 20 seeds | 0 of 399 |
+| The same, but each station's first cancellation unpaced, 10 seeds | 34 of 150 |
+
+All cancellations succeeded in every row. Near `commit_at` a cancellation, like a time check after a pause, may still take the whole rate: a wrong switch is worse than a NO-GO.

@@ -1,0 +1,28 @@
+# An outage in a full fleet gave other decisions NO-GO
+
+All figures are simulated, without loss. There were two causes, and one is fixed.
+
+## Forced offers slowed the queue
+
+**Symptom.** 8 stations at up to 830 requests a second, with two dark towers: in 6 of 8 seeds, 2 to 5 decisions of healthy stations never got their invitation in time.
+
+**Cause.** I expected failover traffic to fill the relay's link, but that was a quarter full. Offers that an outage has forced on a relay raise its reserved frames beyond the limit, and the queue of invitations drains at what
+those leave. So a later reservation broke the sum on which an earlier one was admitted.
+
+**Fix.** A guaranteed invitation leaves at its due time at the latest, whatever has slowed the queue since. 10 seeds have no violation, and each of the six that failed has a higher GO rate. `TestOutageInAnOverloadKeepsOtherGuarantees`.
+
+## The backlog of an outage (open)
+
+30 stations on 19 kbit/s links, with two wired relays that refuse 15% without a fault. Their tower is dark for 3 s. The requests of that time are admitted, and on the tower's return their offers and invitations
+fill the members' links and overflow them. Requests of the next 2 s are admitted too: the initiator takes its relay for unreachable and asks no ledger, or the ledger knows nothing of that backlog.
+
+| Attempt, seeds 1 to 3 | Violations | GO rate |
+|---|---|---|
+| None | 49 | 10% |
+| An initiator probes its unreachable relay for 0.8 s before it admits | 15 | 14% |
+| That, and late forced offers reserve like others | 19 | 15% |
+| The probe, and a relay refuses while a member's link has 0.4 s of messages | 0 | 8% |
+| The initiator waits for the answer's timeout, and the ledger counts each link's real backlog | 20 | 25% |
+
+The fourth row passes by refusing. The fifth gains because it refuses most requests during the outage, which on faster links wait for its end and reach GO. Neither was kept.
+A fix must let the messages of decisions that have lost their guarantee yield to the others, on each link and in both directions. `TestKnownIssueBacklogOfAnOutageBreaksLaterGuarantees`.
