@@ -12,6 +12,7 @@ import (
 	"strconv"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -230,6 +231,7 @@ func (r *scriptRun) startScriptCall(call *scriptCall, command scriptCommand, exp
 		call.duration = time.Since(startedAt)
 		close(call.done)
 	}(time.Now())
+	synctest.Wait()
 	if !slices.Contains(command.words, "&") {
 		r.requireResult(call, command, expected)
 	}

@@ -11,6 +11,7 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/pelham-grid/gonogo/internal/domain/alarm"
@@ -106,6 +107,11 @@ func runActionSeeds(t *testing.T, runCount uint64, cancelPeriod int, minSwitched
 	}
 }
 
+func (r *actionRun) startOperator(run func()) {
+	r.operators.Go(run)
+	synctest.Wait()
+}
+
 func drawItem[T any](r *actionRun, items ...T) T { return items[r.choices.IntN(len(items))] }
 
 func (r *actionRun) runSteps() {
@@ -198,7 +204,7 @@ func (r *actionRun) operateOnShownDecision(hasRetries bool) {
 			return
 		}
 		node, resolution := drawItem(r, r.centres...), decision.Resolution{Note: "checked on site", Failed: protocol.AllMembers(len(r.stations))}
-		r.operators.Go(func() { _, _ = node.Resolve(ctx, id, resolution, 0, nil, "operator") }) // Most decisions have no alarm to resolve.
+		r.startOperator(func() { _, _ = node.Resolve(ctx, id, resolution, 0, nil, "operator") }) // Most decisions have no alarm to resolve.
 	default:
 		r.startCancellation(r.drawNode(r.requests[0].Members), id)
 	}
@@ -236,7 +242,7 @@ func (r *actionRun) cancelDecision(ctx context.Context, node operatorAPI, id dec
 }
 
 func (r *actionRun) startCancellation(node operatorAPI, id decision.ID) {
-	r.operators.Go(func() { _, _ = r.cancelDecision(r.t.Context(), node, id) }) // It records the result.
+	r.startOperator(func() { _, _ = r.cancelDecision(r.t.Context(), node, id) }) // It records the result.
 }
 
 // checkLateCancellations allows a too_late before commit_at only if a member has restarted since the opening.
@@ -284,7 +290,7 @@ func (r *actionRun) startProposal(request decision.Request) {
 
 func (r *actionRun) startProposalAt(node operatorAPI, request decision.Request, maxAttempts int) {
 	canceller := drawItem(r, append(make([]operatorAPI, r.cancelPeriod-1), r.drawNode(request.Members))...)
-	r.operators.Go(func() {
+	r.startOperator(func() {
 		for range maxAttempts {
 			id, isRetryable := r.runAttempt(r.t.Context(), node, canceller, request)
 			if !isRetryable {

@@ -74,7 +74,7 @@ func (r *actionRun) runOrderSteps(isRetryLast bool) {
 	}
 	r.noteRetry(retry)
 	var openErr error
-	r.operators.Go(func() { _, openErr = r.sendRequest(r.t.Context(), opener, retry) })
+	r.startOperator(func() { _, openErr = r.sendRequest(r.t.Context(), opener, retry) })
 	pause()
 	isCancelled := false
 	if !isRetryLast {

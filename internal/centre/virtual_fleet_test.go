@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"net/netip"
+	"reflect"
 	"runtime/debug"
 	"slices"
 	"sync"
@@ -38,7 +39,8 @@ var isRaceBuild = func() bool {
 }()
 
 // virtualFleet runs real engines and two real centres on the virtual clock of testing/synctest. Only the test's
-// goroutine runs the engines; the others pass them work through postInput.
+// goroutine runs the engines; the others pass them work through postInput. So that a run repeats, it calls synctest.Wait after
+// each step that starts or wakes another goroutine.
 type virtualFleet struct {
 	t         *testing.T
 	fleet     *fleet.Fleet
@@ -64,7 +66,9 @@ type execution struct {
 type postedInput struct {
 	// order makes the sequence of simultaneous inputs independent of the scheduling of goroutines.
 	order int
-	run   func()
+	// callSite orders the inputs of one centre's goroutines.
+	callSite uintptr
+	run      func()
 }
 
 // operatorAPI is the part of api.Backend that an operator's commands use.
@@ -132,10 +136,11 @@ func (f *virtualFleet) getNow() clock.Now {
 	return clock.Now{Mono: time.Since(f.startedAt), Wall: time.Now().UTC()}
 }
 
-func (f *virtualFleet) postInput(order int, run func()) {
+// postInput takes the function that the caller was given as origin.
+func (f *virtualFleet) postInput(order int, origin any, run func()) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	f.posted = append(f.posted, postedInput{order, run})
+	f.posted = append(f.posted, postedInput{order, reflect.ValueOf(origin).Pointer(), run})
 	select {
 	case f.wakeUp <- struct{}{}:
 	default:
@@ -147,7 +152,9 @@ func (f *virtualFleet) takeInputs() (inputs []postedInput) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	inputs, f.posted = f.posted, nil
-	slices.SortStableFunc(inputs, func(a, b postedInput) int { return cmp.Compare(a.order, b.order) })
+	slices.SortStableFunc(inputs, func(a, b postedInput) int {
+		return cmp.Or(cmp.Compare(a.order, b.order), cmp.Compare(a.callSite, b.callSite))
+	})
 	return inputs
 }
 
@@ -161,6 +168,7 @@ func (f *virtualFleet) runFor(duration time.Duration) {
 		case <-f.wakeUp:
 		}
 	}
+	synctest.Wait()
 }
 
 // runCall runs the fleet until call, which may use an operatorAPI, has returned.
@@ -170,9 +178,8 @@ func (f *virtualFleet) runCall(call func(ctx context.Context)) {
 		call(f.t.Context())
 		done <- struct{}{}
 	}()
-	for len(done) == 0 {
+	for f.runFor(virtualLinkDelay); len(done) == 0; {
 		f.runFor(virtualLinkDelay)
-		synctest.Wait()
 	}
 	<-done // Unlike len, this orders the call's writes before the caller's reads.
 }
@@ -220,7 +227,7 @@ func (centreNode) Drain(context.Context) error { return errors.ErrUnsupported }
 func (centreNode) PublishEvents([]decision.Event) {}
 
 func (n centreNode) UseRPC(use func(now clock.Now, endpoint *rpc.Endpoint)) {
-	n.fleet.postInput(int(n.row.ID)<<8, func() {
+	n.fleet.postInput(int(n.row.ID)<<8, use, func() {
 		n.scheduleInput(0, func(now clock.Now) { use(now, n.engine.RPC()) })
 	})
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"maps"
 	"slices"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -108,6 +109,7 @@ func (n *virtualNode) handleOutput(output engine.Output) {
 	}
 	for _, event := range output.CentreEvents {
 		n.handleRPC(event)
+		synctest.Wait()
 	}
 	for index := range output.Events {
 		n.handleEvent(&output.Events[index])
@@ -116,6 +118,7 @@ func (n *virtualNode) handleOutput(output engine.Output) {
 		if done, isAwaited := n.awaitedCalls[call]; isAwaited {
 			done <- call
 			delete(n.awaitedCalls, call)
+			synctest.Wait()
 		}
 	}
 	if batch := output.Batch; batch != nil {
@@ -182,7 +185,7 @@ const apiTimeout = 10 * time.Second
 // runEngineCall returns the call that start begins once it is done, as the daemon does.
 func (n *virtualNode) runEngineCall(ctx context.Context, start func(clock.Now, *engine.Engine) *engine.Call) (*engine.Call, error) {
 	done := make(chan *engine.Call, 1)
-	n.fleet.postInput(int(n.row.ID), func() {
+	n.fleet.postInput(int(n.row.ID), start, func() {
 		n.scheduleInput(0, func(now clock.Now) { n.awaitedCalls[start(now, n.engine)] = done })
 	})
 	select {
