@@ -11,6 +11,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/pelham-grid/gonogo/internal/base/testutil"
 )
 
 // tutorialPrelude repeats a command after exit code 6 (busy), which a test machine that is short of CPU time can cause.
@@ -49,9 +51,7 @@ func startTutorialFleet(t *testing.T, page string, environment []string) {
 }
 
 func TestTutorial(t *testing.T) {
-	if testing.Short() {
-		t.Skip("runs a fleet for about a minute")
-	}
+	testutil.SkipIfShort(t)
 	if _, err := exec.LookPath("jq"); err != nil {
 		t.Skip(err)
 	}

@@ -215,6 +215,7 @@ func (f *backedUpFleet) readMetrics(station int) string {
 }
 
 func TestStationsDecideThroughTheLossOfTheirPrimaryLinks(t *testing.T) {
+	testutil.SkipIfShort(t)
 	t.Parallel()
 	for name, wiredRelayCount := range map[string]int{"field relays": 0, "wired relay": 1} {
 		t.Run(name, func(t *testing.T) {

@@ -6,11 +6,13 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pelham-grid/gonogo/client"
+	"github.com/pelham-grid/gonogo/internal/base/testutil"
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
 	"github.com/pelham-grid/gonogo/internal/server/api/apitest"
 )
 
 func TestEachAttemptNamesThePreviousOne(t *testing.T) {
+	testutil.SkipIfShort(t)
 	station := startScriptedStation(t)
 	runPropose := func(status decision.Status, expectedCode int, expectedText, attempts string) (requests []decision.Request) {
 		station.Update(func(script *apitest.Script) { script.OpenedStatus, script.Requests = status, nil })

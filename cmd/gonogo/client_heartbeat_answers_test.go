@@ -25,6 +25,7 @@ func createSocketPair() (reader, writer *os.File, err error) {
 }
 
 func TestFilterAfterEventsCommandCannotHideAHungProgram(t *testing.T) {
+	testutil.SkipIfShort(t)
 	t.Parallel()
 	for name, createChannel := range map[string]func() (*os.File, *os.File, error){"pipe": os.Pipe, "socket": createSocketPair} {
 		t.Run(name, func(t *testing.T) {

@@ -9,12 +9,14 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/pelham-grid/gonogo/internal/base/testutil"
 	"github.com/pelham-grid/gonogo/internal/domain/fleet"
 	"github.com/pelham-grid/gonogo/internal/domain/fleet/fleettest"
 	"github.com/pelham-grid/gonogo/internal/server/daemon"
 )
 
 func TestNodeCheckRefusesWhatTheRunningNodeCannotReload(t *testing.T) {
+	testutil.SkipIfShort(t)
 	for name, change := range map[string]func(*fleet.Station){
 		"role": func(station *fleet.Station) { station.IsCentre = !station.IsCentre },
 		"name": func(station *fleet.Station) { station.Name += " 2" },

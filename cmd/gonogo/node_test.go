@@ -73,6 +73,7 @@ func waitForExitCode(t *testing.T, process *exec.Cmd) int {
 }
 
 func TestStationOutlivesItsLogReader(t *testing.T) {
+	testutil.SkipIfShort(t)
 	for _, fault := range []string{"exited", "stalled"} {
 		t.Run(fault, func(t *testing.T) {
 			config, path := writeLoneStation(t, t.TempDir())

@@ -46,6 +46,7 @@ func startStationProcesses(t *testing.T, names ...string) (processes []*exec.Cmd
 }
 
 func TestCancellationCoversARetryThatWaitsAtAPausedStation(t *testing.T) {
+	testutil.SkipIfShort(t)
 	t.Parallel()
 	const pausedIndex = 2
 	names := []string{"a", "b", "c"}

@@ -154,6 +154,7 @@ func startRunbookFleet(t *testing.T) *runbookFleet {
 }
 
 func TestRunbooks(t *testing.T) {
+	testutil.SkipIfShort(t)
 	t.Parallel()
 	f := startRunbookFleet(t)
 	fleetFile, atCentre := filepath.Join(f.workstation, "fleet.csv"), "--config="+f.getConfigFile("centre")

@@ -18,6 +18,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pelham-grid/gonogo/internal/base/clock"
+	"github.com/pelham-grid/gonogo/internal/base/testutil"
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
 	"github.com/pelham-grid/gonogo/internal/domain/fleet"
 	"github.com/pelham-grid/gonogo/internal/domain/protocol"
@@ -25,6 +26,7 @@ import (
 
 // TestActionScripts runs the cases of testdata/actions on a virtualFleet. testdata/actions/README.md has their syntax.
 func TestActionScripts(t *testing.T) {
+	testutil.SkipIfShort(t)
 	t.Parallel()
 	paths, err := filepath.Glob("testdata/actions/*.txt")
 	require.NoError(t, err)

@@ -35,6 +35,7 @@ func (f *virtualFleet) resolveAllAlarms(id decision.ID) {
 }
 
 func TestUnsavedAlarmEndsOnceTheMemberRunsOnAWorkingDisk(t *testing.T) {
+	testutil.SkipIfShort(t)
 	for name, replacesDisk := range map[string]bool{"restart": false, "replaced disk": true} {
 		t.Run(name, func(t *testing.T) {
 			runVirtualFleet(t, 3, func(f *virtualFleet) {
@@ -55,6 +56,7 @@ func TestUnsavedAlarmEndsOnceTheMemberRunsOnAWorkingDisk(t *testing.T) {
 }
 
 func TestUnsavedAlarmEndsIfNoStationHasStoredTheDecision(t *testing.T) {
+	testutil.SkipIfShort(t)
 	t.Parallel()
 	s := startScriptedFleet(t)
 	spec := &decision.Spec{ID: decision.NewID(time.Now(), 1, [6]byte{}), Members: []fleet.StationID{1, 2}, Action: "close tie", Rounds: 50, Deadline: time.Hour}

@@ -42,6 +42,7 @@ func (s *scriptedFleet) waitForAlarms(t *testing.T, expected ...string) {
 }
 
 func TestCentreRaisesTheAlarmOfMembersThatAllLostContact(t *testing.T) {
+	testutil.SkipIfShort(t)
 	for name, test := range map[string]struct {
 		change   func(*decision.Record)
 		expected string
@@ -69,6 +70,7 @@ func TestCentreRaisesTheAlarmOfMembersThatAllLostContact(t *testing.T) {
 }
 
 func TestLateReportIsNoAlarmIfAMemberAnswers(t *testing.T) {
+	testutil.SkipIfShort(t)
 	t.Parallel()
 	s := startScriptedFleet(t)
 	record := s.newIncident(decision.ConfirmationCompleted)

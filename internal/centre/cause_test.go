@@ -8,12 +8,14 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pelham-grid/gonogo/client"
+	"github.com/pelham-grid/gonogo/internal/base/testutil"
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
 	"github.com/pelham-grid/gonogo/internal/domain/fleet"
 	"github.com/pelham-grid/gonogo/internal/domain/protocol"
 )
 
 func TestHeldUpByNamesTheMembersThatWereCutOff(t *testing.T) {
+	testutil.SkipIfShort(t)
 	t.Parallel()
 	// Station 1 is the initiator and the relay.
 	for _, cutOff := range [][]fleet.StationID{{1}, {1, 2}, {4}, {2, 3, 4, 5}} {
@@ -91,6 +93,7 @@ func getHeldUpByAfterCentreOutage(f *virtualFleet, cutOff []fleet.StationID, isP
 }
 
 func TestCentreThatWasDownIgnoresOneMemberThatNamesAllOthers(t *testing.T) {
+	testutil.SkipIfShort(t)
 	t.Parallel()
 	for _, test := range []struct{ cutOff, expected []fleet.StationID }{{cutOff: []fleet.StationID{1}}, {[]fleet.StationID{4, 5}, []fleet.StationID{4, 5}}} {
 		for _, isProposed := range []bool{false, true} {
@@ -105,6 +108,7 @@ func TestCentreThatWasDownIgnoresOneMemberThatNamesAllOthers(t *testing.T) {
 
 // The accounts are the same as if the other three stations had been cut off.
 func TestCentreThatWasDownOrRefilledDoesNotNameTheLargerSideOfACut(t *testing.T) {
+	testutil.SkipIfShort(t)
 	t.Parallel()
 	for name, isRefilled := range map[string]bool{"down": false, "refilled": true} {
 		t.Run(name, func(t *testing.T) {

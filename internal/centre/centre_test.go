@@ -19,6 +19,7 @@ import (
 )
 
 func TestLostReplyLeavesTheKeyBoundAndRefusalFreesIt(t *testing.T) {
+	testutil.SkipIfShort(t)
 	t.Parallel()
 	s := startScriptedFleet(t)
 	request := client.OpenRequest{Members: []string{formatStationName(2), formatStationName(1)}, Action: "a", IdempotencyKey: "k"}
@@ -46,6 +47,7 @@ func TestLostReplyLeavesTheKeyBoundAndRefusalFreesIt(t *testing.T) {
 }
 
 func TestSilentGroupIsARefusalUnlessItWasAskedBefore(t *testing.T) {
+	testutil.SkipIfShort(t)
 	t.Parallel()
 	s := startScriptedFleet(t)
 	request := decision.Request{Members: []string{formatStationName(2), formatStationName(1)}, Action: "a", IdempotencyKey: "k"}
@@ -101,6 +103,7 @@ func TestGoShowsTheVoteOfAMemberThatHasNotReported(t *testing.T) {
 }
 
 func TestSpecOfLostInitiatorComesFromAnotherMember(t *testing.T) {
+	testutil.SkipIfShort(t)
 	t.Parallel()
 	s := startScriptedFleet(t)
 	record := s.newRecord(time.Now().Add(-time.Hour))
@@ -148,6 +151,7 @@ func TestListenerThatReconnectsGetsDecisionsThatArrivedLate(t *testing.T) {
 }
 
 func TestUncertainGroupIsAnAlarmOnlyOnceItLasts(t *testing.T) {
+	testutil.SkipIfShort(t)
 	t.Parallel()
 	s := startScriptedFleet(t)
 	var record decision.Record

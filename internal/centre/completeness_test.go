@@ -6,12 +6,14 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/pelham-grid/gonogo/internal/base/testutil"
 	"github.com/pelham-grid/gonogo/internal/centre"
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
 	"github.com/pelham-grid/gonogo/internal/domain/fleet"
 )
 
 func TestReplacedDatabaseIsIncompleteUntilEveryStationHasRefilledIt(t *testing.T) {
+	testutil.SkipIfShort(t)
 	for name, restartsOthers := range map[string]bool{"a receipt shows the loss": false, "an old decision shows the loss": true} {
 		t.Run(name, func(t *testing.T) {
 			runVirtualFleet(t, 4, func(f *virtualFleet) {

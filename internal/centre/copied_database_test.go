@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/pelham-grid/gonogo/internal/base/testutil"
 	"github.com/pelham-grid/gonogo/internal/centre/database"
 	"github.com/pelham-grid/gonogo/internal/domain/fleet"
 	"github.com/pelham-grid/gonogo/internal/station/feed"
@@ -16,6 +17,7 @@ import (
 
 // The files are real, since an in-memory file system has no inodes. The station stationID reports, and partnerID is silent unless a step names it.
 func TestCopiedDatabaseIsRefilledUnlessReceiptsShowThatItIsCurrent(t *testing.T) {
+	testutil.SkipIfShort(t)
 	t.Parallel()
 	for script, expectsRefill := range map[string]bool{
 		"reopen restart":                         false,

@@ -15,6 +15,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pelham-grid/gonogo/client"
+	"github.com/pelham-grid/gonogo/internal/base/testutil"
 	"github.com/pelham-grid/gonogo/internal/centre"
 	"github.com/pelham-grid/gonogo/internal/centre/database"
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
@@ -95,6 +96,7 @@ func TestExportHasEveryDecisionBeforeADamagedBlock(t *testing.T) {
 }
 
 func TestExportByMemberHasEveryDecisionBeforeADamagedBlock(t *testing.T) {
+	testutil.SkipIfShort(t)
 	t.Parallel()
 	operator, lastIntactID := serveDamagedDatabase(t)
 	intact, err := operator.Get(t.Context(), lastIntactID.String(), 0)

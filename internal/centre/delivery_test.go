@@ -14,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pelham-grid/gonogo/internal/base/clock"
+	"github.com/pelham-grid/gonogo/internal/base/testutil"
 	"github.com/pelham-grid/gonogo/internal/centre/database"
 	"github.com/pelham-grid/gonogo/internal/domain/alarm"
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
@@ -235,6 +236,7 @@ func (d *deliveryTest) requireAllDelivered() {
 }
 
 func TestEveryRecordArrivesDespiteRestartsOutagesAndLostDisks(t *testing.T) {
+	testutil.SkipIfShort(t)
 	t.Parallel()
 	for seed := range uint64(12) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
@@ -352,6 +354,7 @@ func TestAlarmDoesNotWaitForTheStationsDisk(t *testing.T) {
 
 // Repeating a report for each lost acknowledgement would cost 1/0.8 times more than for lost reports alone.
 func TestLostAcknowledgementSeldomRepeatsAFullReport(t *testing.T) {
+	testutil.SkipIfShort(t)
 	t.Parallel()
 	countBytes := func(loss float64) float64 {
 		d := newDeliveryTest(t, 1, loss)

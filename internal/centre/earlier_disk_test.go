@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/pelham-grid/gonogo/internal/base/testutil"
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
 )
 
@@ -28,6 +29,7 @@ func (f *virtualFleet) requireNoQuorumAlone(replaced *virtualNode, order decisio
 }
 
 func TestReplacedDiskIsRememberedAfterARestart(t *testing.T) {
+	testutil.SkipIfShort(t)
 	t.Parallel()
 	for name, test := range map[string]struct {
 		decisionAge    time.Duration
@@ -85,6 +87,7 @@ func TestCentresWithoutTheDecisionDoNotRefuteAReplacedDisk(t *testing.T) {
 }
 
 func TestStationsThatAreNewInAnOldFleetRetryWithoutADeadMember(t *testing.T) {
+	testutil.SkipIfShort(t)
 	t.Parallel()
 	runVirtualFleet(t, 4, func(f *virtualFleet) {
 		added := f.stations[1:]

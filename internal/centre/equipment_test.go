@@ -11,6 +11,7 @@ import (
 
 	"github.com/pelham-grid/gonogo/client"
 	"github.com/pelham-grid/gonogo/internal/base/clock"
+	"github.com/pelham-grid/gonogo/internal/base/testutil"
 	"github.com/pelham-grid/gonogo/internal/centre"
 	"github.com/pelham-grid/gonogo/internal/centre/catalogue"
 	"github.com/pelham-grid/gonogo/internal/domain/fleet"
@@ -34,6 +35,7 @@ func newEquipmentReport(bayCount int) (report client.EquipmentReport) {
 }
 
 func TestCentresConvergeOnTheEquipmentDespiteLossAndRestarts(t *testing.T) {
+	testutil.SkipIfShort(t)
 	for seed := range uint64(4) {
 		if isRaceBuild && seed > 0 {
 			break

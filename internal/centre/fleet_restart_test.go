@@ -8,11 +8,13 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
+	"github.com/pelham-grid/gonogo/internal/base/testutil"
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
 )
 
 // A restarted station does not know what it has delivered, so it sends the last hour's decisions again.
 func TestHistoryIsCompleteSoonAfterARestartOfEveryNode(t *testing.T) {
+	testutil.SkipIfShort(t)
 	const orderCount = 400
 	runVirtualFleet(t, 3, func(f *virtualFleet) {
 		disk, node := vfs.NewCrashableMem(), f.nodes[3]

@@ -11,6 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
+	"github.com/pelham-grid/gonogo/internal/base/testutil"
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
 )
 
@@ -31,6 +32,7 @@ func restoreDump(t *testing.T, path string) vfs.FS {
 
 // The stations hold none of the dump's decisions, so every answer rests on the centre's database.
 func TestKeysAndAttemptsOfFormat3KeepTheirEffect(t *testing.T) {
+	testutil.SkipIfShort(t)
 	t.Parallel()
 	runVirtualFleet(t, 4, func(f *virtualFleet) {
 		f.runFor(10 * time.Minute)

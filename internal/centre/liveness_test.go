@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pelham-grid/gonogo/client"
+	"github.com/pelham-grid/gonogo/internal/base/testutil"
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
 	"github.com/pelham-grid/gonogo/internal/domain/fleet"
 	"github.com/pelham-grid/gonogo/internal/overlay/rpc"
@@ -76,6 +77,7 @@ func (l *livenessTest) requireNoSilence(duration time.Duration) (reportCount int
 }
 
 func TestWiredRelayReportsLivenessInPlaceOfHeartbeats(t *testing.T) {
+	testutil.SkipIfShort(t)
 	for name, test := range map[string]func(l *livenessTest){
 		"idle members": func(l *livenessTest) {
 			require.LessOrEqual(l.t, l.requireNoSilence(7*time.Minute), 2*wiredMemberCount, "heartbeats")

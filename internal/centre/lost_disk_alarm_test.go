@@ -7,10 +7,12 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/pelham-grid/gonogo/internal/base/testutil"
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
 )
 
 func TestCentreReturnsAnOldOpenAlarmToAReplacedDisk(t *testing.T) {
+	testutil.SkipIfShort(t)
 	t.Parallel()
 	for _, test := range []struct {
 		age            time.Duration

@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/pelham-grid/gonogo/internal/base/testutil"
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
 	"github.com/pelham-grid/gonogo/internal/domain/fleet"
 	"github.com/pelham-grid/gonogo/internal/domain/protocol"
@@ -21,6 +22,7 @@ func buildKeyedRequest(members ...fleet.StationID) decision.Request {
 }
 
 func TestAnotherMemberPlansAndOpensAndEverySilentOneIsNamed(t *testing.T) {
+	testutil.SkipIfShort(t)
 	t.Parallel()
 	s, request, silent := startScriptedFleet(t), buildKeyedRequest(7, 6, 5, 4, 3, 2, 1), []fleet.StationID{1, 2, 3, 4, 5, 7}
 	s.setDownStations(silent...)

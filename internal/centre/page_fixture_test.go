@@ -12,6 +12,7 @@ import (
 
 	"github.com/chromedp/chromedp"
 
+	"github.com/pelham-grid/gonogo/internal/base/testutil"
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
 	"github.com/pelham-grid/gonogo/internal/domain/fleet"
 	"github.com/pelham-grid/gonogo/internal/station/feed"
@@ -32,6 +33,7 @@ type pageFixture struct {
 }
 
 func startPageFixture(t *testing.T, viewport browsertest.Viewport) *pageFixture {
+	testutil.SkipIfShort(t)
 	f := &pageFixture{scriptedFleet: startScriptedFleet(t)}
 	f.setAnswerCall(func(call *feed.Call, reply *feed.Reply) *feed.Reply {
 		if call.Operation == feed.OperationPlan {

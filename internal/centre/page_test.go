@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pelham-grid/gonogo/client"
+	"github.com/pelham-grid/gonogo/internal/base/testutil"
 	"github.com/pelham-grid/gonogo/internal/centre"
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
 	"github.com/pelham-grid/gonogo/internal/domain/fleet"
@@ -44,6 +45,7 @@ func getDotClass(page *browsertest.Page, station fleet.StationID) string {
 }
 
 func TestPageShowsTheCausesInALargeFleet(t *testing.T) {
+	testutil.SkipIfShort(t)
 	for _, viewport := range []browsertest.Viewport{browsertest.Desktop, browsertest.Phone} {
 		t.Run(viewport.Name, func(t *testing.T) {
 			s, now := startScriptedFleet(t), time.Now()
@@ -94,6 +96,7 @@ func TestPageShowsTheCausesInALargeFleet(t *testing.T) {
 }
 
 func TestPageOpensOnceAndCancels(t *testing.T) {
+	testutil.SkipIfShort(t)
 	s := startScriptedFleet(t)
 	page := s.openPage(t, browsertest.Phone)
 	page.TypeText("#member", strings.ToLower(formatStationName(7))+", "+formatStationName(9)+"\r")
@@ -142,6 +145,7 @@ func TestPageOpensOnceAndCancels(t *testing.T) {
 }
 
 func TestPageFetchesTheVotesOfANoGo(t *testing.T) {
+	testutil.SkipIfShort(t)
 	s := startScriptedFleet(t)
 	record := decision.Record{
 		Spec:    decision.Spec{ID: decision.NewID(time.Now(), 1, [6]byte{}), Members: []fleet.StationID{1, 2, 3, 4}, Action: "open 7", Rounds: 50, Deadline: time.Hour},
@@ -163,6 +167,7 @@ func TestPageFetchesTheVotesOfANoGo(t *testing.T) {
 }
 
 func TestPageShowsMissingVotesBesideUnreachableMembers(t *testing.T) {
+	testutil.SkipIfShort(t)
 	s := startScriptedFleet(t)
 	s.setAnswerCall(func(_ *feed.Call, reply *feed.Reply) *feed.Reply {
 		if reply.IsLive {
@@ -179,6 +184,7 @@ func TestPageShowsMissingVotesBesideUnreachableMembers(t *testing.T) {
 }
 
 func TestPageWarnsOfADecisionThatCannotBeCancelled(t *testing.T) {
+	testutil.SkipIfShort(t)
 	s := startScriptedFleet(t)
 	s.setAnswerCall(func(_ *feed.Call, reply *feed.Reply) *feed.Reply {
 		reply.Plans.Chosen.CommitAt = decision.MinCommitAt
@@ -192,6 +198,7 @@ func TestPageWarnsOfADecisionThatCannotBeCancelled(t *testing.T) {
 }
 
 func TestPageWarnsOfANearlyFullDisk(t *testing.T) {
+	testutil.SkipIfShort(t)
 	s := startScriptedFleet(t)
 	page := s.openPage(t, browsertest.Desktop)
 	s.disk.isFull.Store(true)
@@ -201,6 +208,7 @@ func TestPageWarnsOfANearlyFullDisk(t *testing.T) {
 }
 
 func TestPageNeedsATokenAndHidesWhatItMayNotDo(t *testing.T) {
+	testutil.SkipIfShort(t)
 	s := startScriptedFleet(t)
 	token, secret, err := access.GenerateToken("auditor", []access.Scope{access.ScopeObserve})
 	require.NoError(t, err)
@@ -217,6 +225,7 @@ func TestPageNeedsATokenAndHidesWhatItMayNotDo(t *testing.T) {
 }
 
 func TestPageReviewsTheTypedRequest(t *testing.T) {
+	testutil.SkipIfShort(t)
 	s := startScriptedFleet(t)
 	calls := make(chan *feed.Call, 16)
 	s.setAnswerCall(func(call *feed.Call, reply *feed.Reply) *feed.Reply {
@@ -251,6 +260,7 @@ func TestPageReviewsTheTypedRequest(t *testing.T) {
 }
 
 func TestPageAcknowledgesWhatItShowedAndResolves(t *testing.T) {
+	testutil.SkipIfShort(t)
 	s := startScriptedFleet(t)
 	record := s.newIncident(decision.ConfirmationUnconfirmed)
 	s.saveRecord(record, 2, 3)
@@ -280,6 +290,7 @@ func TestPageAcknowledgesWhatItShowedAndResolves(t *testing.T) {
 }
 
 func TestPageResolvesAnAcknowledgedIncident(t *testing.T) {
+	testutil.SkipIfShort(t)
 	s := startScriptedFleet(t)
 	s.saveRecord(s.newIncident(decision.ConfirmationUnconfirmed), 2, 3)
 	page := s.openPage(t, browsertest.Desktop)

@@ -14,6 +14,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/pelham-grid/gonogo/internal/base/testutil"
 	"github.com/pelham-grid/gonogo/internal/domain/alarm"
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
 	"github.com/pelham-grid/gonogo/internal/domain/fleet"
@@ -58,6 +59,7 @@ func newActionRun(f *virtualFleet, seed, stream uint64) *actionRun {
 
 // TestRandomOperatorsAndFaults checks the guarantees of actions on real engines and centres, and that the action goes on once the faults end.
 func TestRandomOperatorsAndFaults(t *testing.T) {
+	testutil.SkipIfShort(t)
 	t.Parallel()
 	t.Run("ordinary", func(t *testing.T) { runActionSeeds(t, *actionSeedCount, 5, 1.0/4, (*actionRun).runSteps) })
 	t.Run("frequent cancellations", func(t *testing.T) { runActionSeeds(t, *actionSeedCount, 3, 1.0/8, (*actionRun).runSteps) })

@@ -8,6 +8,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
+	"github.com/pelham-grid/gonogo/internal/base/testutil"
 	"github.com/pelham-grid/gonogo/internal/domain/alarm"
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
 )
@@ -21,6 +22,7 @@ func (d *deliveryTest) restoreCentre(backup *vfs.MemFS) {
 }
 
 func TestAnyBackupIsRefilledAfterAnyOther(t *testing.T) {
+	testutil.SkipIfShort(t)
 	t.Parallel()
 	for seed := range uint64(6) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
@@ -44,6 +46,7 @@ func TestAnyBackupIsRefilledAfterAnyOther(t *testing.T) {
 }
 
 func TestStationCatchesUpOnlyOnceTheCentreHasItsEarlierRecords(t *testing.T) {
+	testutil.SkipIfShort(t)
 	t.Parallel()
 	d := newDeliveryTest(t, 1, 0.3)
 	for round := range 24 {

@@ -9,12 +9,14 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pelham-grid/gonogo/internal/base/clock"
+	"github.com/pelham-grid/gonogo/internal/base/testutil"
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
 	"github.com/pelham-grid/gonogo/internal/station/engine"
 )
 
 // An overloaded node never waits for a round, not even with a replaced disk and a silent member.
 func TestOverloadIsRefusedAtOnce(t *testing.T) {
+	testutil.SkipIfShort(t)
 	t.Parallel()
 	for keyUse, expected := range map[decision.KeyUse]decision.ErrorCode{"": decision.CodeBusy, decision.KeyUseFirst: decision.CodeBusy, decision.KeyUseRepeat: decision.CodeTimeout} {
 		for _, hasLostDisk := range []bool{false, true} {

@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/pelham-grid/gonogo/internal/base/testutil"
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
 	"github.com/pelham-grid/gonogo/internal/domain/fleet"
 )
@@ -116,6 +117,7 @@ func runFleetChanges(d *deliveryTest, steps string) string {
 }
 
 func TestCentreThatMissesFleetChangesDatesARename(t *testing.T) {
+	testutil.SkipIfShort(t)
 	t.Parallel()
 	for steps, expected := range map[string]string{
 		"su": "22", "Su": "22", "SU": "22", "uS": "12", "US": "12", "uSu": "122", "uuSUu": "11222", "UcSu": "1122", "Uc-+Su": "111122",

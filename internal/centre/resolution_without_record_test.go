@@ -8,11 +8,13 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/pelham-grid/gonogo/internal/base/testutil"
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
 	"github.com/pelham-grid/gonogo/internal/domain/protocol"
 )
 
 func TestResolutionReachesMembersThatHaveNoRecord(t *testing.T) {
+	testutil.SkipIfShort(t)
 	t.Parallel()
 	for _, timing := range []decision.Timing{decision.TimingEarliest, decision.TimingFixed} {
 		for _, delay := range []time.Duration{0, 5 * time.Minute} {

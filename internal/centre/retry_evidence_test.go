@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/pelham-grid/gonogo/internal/base/testutil"
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
 	"github.com/pelham-grid/gonogo/internal/domain/protocol"
 	"github.com/pelham-grid/gonogo/internal/station/feed"
@@ -27,6 +28,7 @@ func setRetryOf(t testing.TB, retry, previous *decision.Spec) {
 }
 
 func TestEvidenceAtTheCentreStopsARetryOfAnyAttempt(t *testing.T) {
+	testutil.SkipIfShort(t)
 	t.Parallel()
 	for name, addEvidence := range map[string]func(s *scriptedFleet, first decision.Record) decision.ID{
 		"conflicting result": func(s *scriptedFleet, first decision.Record) decision.ID {

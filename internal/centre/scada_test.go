@@ -20,6 +20,7 @@ import (
 
 	"github.com/pelham-grid/gonogo/client"
 	"github.com/pelham-grid/gonogo/internal/base/clock"
+	"github.com/pelham-grid/gonogo/internal/base/testutil"
 	"github.com/pelham-grid/gonogo/internal/centre"
 	"github.com/pelham-grid/gonogo/internal/centre/catalogue"
 	"github.com/pelham-grid/gonogo/internal/centre/scada"
@@ -246,6 +247,7 @@ func TestMasterSwitchesAnActionAndItsReverse(t *testing.T) {
 }
 
 func TestRepeatedCommandSwitchesOnce(t *testing.T) {
+	testutil.SkipIfShort(t)
 	for name, test := range map[string]struct {
 		// startOther returns the server that gets the repeat, delay after the first command.
 		startOther func(f scadaFleet, first *pipeListener) *pipeListener
@@ -296,6 +298,7 @@ func TestRepeatedCommandSwitchesOnce(t *testing.T) {
 
 // The first centre gets no report, and the first command arrives just before a full hour.
 func TestCentreWithoutReportsSwitchesNoRepeat(t *testing.T) {
+	testutil.SkipIfShort(t)
 	for _, delay := range []time.Duration{600 * time.Millisecond, 10 * time.Second, 5 * time.Minute, 2*time.Hour + time.Minute} {
 		t.Run(delay.String(), func(t *testing.T) {
 			t.Parallel()

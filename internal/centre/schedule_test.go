@@ -43,6 +43,7 @@ func TestCentreShowsEarlyExecutionFromAnyMember(t *testing.T) {
 }
 
 func TestCentreTimesUncertainAlarmFromEarlyClose(t *testing.T) {
+	testutil.SkipIfShort(t)
 	s := startScriptedFleet(t)
 	completed := s.newEarliestRecord()
 	s.saveRecord(&decision.Record{

@@ -23,6 +23,7 @@ func (s *scriptedFleet) getListedOutcome(t *testing.T) client.Outcome {
 }
 
 func TestWaitForADecisionWithNoReportEndsAtItsAlarm(t *testing.T) {
+	testutil.SkipIfShort(t)
 	t.Parallel()
 	s := startScriptedFleet(t)
 	s.setDownStations(1, 2, 3)
@@ -70,6 +71,7 @@ func TestStoredHealthIsNotShownAsCurrent(t *testing.T) {
 }
 
 func TestCentreWhoseClockIsAheadWaitsForTheMembersResults(t *testing.T) {
+	testutil.SkipIfShort(t)
 	t.Parallel()
 	s := startScriptedFleet(t)
 	completed := s.newIncident(decision.ConfirmationCompleted)

@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/pelham-grid/gonogo/internal/base/testutil"
 	"github.com/pelham-grid/gonogo/internal/centre"
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
 	"github.com/pelham-grid/gonogo/internal/domain/protocol"
@@ -25,6 +26,7 @@ func formatOpenAlarms(t *testing.T, node *centre.Centre) (text string) {
 
 // Nodes of different wire versions drop each other's datagrams, so an upgrade is a partition that each station leaves by a restart.
 func TestUpgradeLeavesACentreWithOnlyTheTrueAlarms(t *testing.T) {
+	testutil.SkipIfShort(t)
 	t.Parallel()
 	for name, test := range map[string]struct {
 		vote     protocol.Vote

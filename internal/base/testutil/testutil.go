@@ -1,4 +1,4 @@
-// Package testutil holds the assertions that testify lacks. Each one ends the test on failure.
+// Package testutil holds the test helpers that testify lacks. Each assertion ends the test on failure.
 package testutil
 
 import (
@@ -19,6 +19,14 @@ func WaitUntil(t testing.TB, description string, isMet func() bool) {
 		if time.Now().After(deadline) {
 			t.Fatalf("timeout waiting until %s", description)
 		}
+	}
+}
+
+// SkipIfShort begins each test that takes over about 0.5 s of CPU time or 1.5 s in all, so that go test -short ./... takes a minute on 2 cores.
+func SkipIfShort(t testing.TB) {
+	t.Helper()
+	if testing.Short() {
+		t.Skip("too slow for -short")
 	}
 }
 

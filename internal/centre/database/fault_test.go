@@ -16,6 +16,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 
+	"github.com/pelham-grid/gonogo/internal/base/testutil"
 	"github.com/pelham-grid/gonogo/internal/domain/alarm"
 	"github.com/pelham-grid/gonogo/internal/domain/fleet"
 	"github.com/pelham-grid/gonogo/internal/storage/kv"
@@ -33,6 +34,7 @@ func injectWriteErrors(fs vfs.FS, inject func() error) vfs.FS {
 }
 
 func TestEveryConfirmedWriteSurvivesAnErrorAtAnyOperation(t *testing.T) {
+	testutil.SkipIfShort(t)
 	for failingIndex := range int64(60) {
 		var remainingCount atomic.Int64
 		disk := vfs.NewCrashableMem()
@@ -193,6 +195,7 @@ func flipBit(t *testing.T, fs vfs.FS, suffix string, share float64) {
 }
 
 func TestFlippedBitInALogLosesNoOperation(t *testing.T) {
+	testutil.SkipIfShort(t)
 	disk := vfs.NewCrashableMem()
 	d := reopenDatabase(t, nil, disk)
 	acknowledged, resolved := newIncident(t, d, 0), newIncident(t, d, 1)
@@ -216,6 +219,7 @@ func TestFlippedBitInALogLosesNoOperation(t *testing.T) {
 }
 
 func TestDamagedTableFailsOnlyTheReadsThatNeedIt(t *testing.T) {
+	testutil.SkipIfShort(t)
 	t.Run("flipped bit", func(t *testing.T) {
 		checkDamagedTable(t, func(disk vfs.FS) vfs.FS { flipBit(t, disk, ".sst", 0.25); return disk })
 	})

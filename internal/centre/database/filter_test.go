@@ -9,6 +9,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/stretchr/testify/require"
 
+	"github.com/pelham-grid/gonogo/internal/base/testutil"
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
 	"github.com/pelham-grid/gonogo/internal/domain/fleet"
 	"github.com/pelham-grid/gonogo/internal/domain/protocol"
@@ -55,6 +56,7 @@ func removeStateIndex(t *testing.T, d *Database, limit decision.ID) {
 }
 
 func TestSelectionHoldsEveryMatchInOrder(t *testing.T) {
+	testutil.SkipIfShort(t)
 	for name, prepare := range map[string]func(t *testing.T, d *Database, ids []decision.ID) (isIndexed bool){
 		"indexed":        func(*testing.T, *Database, []decision.ID) bool { return true },
 		"partly indexed": func(t *testing.T, d *Database, ids []decision.ID) bool { removeStateIndex(t, d, ids[0]); return false },

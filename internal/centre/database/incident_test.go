@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/pelham-grid/gonogo/internal/base/testutil"
 	"github.com/pelham-grid/gonogo/internal/domain/alarm"
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
 	"github.com/pelham-grid/gonogo/internal/domain/protocol"
@@ -337,6 +338,7 @@ func (r *randomIncident) takeRandomStep(random *rand.Rand) {
 }
 
 func TestMemberInDoubtIsNamedAfterAnyOrderOfReportsAndOperations(t *testing.T) {
+	testutil.SkipIfShort(t)
 	first, second := openInMemory(t), openInMemory(t)
 	for seed := range 1500 {
 		random := rand.New(rand.NewPCG(uint64(seed), 0))

@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/pelham-grid/gonogo/internal/base/testutil"
 	"github.com/pelham-grid/gonogo/internal/domain/protocol"
 )
 
@@ -56,6 +57,7 @@ func closeOnlyAtThreshold(rules *variant) {
 
 // Each fault lets one member close while another can still claim.
 func TestTimingFaultsSplitTwoThresholdsUnderRule13AndAllWithoutIt(t *testing.T) {
+	testutil.SkipIfShort(t)
 	tests := []variantTest{{name: "no fault, closing only at T(K)", expectedSplitDraws: 1, breakRule: closeOnlyAtThreshold}}
 	for name, applyFault := range map[string]func(*variant){
 		"arbitrary clocks": func(rules *variant) {
@@ -112,6 +114,7 @@ func TestTimingFaultsSplitTwoThresholdsUnderRule13AndAllWithoutIt(t *testing.T) 
 }
 
 func TestSearchRejectsBrokenSchedules(t *testing.T) {
+	testutil.SkipIfShort(t)
 	runVariantTests(t, scheduleSize, []variantTest{
 		{name: "rule 13: GO at the cutoff", expectedSplitDraws: scheduleRounds, breakRule: func(rules *variant) {
 			rules.prepareOperation = closeEarly(func(s *station, now time.Duration) bool { return s.hasThreshold() && now >= s.getNextCutoff() })
@@ -195,6 +198,7 @@ func discloseIf(isDisclosed func(s *station, now time.Duration) bool) func(*vari
 
 // Reconciliation, inspection and the centres' feed rely on this.
 func TestClosedMemberMayDiscloseThreshold(t *testing.T) {
+	testutil.SkipIfShort(t)
 	runVariantTests(t, scheduleSize, []variantTest{{name: "any close", expectedSplitDraws: 1, breakRule: discloseIf(func(s *station, _ time.Duration) bool {
 		return s.member.IsClosed()
 	})}})

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"testing"
 
+	"github.com/pelham-grid/gonogo/internal/base/testutil"
 	"github.com/pelham-grid/gonogo/internal/domain/protocol"
 )
 
@@ -153,6 +154,7 @@ func (size modelSize) String() string {
 }
 
 func TestAdaptiveAdversarySplitsExactlyOneThreshold(t *testing.T) {
+	testutil.SkipIfShort(t)
 	sizes := []modelSize{{2, 4, 1, 0, 0}, {2, 2, 2, 0, 0}, {2, 4, 0, 0, 0}, {2, 4, 0, 1, 0}, {2, 3, 0, 2, 0}, {2, 2, 0, 1, 2}}
 	if *largeSearch {
 		sizes = append(sizes, modelSize{2, 8, 0, 1, 0}, modelSize{2, 3, 1, 1, 0}, modelSize{2, 2, 2, 1, 0}, modelSize{3, 2, 0, 0, 0}, modelSize{3, 3, 0, 1, 0},

@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/pelham-grid/gonogo/internal/base/testutil"
 	"github.com/pelham-grid/gonogo/internal/domain/protocol"
 )
 
@@ -38,6 +39,7 @@ func TestWindowOpensWhenLevelAboveThresholdIsSaved(t *testing.T) {
 }
 
 func TestSearchRejectsBrokenEarlyExecution(t *testing.T) {
+	testutil.SkipIfShort(t)
 	size := modelSize{members: 2, rounds: 2, spacing: 1, skew: 2}
 	getEarliestTime := func(s *station) time.Duration {
 		return s.member.GetSchedule().GetExecuteTime(s.threshold, s.threshold) - toDuration(size.skew)

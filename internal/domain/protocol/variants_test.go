@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/pelham-grid/gonogo/internal/base/testutil"
 	"github.com/pelham-grid/gonogo/internal/domain/protocol"
 )
 
@@ -118,6 +119,7 @@ func runVariantTests(t *testing.T, size modelSize, tests []variantTest) {
 }
 
 func TestSearchRejectsBrokenVariants(t *testing.T) {
+	testutil.SkipIfShort(t)
 	const rounds = 3
 	runVariantTests(t, modelSize{members: 2, rounds: rounds}, []variantTest{
 		{name: "fixed threshold", expectedSplitDraws: rounds, breakRule: func(rules *variant) {

@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/pelham-grid/gonogo/internal/base/testutil"
 	"github.com/pelham-grid/gonogo/internal/domain/fleet"
 )
 
@@ -157,6 +158,7 @@ func (m *model) runRandomStep() {
 }
 
 func TestModelWithLossReplayAndRestarts(t *testing.T) {
+	testutil.SkipIfShort(t)
 	b, restartsSeen := newTestbed(t, 2), 0
 	for seed := range uint64(100) {
 		t.Run(fmt.Sprint("seed", seed), func(t *testing.T) {

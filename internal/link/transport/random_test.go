@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pelham-grid/gonogo/internal/base/clock"
+	"github.com/pelham-grid/gonogo/internal/base/testutil"
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
 	"github.com/pelham-grid/gonogo/internal/domain/fleet"
 	"github.com/pelham-grid/gonogo/internal/domain/protocol"
@@ -298,6 +299,7 @@ func TestRandomWorkloadSurvivesRestarts(t *testing.T) {
 
 // A short acknowledgement wraps after 256 frames, and a datagram's counter after 65,536.
 func TestRandomWorkloadSurvivesOutagesThatWrapTheCounters(t *testing.T) {
+	testutil.SkipIfShort(t)
 	for name, isCut := range map[string][2]bool{"forward": {true, false}, "backward": {false, true}, "both": {true, true}} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

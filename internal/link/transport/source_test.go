@@ -7,10 +7,12 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/pelham-grid/gonogo/internal/base/testutil"
 	"github.com/pelham-grid/gonogo/internal/link/scheduler"
 )
 
 func TestLinkFindsAWorkingSourceAndPrefersTheFleetAddress(t *testing.T) {
+	testutil.SkipIfShort(t)
 	for _, delay := range []time.Duration{time.Millisecond, 25 * time.Millisecond, 300 * time.Millisecond} {
 		for seed := range uint64(12) {
 			link := cellularLink

@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/pelham-grid/gonogo/internal/base/testutil"
 	"github.com/pelham-grid/gonogo/internal/domain/protocol"
 	"github.com/pelham-grid/gonogo/internal/link/wire"
 )
@@ -382,6 +383,7 @@ func runModel(removedRule rule, bounds modelBounds) (*model, error) {
 // Every value that a channel delivers was set on it, in the order of setting and before its frame
 // was sent, and an acknowledged value is the receiver's.
 func TestLevelEncodingCannotBeMisread(t *testing.T) {
+	testutil.SkipIfShort(t)
 	allBounds := []modelBounds{
 		{channelLimit: 1, frameLimit: 4, valueLimit: 4, hasAllValues: true},
 		{channelLimit: 2, frameLimit: 3, valueLimit: 3, hasAllValues: true},
@@ -424,6 +426,7 @@ func TestLateEntryDoesNotTakeASlotThatItsOwnerHasBoundAgain(t *testing.T) {
 }
 
 func TestModelFindsAViolationWithoutEachRule(t *testing.T) {
+	testutil.SkipIfShort(t)
 	for _, removedRule := range []rule{ruleFlipAfterAck, ruleRepeatFlips, ruleNewestParities, ruleClosedDisplaces, ruleAckOwnFrames, ruleRestartDropsBoth} {
 		t.Run(string(removedRule), func(t *testing.T) {
 			_, err := runModel(removedRule, modelBounds{channelLimit: 2, frameLimit: 3, valueLimit: 3})

@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/pelham-grid/gonogo/internal/base/testutil"
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
 	"github.com/pelham-grid/gonogo/internal/domain/fleet"
 	"github.com/pelham-grid/gonogo/internal/domain/protocol"
@@ -115,6 +116,7 @@ func requireOpeningRoundTrip(t *testing.T, opening Opening) (encoded []byte) {
 }
 
 func TestOpeningRoundTripsAndRejectsEveryTruncation(t *testing.T) {
+	testutil.SkipIfShort(t)
 	g := newGenerator()
 	for range 500 {
 		opening := g.drawOpening()

@@ -15,6 +15,7 @@ import (
 	"pgregory.net/rapid"
 
 	"github.com/pelham-grid/gonogo/internal/base/codec"
+	"github.com/pelham-grid/gonogo/internal/base/testutil"
 	"github.com/pelham-grid/gonogo/internal/domain/fleet"
 	_ "github.com/pelham-grid/gonogo/internal/testbed/fixedseed"
 )
@@ -123,6 +124,7 @@ func TestUpdateCarriesUnknownColumnsAndAttributes(t *testing.T) {
 }
 
 func TestBadRevisionsAreRefusedWithTheirReason(t *testing.T) {
+	testutil.SkipIfShort(t)
 	oldest := newSnapshot(t, 9)
 	older := acceptRevision(t, oldest, 0)
 	base, err := older.AcceptFile(signFleet(t, older.Fleet, secondKey).GetSignedFile().Encode())
@@ -168,6 +170,7 @@ func TestBadRevisionsAreRefusedWithTheirReason(t *testing.T) {
 }
 
 func TestWorkForAnUpdateIsBoundedAndNoNodeServesMore(t *testing.T) {
+	testutil.SkipIfShort(t)
 	base := newSnapshot(t, 200)
 	next := acceptRevision(t, base, 0)
 	// The first patch repeats the text up to over half of the limit of a file, and the last one gives that of next.

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/pelham-grid/gonogo/internal/base/testutil"
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
 )
 
@@ -26,6 +27,7 @@ func TestShortestPlanWithCancelTimeMeetsMinGo(t *testing.T) {
 
 // The bisection of the deadline ends at the limit of feasibility, where a plan has the least margin.
 func TestPlansAtTheLimitOfFeasibilityMeetMinGo(t *testing.T) {
+	testutil.SkipIfShort(t)
 	t.Parallel()
 	for seed := range *seedCount {
 		random := rand.New(rand.NewPCG(seed, 1))

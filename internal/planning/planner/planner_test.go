@@ -11,6 +11,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/pelham-grid/gonogo/internal/base/testutil"
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
 	"github.com/pelham-grid/gonogo/internal/domain/fleet"
 	"github.com/pelham-grid/gonogo/internal/domain/protocol"
@@ -163,6 +164,7 @@ func checkIdleLedgers(p *Planner, request Request, conditions *prediction.Condit
 }
 
 func TestRandomRequestsGetValidPlansOrANearestOneThatWorks(t *testing.T) {
+	testutil.SkipIfShort(t)
 	nearestCount := 0
 	// With these seeds the nearest plan has decision.MaxDeadline, or depends on the choice of a relay.
 	seeds := []uint64{172, 414, 417, 487, 521}

@@ -14,6 +14,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/pelham-grid/gonogo/internal/base/testutil"
 )
 
 func TestFileKeepsTokensAndNoSecret(t *testing.T) {
@@ -37,6 +39,7 @@ func TestFileKeepsTokensAndNoSecret(t *testing.T) {
 }
 
 func TestEveryValidNameSurvivesTheFile(t *testing.T) {
+	testutil.SkipIfShort(t)
 	fragments := strings.Split(`| |?|-|:|#|&|*|!|>|<<|'|"|\|%|[|]|{|}|,|~|=|x|n|é|😀|1|0x1|1e3|.inf|null|true|---|...|`+"`", "|")
 	fragments = append(fragments, "|")
 	path := filepath.Join(t.TempDir(), "tokens.yaml")

@@ -14,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pelham-grid/gonogo/client"
+	"github.com/pelham-grid/gonogo/internal/base/testutil"
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
 	"github.com/pelham-grid/gonogo/internal/domain/fleet"
 	"github.com/pelham-grid/gonogo/internal/domain/protocol"
@@ -179,6 +180,7 @@ func TestObserversCannotLockOutTheController(t *testing.T) {
 }
 
 func TestIdleStreamSendsKeepalivesAndCloseFlushes(t *testing.T) {
+	testutil.SkipIfShort(t)
 	t.Parallel()
 	station := apitest.Start(t)
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
@@ -257,6 +259,7 @@ func TestAbandonedControllerStreamsCannotLockOutTheController(t *testing.T) {
 }
 
 func TestIdleConnectionsCannotLockOutTheController(t *testing.T) {
+	testutil.SkipIfShort(t)
 	const connectionCount = 2200
 	for name, sent := range map[string]string{
 		"silent":          "",

@@ -39,6 +39,7 @@ func buildGoSamples(t *testing.T) string {
 }
 
 func TestGoSampleSavesBeforeItSwitches(t *testing.T) {
+	testutil.SkipIfShort(t)
 	t.Parallel()
 	executablePath, station, directory := buildGoSamples(t), apitest.Start(t), t.TempDir()
 	runSample := func(statePath string) string {
@@ -61,6 +62,7 @@ func TestGoSampleSavesBeforeItSwitches(t *testing.T) {
 }
 
 func TestGoSampleCancelsAYesThatItsInterlockRefuses(t *testing.T) {
+	testutil.SkipIfShort(t)
 	t.Parallel()
 	executablePath, station := buildGoSamples(t), apitest.Start(t)
 	process := exec.CommandContext(t.Context(), executablePath, station.Address, apitest.Token, filepath.Join(t.TempDir(), "state.json"))

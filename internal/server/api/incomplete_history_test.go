@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pelham-grid/gonogo/client"
+	"github.com/pelham-grid/gonogo/internal/base/testutil"
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
 	"github.com/pelham-grid/gonogo/internal/server/api/apitest"
 )
@@ -50,6 +51,7 @@ func TestExportWaitsForTheHistoryCheckBeforeItsScan(t *testing.T) {
 }
 
 func TestExportWaitsForASweepBeyondTheCheckTimeout(t *testing.T) {
+	testutil.SkipIfShort(t)
 	t.Parallel()
 	station := apitest.Start(t)
 	var callCount atomic.Int64

@@ -55,6 +55,7 @@ func waitForControllerCount(t *testing.T, station *apitest.Station, expected int
 }
 
 func TestControllerCountsOnlyWhileItReadsEvents(t *testing.T) {
+	testutil.SkipIfShort(t)
 	t.Parallel()
 	station := apitest.Start(t)
 	connectPlainController(t, station)
@@ -86,6 +87,7 @@ func TestControllerWithoutHeartbeatsIsRefused(t *testing.T) {
 }
 
 func TestOnlyARecentHeartbeatCounts(t *testing.T) {
+	testutil.SkipIfShort(t)
 	t.Parallel()
 	station := apitest.Start(t)
 	var stale client.Heartbeat

@@ -222,6 +222,7 @@ func startProxy(t *testing.T, station *apitest.Station, filter func(*http.Reques
 }
 
 func TestClientWorksThroughEachKindOfProxy(t *testing.T) {
+	testutil.SkipIfShort(t)
 	for name, test := range map[string]struct {
 		filter     func(*http.Request) bool
 		isUpgraded bool

@@ -66,6 +66,7 @@ func (f *failingFleet) runAttempt(key, retryOf string, memberCount int, isAccept
 }
 
 func TestEveryAttemptCountsTheOneThatFailedEverywhere(t *testing.T) {
+	testutil.SkipIfShort(t)
 	t.Parallel()
 	f := startFailingFleet(t)
 	first := f.runAttempt("first", "", 2, false)
@@ -81,6 +82,7 @@ func TestEveryAttemptCountsTheOneThatFailedEverywhere(t *testing.T) {
 }
 
 func TestAddedMemberCountsTheAttemptThatFailedEverywhere(t *testing.T) {
+	testutil.SkipIfShort(t)
 	t.Parallel()
 	f := startFailingFleet(t)
 	failed := f.runAttempt("first", "", 2, true)

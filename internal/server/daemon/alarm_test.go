@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pelham-grid/gonogo/client"
+	"github.com/pelham-grid/gonogo/internal/base/testutil"
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
 )
 
@@ -27,6 +28,7 @@ func (s *testStation) runVotingController(t *testing.T) {
 }
 
 func TestAlarmMetricLastsUntilALateResultArrives(t *testing.T) {
+	testutil.SkipIfShort(t)
 	t.Parallel()
 	configs, _ := createFleet(t, 2)
 	for index := range configs {
@@ -52,6 +54,7 @@ func TestAlarmMetricLastsUntilALateResultArrives(t *testing.T) {
 }
 
 func TestContradictoryResultIsCounted(t *testing.T) {
+	testutil.SkipIfShort(t)
 	t.Parallel()
 	stations := startReadyFleet(t, 2)
 	executed := stations[0].runController(t)
@@ -74,6 +77,7 @@ func TestContradictoryResultIsCounted(t *testing.T) {
 }
 
 func TestContradictoryResultIsSavedBeforeItsRefusal(t *testing.T) {
+	testutil.SkipIfShort(t)
 	t.Parallel()
 	for name, isLive := range map[string]bool{"live": true, "finished": false} {
 		t.Run(name, func(t *testing.T) {
@@ -110,6 +114,7 @@ func TestContradictoryResultIsSavedBeforeItsRefusal(t *testing.T) {
 }
 
 func TestContradictoryResultIsNotRefusedWhileUnsaved(t *testing.T) {
+	testutil.SkipIfShort(t)
 	t.Parallel()
 	stations := startReadyFleet(t, 2)
 	station, executed := stations[0], stations[0].runController(t)

@@ -8,9 +8,12 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/pelham-grid/gonogo/internal/base/testutil"
 )
 
 func TestAlertRulesPassTheirTests(t *testing.T) {
+	testutil.SkipIfShort(t)
 	t.Parallel()
 	promtool, err := exec.LookPath("promtool")
 	if err != nil {

@@ -7,10 +7,12 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pelham-grid/gonogo/client"
+	"github.com/pelham-grid/gonogo/internal/base/testutil"
 	"github.com/pelham-grid/gonogo/internal/server/api/apitest"
 )
 
 func TestYesApprovesOnlyIfItsCheckBeganAfterTheControllersReturn(t *testing.T) {
+	testutil.SkipIfShort(t)
 	t.Parallel()
 	for name, expected := range map[string]client.Outcome{"return before the check": client.OutcomeGo, "return during the check": client.OutcomeNoGo} {
 		t.Run(name, func(t *testing.T) {

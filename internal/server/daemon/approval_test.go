@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pelham-grid/gonogo/client"
+	"github.com/pelham-grid/gonogo/internal/base/testutil"
 	"github.com/pelham-grid/gonogo/internal/server/api/apitest"
 )
 
@@ -48,6 +49,7 @@ func openWithOwnVote(t *testing.T, check func(client.Decision) error) client.Dec
 }
 
 func TestInterlockCancelsAnOpeningYesAfterCommitAt(t *testing.T) {
+	testutil.SkipIfShort(t)
 	ended := openWithOwnVote(t, func(proposal client.Decision) error {
 		time.Sleep(time.Until(proposal.CommitAt) + 100*time.Millisecond)
 		return errors.New("the earthing switch is closed")
@@ -56,10 +58,12 @@ func TestInterlockCancelsAnOpeningYesAfterCommitAt(t *testing.T) {
 }
 
 func TestInterlockApprovesAnOpeningYes(t *testing.T) {
+	testutil.SkipIfShort(t)
 	require.Equal(t, client.ConfirmationCompleted, openWithOwnVote(t, func(client.Decision) error { return nil }).Confirmation, "confirmation")
 }
 
 func TestReturnedControllerMustApproveAgain(t *testing.T) {
+	testutil.SkipIfShort(t)
 	t.Parallel()
 	for name, expected := range map[string]client.Outcome{"with a new yes": client.OutcomeGo, "without": client.OutcomeNoGo} {
 		t.Run(name, func(t *testing.T) {

@@ -55,6 +55,7 @@ func waitForCentreFault(t *testing.T, centre *client.Client, cause string) {
 }
 
 func TestCentreWithAFaultyDiskSaysSoCancelsAndResumes(t *testing.T) {
+	testutil.SkipIfShort(t)
 	t.Parallel()
 	for cause, fault := range map[string]error{"the disk is full": syscall.ENOSPC, "input/output error": syscall.EIO, "stalled": nil} {
 		t.Run(cause, func(t *testing.T) {

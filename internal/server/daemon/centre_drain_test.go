@@ -12,6 +12,7 @@ import (
 )
 
 func TestDrainDeliversQueuedReports(t *testing.T) {
+	testutil.SkipIfShort(t)
 	t.Parallel()
 	// This exceeds the burst of partial reports, after which a station holds its entries for 10 s.
 	const decisionCount = 12

@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pelham-grid/gonogo/client"
+	"github.com/pelham-grid/gonogo/internal/base/testutil"
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
 )
 
@@ -25,6 +26,7 @@ func describeAcceptance(t *testing.T, err error) string {
 }
 
 func TestCentresAndStationsAcceptTheSameRequests(t *testing.T) {
+	testutil.SkipIfShort(t)
 	t.Parallel()
 	members, centres := startFleetWithCentres(t, false)
 	pending := makeCentreRequest(time.Hour)

@@ -80,6 +80,7 @@ func (s *testStation) waitForMemberResults(t *testing.T, id string) (found clien
 }
 
 func TestCentresOpenOnceAndRecordEveryMember(t *testing.T) {
+	testutil.SkipIfShort(t)
 	t.Parallel()
 	members, centres := startFleetWithCentres(t, true)
 	for _, member := range members {
@@ -125,6 +126,7 @@ func TestCentresOpenOnceAndRecordEveryMember(t *testing.T) {
 }
 
 func TestCentreCancelsThroughAnotherMemberWhenTheInitiatorIsDown(t *testing.T) {
+	testutil.SkipIfShort(t)
 	t.Parallel()
 	members, centres := startFleetWithCentres(t, false)
 	members[0].runController(t)
@@ -145,6 +147,7 @@ func TestCentreCancelsThroughAnotherMemberWhenTheInitiatorIsDown(t *testing.T) {
 }
 
 func TestCentreRaisesAndClosesAlarms(t *testing.T) {
+	testutil.SkipIfShort(t)
 	t.Parallel()
 	members, centres := startFleetWithCentres(t, false)
 	centre := centres[0]
@@ -178,6 +181,7 @@ func TestCentreRaisesAndClosesAlarms(t *testing.T) {
 }
 
 func TestCentreExportsWhatTheAlertsAndItsManualName(t *testing.T) {
+	testutil.SkipIfShort(t)
 	t.Parallel()
 	_, centres := startFleetWithCentres(t, false)
 	centres[0].waitForMetric(t, `gonogo_centre_station_alarm{.*`)

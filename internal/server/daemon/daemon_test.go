@@ -275,6 +275,7 @@ func TestGroupExecutesThroughDrainAndKeepsOutcomeOverRestart(t *testing.T) {
 }
 
 func TestOpenWaitsForTheDiskWhileTheStationAnswers(t *testing.T) {
+	testutil.SkipIfShort(t)
 	t.Parallel()
 	for name, test := range map[string]struct {
 		getFault func(*testStation) *atomic.Bool

@@ -12,10 +12,12 @@ import (
 )
 
 func TestMemberWhoseControllerLeftHoldsTheGroupBack(t *testing.T) {
+	testutil.SkipIfShort(t)
 	requireNoGoAfterControllerFault(t, (*client.Stream).Close)
 }
 
 func TestMemberWhoseControllerStoppedReadingHoldsTheGroupBack(t *testing.T) {
+	testutil.SkipIfShort(t)
 	requireNoGoAfterControllerFault(t, func(stream *client.Stream) { t.Cleanup(stream.Close) })
 }
 
@@ -41,6 +43,7 @@ func requireNoGoAfterControllerFault(t *testing.T, injectFault func(*client.Stre
 }
 
 func TestClockStepAfterGoDoesNotDropExecute(t *testing.T) {
+	testutil.SkipIfShort(t)
 	t.Parallel()
 	stations := startReadyFleet(t, 2)
 	executed := stations[0].runController(t)

@@ -26,6 +26,7 @@ func seedLoss(t *testing.T, config Config, station fleet.StationID, gap decision
 }
 
 func TestExportAtAReplacedDiskFailsAndAtANewStationSucceeds(t *testing.T) {
+	testutil.SkipIfShort(t)
 	t.Parallel()
 	configs, _ := createFleet(t, 3)
 	moveDataToMemory(t, configs)

@@ -162,6 +162,7 @@ func seedArchive(t *testing.T, config Config) (ids []string) {
 }
 
 func TestStalledArchiveReadStopsOnlyTheRequestsThatNeedIt(t *testing.T) {
+	testutil.SkipIfShort(t)
 	t.Parallel()
 	configs, _ := createFleet(t, 3)
 	oldIDs := seedArchive(t, configs[0])

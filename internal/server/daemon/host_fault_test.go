@@ -28,6 +28,7 @@ func (s *testStation) waitForReadinessOfFirstStation(t *testing.T, expectedReaso
 }
 
 func TestCentreShowsAStationsCertificateAndDirectoryFaults(t *testing.T) {
+	testutil.SkipIfShort(t)
 	t.Parallel()
 	configs, declared := createFleet(t, 3)
 	declared[2].IsCentre = true

@@ -7,10 +7,12 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pelham-grid/gonogo/client"
+	"github.com/pelham-grid/gonogo/internal/base/testutil"
 	"github.com/pelham-grid/gonogo/internal/server/api/apitest"
 )
 
 func TestNoGoFollowsUnsavedOnceALateSyncEnds(t *testing.T) {
+	testutil.SkipIfShort(t)
 	t.Parallel()
 	stations := startReadyFleet(t, 2)
 	stations[1].runController(t)

@@ -117,6 +117,7 @@ func TestPublishedRevisionOutlastsReloadsAndRestarts(t *testing.T) {
 }
 
 func TestRestartWithANewKeyOrNameFetchesItsRevision(t *testing.T) {
+	testutil.SkipIfShort(t)
 	t.Parallel()
 	configs, first := createSignedFleet(t, 3)
 	centre, rekeyed, renamed := startStation(t, configs[0]), startStation(t, configs[1]), startStation(t, configs[2])

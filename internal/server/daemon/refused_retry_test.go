@@ -5,9 +5,12 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/pelham-grid/gonogo/internal/base/testutil"
 )
 
 func TestRefusalOfARetryNamesAnAttemptThatFailedEverywhere(t *testing.T) {
+	testutil.SkipIfShort(t)
 	t.Parallel()
 	f := startFailingFleet(t)
 	failed := f.runAttempt("first", "", 2, true)

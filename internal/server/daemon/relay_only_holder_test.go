@@ -14,6 +14,7 @@ import (
 )
 
 func TestDecisionOfARelayOnlyHolderIsReportedAndFetched(t *testing.T) {
+	testutil.SkipIfShort(t)
 	t.Parallel()
 	configs, rows := createFleet(t, 3)
 	rows[0].RelayOnly = true

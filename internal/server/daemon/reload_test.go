@@ -116,6 +116,7 @@ func TestStalledReadOfTheDefaultTokenDelaysNoOtherRevocation(t *testing.T) {
 }
 
 func TestReloadMovesEveryStationToItsNewPort(t *testing.T) {
+	testutil.SkipIfShort(t)
 	t.Parallel()
 	const stationCount = 3
 	configs, declared := createFleet(t, 2*stationCount)

@@ -16,6 +16,7 @@ import (
 )
 
 func TestDecisionExecutesWhileRequestsQueue(t *testing.T) {
+	testutil.SkipIfShort(t)
 	t.Parallel()
 	stations := startReadyFleet(t, 2)
 	executions := []<-chan string{stations[0].runController(t), stations[1].runController(t)}
@@ -36,6 +37,7 @@ func TestDecisionExecutesWhileRequestsQueue(t *testing.T) {
 
 // It is not parallel, since it sets the processor count of a station for the whole process.
 func TestQueueOfCostlyRequestsLetsOtherGoroutinesRun(t *testing.T) {
+	testutil.SkipIfShort(t)
 	const requestCount, otherCount, turnCount = 400, 100, 10
 	d := startReadyFleet(t, 2)[0].driver
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))

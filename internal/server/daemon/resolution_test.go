@@ -26,6 +26,7 @@ func (s *testStation) waitForResolution(t *testing.T, id string) (found client.D
 }
 
 func TestResolutionReachesEveryMemberAndCentre(t *testing.T) {
+	testutil.SkipIfShort(t)
 	t.Parallel()
 	members, centres := startFleetWithCentres(t, false)
 	members[0].runController(t)

@@ -15,6 +15,7 @@ import (
 	iec104client "github.com/otfabric/go-iec104/client"
 	"github.com/stretchr/testify/require"
 
+	"github.com/pelham-grid/gonogo/internal/base/testutil"
 	"github.com/pelham-grid/gonogo/internal/domain/fleet/fleettest"
 )
 
@@ -54,6 +55,7 @@ func TestScadaFileErrorsNameTheCause(t *testing.T) {
 }
 
 func TestScadaWithTLSServesOnlyAMasterWithItsCertificate(t *testing.T) {
+	testutil.SkipIfShort(t)
 	configs, declared := createFleet(t, 2)
 	declared[1].IsCentre = true
 	fleettest.Save(t, configs[1].FleetFile, declared)

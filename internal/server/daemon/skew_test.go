@@ -7,11 +7,13 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pelham-grid/gonogo/client"
+	"github.com/pelham-grid/gonogo/internal/base/testutil"
 	"github.com/pelham-grid/gonogo/internal/server/api/apitest"
 )
 
 // The opening request has voted YES, and the controller's own YES, which names no skew, must not approve it.
 func TestInterlockThatNamesNoSkewApprovesNothing(t *testing.T) {
+	testutil.SkipIfShort(t)
 	t.Parallel()
 	stations := startReadyFleet(t, 2)
 	interlocks := stations[0].NewInterlocks(nil, func(map[string]string) error { return nil })

@@ -9,6 +9,7 @@ import (
 
 // With 10 rounds, 20 uniform thresholds have fewer than 3 values with a probability below 1e-12.
 func TestThresholdVariesBetweenDecisions(t *testing.T) {
+	testutil.SkipIfShort(t)
 	t.Parallel()
 	station := startReadyFleet(t, 2)[0]
 	ids := make([]string, 20)

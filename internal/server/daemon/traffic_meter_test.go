@@ -31,6 +31,7 @@ func TestTrafficMeterCountsEachMonthAndOutlastsAWrongClock(t *testing.T) {
 }
 
 func TestMonthBytesOutlastRestartsAndReachTheCentre(t *testing.T) {
+	testutil.SkipIfShort(t)
 	t.Parallel()
 	configs, _ := createSignedFleet(t, 3)
 	startStation(t, configs[1]).stop(t)

@@ -11,6 +11,7 @@ import (
 )
 
 func TestFailedAlarmOnAFullDiskOutlastsTheProcess(t *testing.T) {
+	testutil.SkipIfShort(t)
 	t.Parallel()
 	stations := startReadyFleet(t, 2)
 	full, other := stations[0], stations[1]

@@ -9,11 +9,13 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/pelham-grid/gonogo/internal/base/testutil"
 	"github.com/pelham-grid/gonogo/internal/domain/fleet"
 	"github.com/pelham-grid/gonogo/internal/domain/fleet/fleettest"
 )
 
 func TestWiredRelayServesItsTowersThroughReloadAndDrain(t *testing.T) {
+	testutil.SkipIfShort(t)
 	t.Parallel()
 	const memberCount = 4
 	configs, declared := createFleet(t, memberCount+2)

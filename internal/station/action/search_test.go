@@ -11,6 +11,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/pelham-grid/gonogo/internal/base/testutil"
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
 	"github.com/pelham-grid/gonogo/internal/station/action"
 )
@@ -281,6 +282,7 @@ func TestSearchFindsNoViolation(t *testing.T) {
 
 // Each case shows that a rule is needed, or reproduces a documented limit, and that the search can tell.
 func TestSearchFindsTheViolationOfEachWeakenedRule(t *testing.T) {
+	testutil.SkipIfShort(t)
 	t.Parallel()
 	first, last := []indexSet{0b001}, []indexSet{0b100}
 	for _, test := range []struct {

@@ -14,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pelham-grid/gonogo/internal/base/clock"
+	"github.com/pelham-grid/gonogo/internal/base/testutil"
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
 	"github.com/pelham-grid/gonogo/internal/domain/protocol"
 	"github.com/pelham-grid/gonogo/internal/station/engine"
@@ -23,6 +24,7 @@ import (
 
 // TestActionScripts runs testdata/actions.txt, whose first lines describe the commands.
 func TestActionScripts(t *testing.T) {
+	testutil.SkipIfShort(t)
 	t.Parallel()
 	text, err := os.ReadFile("testdata/actions.txt")
 	require.NoError(t, err)

@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/pelham-grid/gonogo/internal/base/testutil"
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
 	"github.com/pelham-grid/gonogo/internal/domain/fleet"
 	"github.com/pelham-grid/gonogo/internal/testbed/scenario"
@@ -36,6 +37,7 @@ func TestSlowSyncAtInitiatorIsNotBusy(t *testing.T) {
 }
 
 func TestIdleFleetAdmitsLongRouteOnSlowLinks(t *testing.T) {
+	testutil.SkipIfShort(t)
 	f, members := startFleetFrom(t, "stations: 40, towers: 20, links: [{class: a, share: 1, delay: 45ms, jitter: 1ms, rate: 64kbit}]", nil), listIndexes(40)
 	slices.Reverse(members)
 	f.advance(time.Minute)

@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/pelham-grid/gonogo/internal/base/testutil"
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
 	"github.com/pelham-grid/gonogo/internal/testbed/scenario"
 	"github.com/pelham-grid/gonogo/internal/testbed/sim"
@@ -133,6 +134,7 @@ func TestRandomTowerRestartWithWrongClocksExecutesOnTimeOrNever(t *testing.T) {
 }
 
 func TestMachinePausedWithDeadRelayNeverExecutesLate(t *testing.T) {
+	testutil.SkipIfShort(t)
 	for seed := range uint64(10) {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			f, random := startFleetFrom(t, multiTowerFleets[0], fixThreshold(1)), rand.New(rand.NewPCG(seed, 0))

@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/pelham-grid/gonogo/internal/base/testutil"
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
 )
 
@@ -64,6 +65,7 @@ func countNoGoAfterAlarmFlood(t *testing.T, seed uint64, linkRate, towerRate str
 }
 
 func TestAlarmFloodLeavesRoomForGuaranteedDecisions(t *testing.T) {
+	testutil.SkipIfShort(t)
 	for name, test := range map[string]struct{ linkRate, towerRate string }{
 		"narrow links":  {"128kbit", ""},
 		"narrow towers": {"1Mbit", "tower_rate: 400kbit, "},

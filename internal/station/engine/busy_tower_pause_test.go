@@ -10,6 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/pelham-grid/gonogo/internal/base/testutil"
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
 )
 
@@ -86,6 +87,7 @@ func (b busyTower) countExecutions(t *testing.T) (outsideWindowCount, absentCoun
 }
 
 func TestPausedTowerWithManyDecisionsDoesNotExecuteLate(t *testing.T) {
+	testutil.SkipIfShort(t)
 	t.Parallel()
 	scale := *busyTowerScale
 	for name, test := range map[string]busyTower{
@@ -108,6 +110,7 @@ func TestPausedTowerWithManyDecisionsDoesNotExecuteLate(t *testing.T) {
 }
 
 func TestTowerWithManyDecisionsThatResumesInTimeExecutesAll(t *testing.T) {
+	testutil.SkipIfShort(t)
 	t.Parallel()
 	scale := *busyTowerScale
 	for name, test := range map[string]busyTower{

@@ -13,6 +13,7 @@ import (
 	"github.com/cockroachdb/datadriven"
 	"github.com/stretchr/testify/require"
 
+	"github.com/pelham-grid/gonogo/internal/base/testutil"
 	"github.com/pelham-grid/gonogo/internal/domain/alarm"
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
 	"github.com/pelham-grid/gonogo/internal/testbed/history"
@@ -27,6 +28,7 @@ import (
 // Durations and indexes can be sums, as in $lead+3s. A list of stations is a sum of all, relays, others, wired, tower0,
 // relay0, others0 and the names of orders, each with an optional [index] or [from:to], as in tower0[1:6]+others1[0]-relays.
 func TestClockScripts(t *testing.T) {
+	testutil.SkipIfShort(t)
 	t.Parallel()
 	datadriven.Walk(t, "testdata/clocks", func(t *testing.T, path string) {
 		t.Parallel()

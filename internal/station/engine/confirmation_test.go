@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pelham-grid/gonogo/internal/base/clock"
+	"github.com/pelham-grid/gonogo/internal/base/testutil"
 	"github.com/pelham-grid/gonogo/internal/domain/alarm"
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
 	"github.com/pelham-grid/gonogo/internal/domain/protocol"
@@ -172,6 +173,7 @@ func TestCrashJustAfterExecuteIsNotMissed(t *testing.T) {
 
 // Without the route, each other member would have to ask the restarted one, from 4 s after the deadline.
 func TestRestartedMemberReportsItsResultOnTheRoute(t *testing.T) {
+	testutil.SkipIfShort(t)
 	members := listIndexes(40)
 	for _, restarted := range members[:4] {
 		f := startFleetFrom(t, "stations: 40, towers: 2", fixThreshold(1))

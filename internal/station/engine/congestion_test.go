@@ -11,6 +11,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/pelham-grid/gonogo/internal/base/testutil"
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
 	"github.com/pelham-grid/gonogo/internal/testbed/scenario"
 )
@@ -63,6 +64,7 @@ func (f *testFleet) runOverload(afterBurst func()) (admitted, refused map[decisi
 // With a threshold of 1, any level of a refused decision would be GO. With two towers, one relay may
 // have invited its members when the other refuses.
 func TestDecisionRefusedByRouteNeverRunsAndFreesItsKey(t *testing.T) {
+	testutil.SkipIfShort(t)
 	const stationCount = 16
 	f := startFleetFrom(t, fmt.Sprintf("stations: %d, towers: 2", stationCount), fixThreshold(1))
 	members := listIndexes(stationCount)
@@ -105,6 +107,7 @@ func TestDecisionRefusedByRouteNeverRunsAndFreesItsKey(t *testing.T) {
 
 // Requests with the longest action exceed the links' capacity for the whole of one decision.
 func TestOfferBurstStarvesNeitherLevelsNorAlarms(t *testing.T) {
+	testutil.SkipIfShort(t)
 	f := startFleet(t, 8, nil)
 	members := listIndexes(8)
 	short := f.buildRequest(members...)
@@ -137,6 +140,7 @@ func TestOfferBurstStarvesNeitherLevelsNorAlarms(t *testing.T) {
 
 // Every station restarts inside a decision, so all need new sessions and the others' reports at once.
 func TestFleetWideRestartEndsIdle(t *testing.T) {
+	testutil.SkipIfShort(t)
 	f := startFleet(t, 60, nil)
 	members := listIndexes(60)
 	interrupted := f.open(0, f.buildRequest(members...))

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/pelham-grid/gonogo/internal/base/clock"
+	"github.com/pelham-grid/gonogo/internal/base/testutil"
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
 	"github.com/pelham-grid/gonogo/internal/domain/fleet"
 	"github.com/pelham-grid/gonogo/internal/overlay/rpc"
@@ -51,6 +52,7 @@ func startRelayedFlood(f *testFleet, priority rpc.Priority) {
 }
 
 func TestControlMessagesLeaveRoomForGuaranteedDecisions(t *testing.T) {
+	testutil.SkipIfShort(t)
 	const narrowTowers = "tower_rate: 400kbit, "
 	askInitiators := func(priority rpc.Priority) func(*testFleet, []decision.ID) {
 		return func(f *testFleet, orders []decision.ID) { scheduleChecks(f, orders, priority, decision.ID.Initiator) }
@@ -141,6 +143,7 @@ func TestFewAlarmsDoNotWaitForTheBudget(t *testing.T) {
 }
 
 func TestCancellationIsPromptBehindOtherControlMessages(t *testing.T) {
+	testutil.SkipIfShort(t)
 	for name, priority := range map[string]rpc.Priority{"normal": rpc.PriorityNormal, "urgent": rpc.PriorityUrgent} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

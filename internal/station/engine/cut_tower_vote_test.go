@@ -8,17 +8,20 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/pelham-grid/gonogo/internal/base/testutil"
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
 	"github.com/pelham-grid/gonogo/internal/testbed/scenario"
 	"github.com/pelham-grid/gonogo/internal/testbed/sim"
 )
 
 func TestTowerThatIsCutUntilItsSlowClocksCatchUpNeverVotesAgain(t *testing.T) {
+	testutil.SkipIfShort(t)
 	requireOneProposalInCutTower(t, 0)
 }
 
 // A relay of the other tower, which has its disk, takes the member over.
 func TestCutTowerWhoseRelaysStayDownNeverVotesAgain(t *testing.T) {
+	testutil.SkipIfShort(t)
 	requireOneProposalInCutTower(t, 1)
 	requireOneProposalInCutTower(t, 2)
 }
@@ -55,6 +58,7 @@ func requireOneProposalInCutTower(t *testing.T, downCount int) {
 
 // With right clocks the same takeover must end in GO.
 func TestNewStationJoinsThroughARelayOfAnotherTower(t *testing.T) {
+	testutil.SkipIfShort(t)
 	for seed := 1; seed <= 10; seed++ {
 		f := startScenario(t, fmt.Sprintf("seed: %d\nfleet: {%s}\nnetwork: {loss: 0}", seed, multiTowerFleets[0]), nil)
 		f.advance(5 * time.Second)

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pelham-grid/gonogo/internal/base/clock"
+	"github.com/pelham-grid/gonogo/internal/base/testutil"
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
 	"github.com/pelham-grid/gonogo/internal/domain/protocol"
 	"github.com/pelham-grid/gonogo/internal/station/engine"
@@ -98,6 +99,7 @@ func runShippedScenario(t *testing.T, name string, seed uint64, hooks sim.Hooks)
 }
 
 func TestRollingRestartUnderLoad(t *testing.T) {
+	testutil.SkipIfShort(t)
 	readyTimes := map[int][]time.Duration{}
 	world, result := runShippedScenario(t, "rolling-restart", 1, sim.Hooks{OnEntry: func(_ time.Duration, entry *history.Entry) {
 		if entry.Kind == history.KindReady {
@@ -123,6 +125,7 @@ func TestRollingRestartUnderLoad(t *testing.T) {
 }
 
 func TestMixedFaultsBreakNoPromise(t *testing.T) {
+	testutil.SkipIfShort(t)
 	if _, result := runShippedScenario(t, "mixed-faults", 92, sim.Hooks{}); result.Statuses[decision.StatusGo] == 0 {
 		t.Errorf("no member decided GO: %v", result.Statuses)
 	}

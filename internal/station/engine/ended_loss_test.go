@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pelham-grid/gonogo/internal/base/clock"
+	"github.com/pelham-grid/gonogo/internal/base/testutil"
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
 	"github.com/pelham-grid/gonogo/internal/domain/protocol"
 	"github.com/pelham-grid/gonogo/internal/station/engine"
@@ -30,6 +31,7 @@ func (f *testFleet) voteAfter(delay time.Duration, members []int) {
 
 // The plans of this burst still count as lossy, and have no time for a queue of invitations.
 func TestBurstAfterLossHasEndedLeavesAllOfVoteTime(t *testing.T) {
+	testutil.SkipIfShort(t)
 	const stationCount, requestCount = 12, 30
 	for name, test := range map[string]struct {
 		extraTime        time.Duration

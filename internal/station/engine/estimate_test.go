@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/pelham-grid/gonogo/internal/base/testutil"
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
 	"github.com/pelham-grid/gonogo/internal/planning/placement"
 	"github.com/pelham-grid/gonogo/internal/testbed/scenario"
@@ -94,6 +95,7 @@ func (f *testFleet) countGo(requestCount int, members ...int) (goCount, admitted
 }
 
 func TestGuaranteedPlansCoverUnusualMembers(t *testing.T) {
+	testutil.SkipIfShort(t)
 	for name, test := range map[string]struct {
 		fault                linkFault
 		slowCount, downCount int
@@ -132,6 +134,7 @@ func TestGuaranteedPlansCoverUnusualMembers(t *testing.T) {
 }
 
 func TestPlansCoverTheLossOfAnotherCell(t *testing.T) {
+	testutil.SkipIfShort(t)
 	for lossyIndex := range 2 {
 		f, cells := startUniformFleet(t, 1, 18, 3)
 		f.setLinkFault(linkFault{loss: 0.25}, cells[lossyIndex]...)
@@ -192,6 +195,7 @@ func TestPlansOfIdleFleetRecoverAfterFault(t *testing.T) {
 }
 
 func TestStarReachesGoAfterEarlierRestartOfMember(t *testing.T) {
+	testutil.SkipIfShort(t)
 	for _, size := range []int{3, 8} {
 		f, cells := startUniformFleet(t, 1, 40, 10)
 		var members []int

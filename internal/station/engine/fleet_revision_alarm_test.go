@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/pelham-grid/gonogo/internal/base/testutil"
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
 	"github.com/pelham-grid/gonogo/internal/domain/fleet"
 	"github.com/pelham-grid/gonogo/internal/testbed/scenario"
@@ -15,6 +16,7 @@ import (
 
 // The two fleet files differ in the station that is the relay of cell 0.
 func TestAlarmIsPromptBetweenFleetFiles(t *testing.T) {
+	testutil.SkipIfShort(t)
 	for variant := range 24 {
 		towerCount, missedIndex, staleIndex, isRelayRemoved, isRelayDown := 1+variant%2, variant/2%2, variant/4%2, variant >= 8, variant >= 16
 		name := fmt.Sprintf("%d towers, member %d misses, member %d has the previous file, relay removed: %t, down: %t",

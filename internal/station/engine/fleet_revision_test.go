@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pelham-grid/gonogo/internal/base/clock"
+	"github.com/pelham-grid/gonogo/internal/base/testutil"
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
 	"github.com/pelham-grid/gonogo/internal/domain/fleet"
 	"github.com/pelham-grid/gonogo/internal/station/engine"
@@ -40,6 +41,7 @@ func drawRevision(random *rand.Rand, stations []fleet.Station) []fleet.Station {
 }
 
 func TestRandomFleetRevisionsUnderLoadCrashNoStation(t *testing.T) {
+	testutil.SkipIfShort(t)
 	const memberCount = 12
 	for seed := range *revisionSeedCount {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {

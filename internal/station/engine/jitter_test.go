@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/pelham-grid/gonogo/internal/base/testutil"
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
 	"github.com/pelham-grid/gonogo/internal/testbed/sim"
 )
@@ -33,6 +34,7 @@ func (f *testFleet) countGoAfterLoad(cell []int, loadInterval time.Duration) (go
 }
 
 func TestJitterThatStartsUnderLoadIsNoCongestion(t *testing.T) {
+	testutil.SkipIfShort(t)
 	for _, test := range []struct {
 		jitter, loadInterval time.Duration
 		stationCount         int
@@ -53,6 +55,7 @@ func TestJitterThatStartsUnderLoadIsNoCongestion(t *testing.T) {
 }
 
 func TestPlansRecoverAfterJitterUnderLoad(t *testing.T) {
+	testutil.SkipIfShort(t)
 	f, cells := startUniformFleet(t, 1, 8, 2)
 	request := f.buildShortestRequest(cells[0][1:]...)
 	before := f.findShortestDeadline(cells[0][1], request)
@@ -66,6 +69,7 @@ func TestPlansRecoverAfterJitterUnderLoad(t *testing.T) {
 
 // No overtaken frame shows this jitter, so it looks like a queue.
 func TestJitterThatKeepsOrderIsNoCongestion(t *testing.T) {
+	testutil.SkipIfShort(t)
 	for _, test := range []struct {
 		jitter, loadInterval time.Duration
 		lastSeed             int

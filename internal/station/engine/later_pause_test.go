@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/pelham-grid/gonogo/internal/base/testutil"
 )
 
 // pauseSecondTower pauses it for 5 s, and then corrects its wall clocks.
@@ -20,6 +22,7 @@ func (f *testFleet) pauseSecondTower() {
 
 // One exchange for each pair across the cut would still be running at the pause.
 func TestPauseAfterACutOfManyOrdersRaisesNoTimeAlarm(t *testing.T) {
+	testutil.SkipIfShort(t)
 	t.Parallel()
 	for _, orderCount := range []int{1, 20, 40} {
 		t.Run(fmt.Sprint("orders=", orderCount), func(t *testing.T) { runPauseAfterTowerCut(t, orderCount) })

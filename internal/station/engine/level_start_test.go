@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/pelham-grid/gonogo/internal/base/testutil"
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
 	"github.com/pelham-grid/gonogo/internal/domain/protocol"
 	"github.com/pelham-grid/gonogo/internal/testbed/scenario"
@@ -15,6 +16,7 @@ import (
 var bothTimings = []decision.Timing{decision.TimingFixed, decision.TimingEarliest}
 
 func TestYesAtVoteByReachesTheHighestThreshold(t *testing.T) {
+	testutil.SkipIfShort(t)
 	const rounds = 50
 	for _, timing := range bothTimings {
 		for _, deadline := range []time.Duration{0, 20 * time.Second, time.Minute} {

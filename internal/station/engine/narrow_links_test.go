@@ -5,6 +5,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/pelham-grid/gonogo/internal/base/testutil"
 	"github.com/pelham-grid/gonogo/internal/testbed/check"
 	"github.com/pelham-grid/gonogo/internal/testbed/report"
 	"github.com/pelham-grid/gonogo/internal/testbed/scenario"
@@ -13,6 +14,7 @@ import (
 
 // Seven relays send offers to two whose links have 19 kbit/s.
 func TestBurstOfOffersDoesNotOverflowANarrowRelay(t *testing.T) {
+	testutil.SkipIfShort(t)
 	t.Parallel()
 	requireFewDrops(t, 150, `
 seed: 930270
@@ -26,6 +28,7 @@ load: {group_size: {min: 5, max: 12}, spread: 0, zipf: 0.7, no_vote: 0.03, vote_
 
 // OfferCredits of a quarter of a second each would together exceed the queue of a 500 kbit/s link.
 func TestSurgeOfOffersFitsTheQueueOfASlowerRelay(t *testing.T) {
+	testutil.SkipIfShort(t)
 	t.Parallel()
 	requireFewDrops(t, 20, `
 seed: 2

@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pelham-grid/gonogo/internal/base/clock"
+	"github.com/pelham-grid/gonogo/internal/base/testutil"
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
 	"github.com/pelham-grid/gonogo/internal/domain/fleet"
 	"github.com/pelham-grid/gonogo/internal/domain/protocol"
@@ -119,6 +120,7 @@ func (f *testFleet) reloadFleet(stations ...int) {
 }
 
 func TestReloadKeepsMeasurements(t *testing.T) {
+	testutil.SkipIfShort(t)
 	members := listIndexes(8)
 	var request decision.Request
 	var unmeasured decision.Plan
@@ -155,6 +157,7 @@ func TestReloadKeepsMeasurements(t *testing.T) {
 
 // A relay that forgot its ledger at each reload would admit more than its link can carry.
 func TestReloadKeepsReservations(t *testing.T) {
+	testutil.SkipIfShort(t)
 	countAdmitted := func(stationCount int, isReloading bool) float64 {
 		f := startFleet(t, stationCount, nil)
 		admitted, _ := f.runOverload(func() {

@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/pelham-grid/gonogo/internal/base/testutil"
 	"github.com/pelham-grid/gonogo/internal/testbed/scenario"
 	"github.com/pelham-grid/gonogo/internal/testbed/sim"
 )
@@ -27,6 +28,7 @@ func (f *testFleet) delayBetweenTowers(delay time.Duration, cells [][]int, slowC
 }
 
 func TestGuaranteedPlansCoverDelayBetweenTowers(t *testing.T) {
+	testutil.SkipIfShort(t)
 	for _, test := range []struct {
 		delay                 time.Duration
 		towerCount, slowCount int
@@ -58,6 +60,7 @@ func TestGuaranteedPlansCoverDelayBetweenTowers(t *testing.T) {
 }
 
 func TestDelayBetweenTowersLengthensOnlyPlansThatCrossIt(t *testing.T) {
+	testutil.SkipIfShort(t)
 	f, cells := startUniformFleet(t, 1, 24, 6)
 	groups := [][]int{cells[1][1:], {cells[1][2], cells[2][2]}, {cells[1][2], cells[0][2]}}
 	findDeadlines := func() (deadlines []float64) {
@@ -91,6 +94,7 @@ func (f *testFleet) delayTowerPairs(delay time.Duration, cells [][]int, pairs ..
 }
 
 func TestGuaranteedPlansCoverDelayBetweenOtherTowers(t *testing.T) {
+	testutil.SkipIfShort(t)
 	for name, test := range map[string]struct {
 		delay      time.Duration
 		towerCount int
@@ -131,6 +135,7 @@ func TestGuaranteedPlansKeepThePathBetweenTwoLostRelays(t *testing.T) {
 }
 
 func TestGuaranteedPlansCoverMoreSlowPathsThanAnAdvertLists(t *testing.T) {
+	testutil.SkipIfShort(t)
 	t.Parallel()
 	f, cells := startUniformFleet(t, 1, 45, 15)
 	var pairs [][2]int
@@ -146,6 +151,7 @@ func TestGuaranteedPlansCoverMoreSlowPathsThanAnAdvertLists(t *testing.T) {
 }
 
 func TestDelayBetweenOtherTowersLengthensOnlyPlansThatCrossIt(t *testing.T) {
+	testutil.SkipIfShort(t)
 	t.Parallel()
 	f, cells := startUniformFleet(t, 1, 16, 4)
 	findDeadline := func(a, b int) float64 {
@@ -203,6 +209,7 @@ func TestGuaranteedPlansCoverSlowSecondaryRelayOfLostRelay(t *testing.T) {
 }
 
 func TestGuaranteedPlansCoverDelayToDistantTowerAfterRelayRestart(t *testing.T) {
+	testutil.SkipIfShort(t)
 	for _, wait := range []time.Duration{0, 10 * time.Second} {
 		for _, tower := range []int{1, 4, 7} {
 			t.Run(fmt.Sprintf("tower %d after %v", tower, wait), func(t *testing.T) {

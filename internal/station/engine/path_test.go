@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/pelham-grid/gonogo/internal/base/testutil"
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
 	"github.com/pelham-grid/gonogo/internal/domain/protocol"
 	"github.com/pelham-grid/gonogo/internal/testbed/scenario"
@@ -23,6 +24,7 @@ func (f *testFleet) dropDatagrams(isDropped func(datagram sim.Datagram) bool) {
 }
 
 func TestStationsBehindNATDecideAfterIdlePeriod(t *testing.T) {
+	testutil.SkipIfShort(t)
 	f := startFleetFrom(t, "stations: 24, towers: 3, links: [{nat_timeout: 30s}]", nil)
 	members := listIndexes(24)
 	f.waitUntilReady(members...)

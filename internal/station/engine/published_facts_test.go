@@ -7,12 +7,14 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/pelham-grid/gonogo/internal/base/testutil"
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
 	"github.com/pelham-grid/gonogo/internal/testbed/scenario"
 )
 
 // Whether an interrupted write reaches the disk depends on the seed. The member stays cut off, so only its disk can answer.
 func TestCrashJustAfterEventKeepsWhatItShowed(t *testing.T) {
+	testutil.SkipIfShort(t)
 	for _, eventType := range []decision.EventType{decision.EventDecided, decision.EventCompleted, decision.EventFailed} {
 		for seed := range 6 {
 			t.Run(fmt.Sprintf("%s,seed=%d", eventType, seed), func(t *testing.T) {

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/pelham-grid/gonogo/internal/base/clock"
+	"github.com/pelham-grid/gonogo/internal/base/testutil"
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
 	"github.com/pelham-grid/gonogo/internal/station/engine"
 	"github.com/pelham-grid/gonogo/internal/testbed/scenario"
@@ -14,6 +15,7 @@ import (
 
 // Each station that loses its disk must fetch about 200 decisions through relays that are otherwise idle.
 func TestIdleRelaysCarryRecoveryBacklog(t *testing.T) {
+	testutil.SkipIfShort(t)
 	const stationCount, lostCount, groupSize, decisionCount, timeout = 40, 9, 8, 1000, 24 * time.Second
 	f := startFleetFrom(t, "stations: 40, towers: 4, tower_rate: 1Mbit", nil)
 	f.waitUntilReady(listIndexes(stationCount)...)

@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/pelham-grid/gonogo/internal/base/testutil"
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
 	"github.com/pelham-grid/gonogo/internal/domain/protocol"
 	"github.com/pelham-grid/gonogo/internal/planning/placement"
@@ -33,6 +34,7 @@ func (f *testFleet) listRelayAndMemberOfEachTower() (relays, members []int) {
 }
 
 func TestDecisionSurvivesRestartOfAllRelays(t *testing.T) {
+	testutil.SkipIfShort(t)
 	offsets := []time.Duration{-10 * time.Second, -time.Second}
 	for offset := time.Duration(0); offset < time.Second; offset += 70 * time.Millisecond {
 		offsets = append(offsets, offset)
@@ -56,6 +58,7 @@ func TestDecisionSurvivesRestartOfAllRelays(t *testing.T) {
 
 // With the shortest deadline the relays return after vote_by, in the settle period.
 func TestRestartOfAllRelaysWithinRideThroughDoesNotSplit(t *testing.T) {
+	testutil.SkipIfShort(t)
 	for _, threshold := range []protocol.Level{1, 2} {
 		goCount := 0
 		for offset := time.Duration(0); offset < 1500*time.Millisecond; offset += 40 * time.Millisecond {
@@ -82,6 +85,7 @@ func TestRestartOfAllRelaysWithinRideThroughDoesNotSplit(t *testing.T) {
 }
 
 func TestMemberBehindNATSurvivesLossOfItsRelay(t *testing.T) {
+	testutil.SkipIfShort(t)
 	const mappingLifetime = 30 * time.Second
 	for _, towerCount := range []int{2, 5} {
 		for _, offset := range []time.Duration{-10 * time.Second, 0, 300 * time.Millisecond, 450 * time.Millisecond} {

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pelham-grid/gonogo/internal/base/clock"
+	"github.com/pelham-grid/gonogo/internal/base/testutil"
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
 	"github.com/pelham-grid/gonogo/internal/domain/protocol"
 	"github.com/pelham-grid/gonogo/internal/station/engine"
@@ -42,6 +43,7 @@ func runToRestartLevel(t *testing.T, threshold protocol.Level) (f *testFleet, id
 }
 
 func TestRestartWithFastClockRevealsNothingBeforeCutoff(t *testing.T) {
+	testutil.SkipIfShort(t)
 	runEachRestartKind(t, func(t *testing.T, kind restartKind) {
 		for name, verdict := range map[string]sim.Verdict{"intact": {}, "cut": {Drop: true}, "delayed": {Delay: 2 * time.Second}} {
 			for _, threshold := range []protocol.Level{restartLevel, restartLevel + 1} {

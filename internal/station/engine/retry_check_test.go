@@ -7,12 +7,14 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pelham-grid/gonogo/internal/base/clock"
+	"github.com/pelham-grid/gonogo/internal/base/testutil"
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
 	"github.com/pelham-grid/gonogo/internal/domain/protocol"
 	"github.com/pelham-grid/gonogo/internal/station/engine"
 )
 
 func TestRetriesThatLeaveMembersOutSwitchOnLossyLinks(t *testing.T) {
+	testutil.SkipIfShort(t)
 	const trialCount = 10
 	for _, memberCount := range []int{39, 10} {
 		f, goCount := startScenario(t, "fleet: {stations: 80, towers: 2}\nnetwork: {loss: 0.2}", nil), 0

@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pelham-grid/gonogo/internal/base/clock"
+	"github.com/pelham-grid/gonogo/internal/base/testutil"
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
 	"github.com/pelham-grid/gonogo/internal/domain/protocol"
 	"github.com/pelham-grid/gonogo/internal/overlay/rpc"
@@ -83,12 +84,14 @@ func (load retryLoad) run(t *testing.T, seed uint64) retryResult {
 }
 
 func TestRetriesUseWhatTheLedgerLeavesFree(t *testing.T) {
+	testutil.SkipIfShort(t)
 	t.Parallel()
 	result := retryLoad{linkRate: "1Mbit", openInterval: 100 * time.Millisecond, retryInterval: 100 * time.Millisecond}.run(t, 1)
 	require.Equal(t, retryResult{counts: map[decision.ErrorCode]int{"": 150}, admittedCount: 300}, result)
 }
 
 func TestUrgentFloodLeavesRoomForManyReservations(t *testing.T) {
+	testutil.SkipIfShort(t)
 	for name, load := range map[string]retryLoad{
 		"narrow links":  {linkRate: "128kbit"},
 		"narrow towers": {linkRate: "1Mbit", fleetKeys: "tower_rate: 400kbit, "},

@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pelham-grid/gonogo/internal/base/clock"
+	"github.com/pelham-grid/gonogo/internal/base/testutil"
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
 	"github.com/pelham-grid/gonogo/internal/station/action"
 	"github.com/pelham-grid/gonogo/internal/station/engine"
@@ -131,6 +132,7 @@ func measureRefusalAfterDiskLoss(t *testing.T, keyUse decision.KeyUse) time.Dura
 }
 
 func TestRefusalAfterDiskLossIsPromptWhileAMemberIsDown(t *testing.T) {
+	testutil.SkipIfShort(t)
 	for _, keyUse := range []decision.KeyUse{decision.KeyUseFirst, ""} {
 		require.LessOrEqual(t, measureRefusalAfterDiskLoss(t, keyUse), 900*time.Millisecond, "time until busy with the key use %q", keyUse)
 	}
@@ -138,6 +140,7 @@ func TestRefusalAfterDiskLossIsPromptWhileAMemberIsDown(t *testing.T) {
 
 // A delay that the first measurement sees at every tower is part of the link class, and no anomaly.
 func TestIdleFleetAdmitsRequestWhenAllLinksAreSlowFromStart(t *testing.T) {
+	testutil.SkipIfShort(t)
 	for _, fault := range []linkFault{{delay: 110 * time.Millisecond}, {delay: 150 * time.Millisecond}, {delay: 400 * time.Millisecond}, {jitter: 300 * time.Millisecond}} {
 		t.Run(fmt.Sprintf("delay %v, jitter %v", fault.delay, fault.jitter), func(t *testing.T) {
 			t.Parallel()
@@ -157,6 +160,7 @@ func TestIdleFleetAdmitsRequestWhenAllLinksAreSlowFromStart(t *testing.T) {
 }
 
 func TestSlowTowerIsAdmittedWhileAnotherTowerQueues(t *testing.T) {
+	testutil.SkipIfShort(t)
 	for slowIndex := range 2 {
 		f, cells := startUniformFleet(t, 1, 12, 3)
 		f.setLinkFault(linkFault{delay: 200 * time.Millisecond}, cells[slowIndex]...)

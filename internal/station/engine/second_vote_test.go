@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/pelham-grid/gonogo/internal/base/testutil"
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
 	"github.com/pelham-grid/gonogo/internal/domain/protocol"
 	"github.com/pelham-grid/gonogo/internal/testbed/scenario"
@@ -100,6 +101,7 @@ func TestRandomLossOfAllDisksInCutTowerWithSlowClocksNeverVotesAgain(t *testing.
 }
 
 func TestFirstStartDecidesWithTheOnlyOtherRunningTower(t *testing.T) {
+	testutil.SkipIfShort(t)
 	for other := 1; other < 40; other += 19 {
 		f := startFleetFrom(t, "stations: 80, towers: 40", nil)
 		running := slices.Concat(f.world.Towers[0].Stations, f.world.Towers[other].Stations)

@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/pelham-grid/gonogo/internal/base/testutil"
 	"github.com/pelham-grid/gonogo/internal/testbed/scenario"
 	"github.com/pelham-grid/gonogo/internal/testbed/sim"
 )
@@ -19,6 +20,7 @@ func (f *testFleet) requireAllGo(members ...int) {
 }
 
 func TestGuaranteedPlansCoverDelayThatStartsWhileTheOwnRelayIsDown(t *testing.T) {
+	testutil.SkipIfShort(t)
 	const delay = 100 * time.Millisecond
 	for name, addDelay := range map[string]func(f *testFleet, cells [][]int){
 		"an own path":                 func(f *testFleet, cells [][]int) { f.delayBetweenTowers(delay, cells, 1) },
@@ -52,6 +54,7 @@ func TestGuaranteedPlansCoverSlowPathOfATowerThatStartsWithoutItsRelay(t *testin
 }
 
 func TestRestartedRelayLearnsThePathBetweenTwoLostRelays(t *testing.T) {
+	testutil.SkipIfShort(t)
 	t.Parallel()
 	for seed := 1; seed <= 5; seed++ {
 		f, cells := startUniformFleet(t, seed, 12, 3)
@@ -119,6 +122,7 @@ func TestFirstAdvertOfARestartedRelayHasItsAnomalies(t *testing.T) {
 
 // The secondary relay's busy link has too few undisturbed samples to show the jitter.
 func TestSecondaryRelayKeepsAJitteryPathUntilItHasMeasuredIt(t *testing.T) {
+	testutil.SkipIfShort(t)
 	t.Parallel()
 	for seed := 1; seed <= 3; seed++ {
 		f, cells := startUniformFleet(t, seed, 12, 3)

@@ -22,6 +22,7 @@ var (
 
 // runSeeds calls run for each seed of the flags and of regressionSeeds, with a fleet whose loss depends on it, a threshold of 1 and a
 // fixed time. Two in five of the flags' seeds run again, and take turns at each threshold of 10 rounds with each kind of execution.
+// With -short it runs only the first seed.
 func runSeeds(t *testing.T, fleetKeys []string, run func(f *testFleet, random *rand.Rand), regressionSeeds ...int) {
 	runSeedRange(t, *clockSeedCount, fleetKeys, run, regressionSeeds)
 }
@@ -42,6 +43,10 @@ func runSeedRange(t *testing.T, seedCount int, fleetKeys []string, run func(f *t
 			f.timing = timing
 			run(f, random)
 		})
+	}
+	if testing.Short() {
+		runSeed(fmt.Sprint("seed=", *firstClockSeed), *firstClockSeed, 1, decision.TimingFixed)
+		return
 	}
 	seeds := slices.Clone(regressionSeeds)
 	for index := range seedCount {

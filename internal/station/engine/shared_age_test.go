@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/pelham-grid/gonogo/internal/base/testutil"
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
 	"github.com/pelham-grid/gonogo/internal/testbed/sim"
 )
@@ -79,6 +80,7 @@ func (f *testFleet) openOrder(action string, deadline time.Duration, members ...
 }
 
 func TestOrdersWithSilentMembersLeaveUrgentRequestsToOthers(t *testing.T) {
+	testutil.SkipIfShort(t)
 	t.Parallel()
 	for variant := range 8 {
 		silentTower, lead := 1+variant%2, time.Duration(5+variant/2)*500*time.Millisecond

@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pelham-grid/gonogo/internal/base/clock"
+	"github.com/pelham-grid/gonogo/internal/base/testutil"
 	"github.com/pelham-grid/gonogo/internal/testbed/sim"
 )
 
@@ -33,6 +34,7 @@ func countGoUnderSwingingDelay(t *testing.T, seed int, maxDelay, loadInterval ti
 
 // The delay does not depend on the load, but consecutive round trips are as similar as those through a queue.
 func TestSwingingDelayGivesNoNoGo(t *testing.T) {
+	testutil.SkipIfShort(t)
 	for _, test := range []struct {
 		maxDelay, loadInterval time.Duration
 		radiansPerSecond       float64

@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pelham-grid/gonogo/internal/base/clock"
+	"github.com/pelham-grid/gonogo/internal/base/testutil"
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
 	"github.com/pelham-grid/gonogo/internal/domain/protocol"
 	"github.com/pelham-grid/gonogo/internal/station/engine"
@@ -125,6 +126,7 @@ func (f *testFleet) requireTogetherOrNoGo(id decision.ID, members ...int) {
 
 // With a threshold of 1, a single claim before the error is noticed would be enough for GO.
 func TestWrongClockAfterIdlePeriodNeverExecutesApart(t *testing.T) {
+	testutil.SkipIfShort(t)
 	for _, stationCount := range []int{2, 3, 8} {
 		for _, offset := range []time.Duration{5 * time.Second, -5 * time.Second} {
 			for skewed := range min(stationCount, 3) {
@@ -228,6 +230,7 @@ func TestClockStepAfterGoMovesNoExecution(t *testing.T) {
 
 // Within each tower all clocks agree, so no member's own relay disputes its clock.
 func TestAreasWithDifferentTimesNeverExecuteApart(t *testing.T) {
+	testutil.SkipIfShort(t)
 	for _, offset := range []time.Duration{3 * time.Second, -3 * time.Second} {
 		for _, idleTime := range []time.Duration{0, time.Second, 5 * time.Second, 10 * time.Minute} {
 			t.Run(fmt.Sprintf("offset=%v,idle=%v", offset, idleTime), func(t *testing.T) {

@@ -7,12 +7,14 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/pelham-grid/gonogo/internal/base/testutil"
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
 	"github.com/pelham-grid/gonogo/internal/testbed/scenario"
 )
 
 // Whether the interrupted write of level K reaches the disk depends on the seed.
 func TestRestartInsideWindowNeverExecutesAfterUnsaved(t *testing.T) {
+	testutil.SkipIfShort(t)
 	missedCount := 0
 	for seed := 1; seed <= 40; seed++ {
 		f := startScenario(t, fmt.Sprintf("seed: %d\nfleet: {stations: 5, towers: 1}\nnetwork: {loss: 0}", seed), fixThreshold(1))

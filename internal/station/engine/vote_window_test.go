@@ -4,12 +4,14 @@ import (
 	"testing"
 	"time"
 
+	"github.com/pelham-grid/gonogo/internal/base/testutil"
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
 	"github.com/pelham-grid/gonogo/internal/testbed/sim"
 )
 
 // At a low loss the shortest plan has no spare time in which a lost invitation could be repeated.
 func TestLostInvitationRarelyShortensVoteTime(t *testing.T) {
+	testutil.SkipIfShort(t)
 	t.Parallel()
 	const requestCount = 60
 	f := startScenario(t, "fleet: {stations: 20, towers: 2}\nnetwork: {loss: 0.05}", nil)

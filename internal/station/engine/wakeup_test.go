@@ -59,6 +59,7 @@ func (f *testFleet) requireGo(request decision.Request, members []int) {
 
 // The first keepalive comes 8 s after the traffic of the start.
 func TestFreeDeadlineCoversTheFirstWakeup(t *testing.T) {
+	testutil.SkipIfShort(t)
 	for index, test := range modemCases {
 		t.Run(fmt.Sprintf("%v after %v", test.wakeupTime, test.idleTimeout), func(t *testing.T) {
 			t.Parallel()
@@ -75,6 +76,7 @@ func TestFreeDeadlineCoversTheFirstWakeup(t *testing.T) {
 }
 
 func TestKeepalivesKeepModemsAwake(t *testing.T) {
+	testutil.SkipIfShort(t)
 	for _, test := range modemCases {
 		t.Run(fmt.Sprintf("%v after %v", test.wakeupTime, test.idleTimeout), func(t *testing.T) {
 			t.Parallel()

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/pelham-grid/gonogo/internal/base/testutil"
 	"github.com/pelham-grid/gonogo/internal/domain/alarm"
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
 	"github.com/pelham-grid/gonogo/internal/domain/fleet"
@@ -48,6 +49,7 @@ func (s *testStation) assertConfirmation(id decision.ID, expected decision.Confi
 }
 
 func TestUnconfirmedLastsUntilTheMissingInitiatorAnswers(t *testing.T) {
+	testutil.SkipIfShort(t)
 	for result, expected := range map[decision.Result]decision.Confirmation{switched: decision.ConfirmationCompleted, failed: decision.ConfirmationFailed} {
 		t.Run(string(result), func(t *testing.T) {
 			c := newTestCluster(t, 8, 1)

@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pelham-grid/gonogo/internal/base/clock"
+	"github.com/pelham-grid/gonogo/internal/base/testutil"
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
 	"github.com/pelham-grid/gonogo/internal/domain/protocol"
 	"github.com/pelham-grid/gonogo/internal/station/engine"
@@ -49,6 +50,7 @@ func (p *process) runVetoedAttempt(request decision.Request, members ...*process
 }
 
 func TestExactlyOneOfSimultaneousAttemptsSwitches(t *testing.T) {
+	testutil.SkipIfShort(t)
 	for gap := time.Duration(0); gap < 8*linkDelay; gap += 3 * time.Millisecond {
 		for _, isRetry := range []bool{false, true} {
 			n, request := startNetwork(t, 4), centreRequest
@@ -69,6 +71,7 @@ func TestExactlyOneOfSimultaneousAttemptsSwitches(t *testing.T) {
 
 // Every attempt repeats one centre key or retries an earlier attempt, and includes one member whose disk stays intact.
 func TestRandomAttemptsAndFaultsSwitchAtMostOnce(t *testing.T) {
+	testutil.SkipIfShort(t)
 	const seedCount = 60
 	switchedCount := 0
 	for seed := range uint64(seedCount) {
@@ -244,6 +247,7 @@ func TestOneOfTwoRetriesWithDisjointGroupsSwitches(t *testing.T) {
 
 // Groups are arbitrary, so most pairs of attempts share no member. One disk is lost in each run.
 func TestRandomRetriesWithChangedGroupsSwitchAtMostOnce(t *testing.T) {
+	testutil.SkipIfShort(t)
 	const seedCount = 80
 	switchedCount := 0
 	for seed := range uint64(seedCount) {

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/pelham-grid/gonogo/internal/base/testutil"
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
 	"github.com/pelham-grid/gonogo/internal/domain/protocol"
 	"github.com/pelham-grid/gonogo/internal/station/lifecycle"
@@ -94,6 +95,7 @@ func runRandomFaults(c *testCluster, losesDisks bool) (results []trueResult, los
 }
 
 func TestRandomFaultsNeverGiveAWrongAnswer(t *testing.T) {
+	testutil.SkipIfShort(t)
 	for seed := range uint64(200) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			c := newTestCluster(t, 10, seed)

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/pelham-grid/gonogo/internal/base/codec"
+	"github.com/pelham-grid/gonogo/internal/base/testutil"
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
 	"github.com/pelham-grid/gonogo/internal/domain/fleet"
 	"github.com/pelham-grid/gonogo/internal/domain/protocol"
@@ -470,6 +471,7 @@ func TestQueuedLookupsAreNotWidened(t *testing.T) {
 }
 
 func TestBacklogIsProbedThenPaced(t *testing.T) {
+	testutil.SkipIfShort(t)
 	const decisionCount, outage = 300, 30 * time.Second
 	c := newTestCluster(t, 41, 1)
 	c.loss = 0.2

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/pelham-grid/gonogo/internal/base/testutil"
 	"github.com/pelham-grid/gonogo/internal/domain/protocol"
 	"github.com/pelham-grid/gonogo/internal/station/lifecycle"
 )
@@ -45,6 +46,7 @@ func measureTraffic(t *testing.T, test trafficCase, memberCount int, seed uint64
 
 // TestTrafficIsLinearInTheGroup applies one limit per member to every size of group.
 func TestTrafficIsLinearInTheGroup(t *testing.T) {
+	testutil.SkipIfShort(t)
 	const seedCount = 10
 	for _, test := range []trafficCase{
 		{name: "all at K-1", level: k - 1, lastLevel: k - 1, maxMemberBytes: 1000},

@@ -12,6 +12,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 
+	"github.com/pelham-grid/gonogo/internal/base/testutil"
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
 	"github.com/pelham-grid/gonogo/internal/storage/kv"
 	"github.com/pelham-grid/gonogo/internal/storage/kv/kvtest"
@@ -88,6 +89,7 @@ func requireLossOfOneBlock(t *testing.T, options Options, records []decision.Rec
 }
 
 func TestDamagedBlockCostsOnlyItsRecords(t *testing.T) {
+	testutil.SkipIfShort(t)
 	t.Parallel()
 	const stepBytes = 700
 	disk, records := archiveKeyedRecords(t, 300)
@@ -103,6 +105,7 @@ func TestDamagedBlockCostsOnlyItsRecords(t *testing.T) {
 }
 
 func TestDamagedBlockDoesNotStopMigration(t *testing.T) {
+	testutil.SkipIfShort(t)
 	for _, fixtureName := range []string{"format2.zip", "format3.zip"} {
 		for failAt, isComplete := int64(0), false; !isComplete; failAt += 3 {
 			disk := vfs.NewCrashableMem()

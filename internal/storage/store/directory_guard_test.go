@@ -71,6 +71,7 @@ func TestLostDirectoryStopsWritesAndReads(t *testing.T) {
 }
 
 func TestIdleStoreNoticesLostDirectoryAndResumesWhenItReturns(t *testing.T) {
+	testutil.SkipIfShort(t)
 	t.Parallel()
 	options, records := Options{Directory: filepath.Join(t.TempDir(), "data"), Station: testStation}, makeRecords(0, 2, true)
 	store, _ := openStore(t, options)

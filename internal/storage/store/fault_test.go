@@ -74,6 +74,7 @@ func readModel(t *testing.T, store *Store) recordModel {
 // The disk fails at random, and in the end for good, just before a power loss. Recovery must give
 // the confirmed state, or that and one failed batch, and must survive a second power loss unchanged.
 func TestRandomFaultsAndPowerLosses(t *testing.T) {
+	testutil.SkipIfShort(t)
 	for seed := range uint64(12) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			t.Parallel()
@@ -129,6 +130,7 @@ func TestRandomFaultsAndPowerLosses(t *testing.T) {
 }
 
 func TestFailedInitialisationIsNeverTrusted(t *testing.T) {
+	testutil.SkipIfShort(t)
 	t.Parallel()
 	for failAt := int64(0); ; failAt++ {
 		var count atomic.Int64
@@ -260,6 +262,7 @@ func TestReadsDoNotWaitForStalledSyncs(t *testing.T) {
 }
 
 func TestArchiveDamageIsNeverServed(t *testing.T) {
+	testutil.SkipIfShort(t)
 	disk, records := vfs.NewCrashableMem(), makeRecords(0, 100, true)
 	store, _ := openManualStore(t, makeOptions(disk))
 	writeRecords(t, store, records...)

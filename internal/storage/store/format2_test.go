@@ -13,6 +13,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 
+	"github.com/pelham-grid/gonogo/internal/base/testutil"
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
 )
 
@@ -99,6 +100,7 @@ func openUntilFault(options Options, failAt int64) (isComplete bool) {
 }
 
 func TestFormat2MigrationSurvivesCrashAtEveryOperation(t *testing.T) {
+	testutil.SkipIfShort(t)
 	t.Parallel()
 	crashMigrationAtEveryOperation(t, "format2.zip", requireFormat2Content)
 }

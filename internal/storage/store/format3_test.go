@@ -9,6 +9,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
+	"github.com/pelham-grid/gonogo/internal/base/testutil"
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
 )
 
@@ -59,6 +60,7 @@ func TestFormat3OpensWhole(t *testing.T) {
 }
 
 func TestFormat3MigrationSurvivesCrashAtEveryOperation(t *testing.T) {
+	testutil.SkipIfShort(t)
 	t.Parallel()
 	crashMigrationAtEveryOperation(t, "format3.zip", requireFormat3Content)
 }

@@ -15,6 +15,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 
+	"github.com/pelham-grid/gonogo/internal/base/testutil"
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
 	"github.com/pelham-grid/gonogo/internal/domain/protocol"
 	"github.com/pelham-grid/gonogo/internal/storage/kv"
@@ -78,6 +79,7 @@ func (f *logFixture) writeUntilCheckpoint(t *testing.T) (before logImage) {
 }
 
 func TestLogDamageNeverPassesAsTornTail(t *testing.T) {
+	testutil.SkipIfShort(t)
 	garbage := make([]byte, segmentBytes)
 	_, _ = rand.NewChaCha8([32]byte{}).Read(garbage)
 	patterns := map[string][]byte{"zeroed": make([]byte, segmentBytes), "garbled": garbage}
@@ -137,6 +139,7 @@ func TestLogDamageNeverPassesAsTornTail(t *testing.T) {
 
 // Any subset of a write's sectors may reach the disk. That is neither damage nor a loss of earlier frames.
 func TestTornWriteIsDiscardedSilently(t *testing.T) {
+	testutil.SkipIfShort(t)
 	t.Parallel()
 	f, random := newLogFixture(t), rand.New(rand.NewPCG(2, 2))
 	defer f.store.Close()
@@ -164,6 +167,7 @@ func TestTornWriteIsDiscardedSilently(t *testing.T) {
 
 // A power loss may destroy every page that is being written, as it does on flash.
 func TestWritesNeverEndangerConfirmedData(t *testing.T) {
+	testutil.SkipIfShort(t)
 	t.Parallel()
 	disk, records := vfs.NewCrashableMem(), makeRecords(0, 140, true)
 	type hazard struct {

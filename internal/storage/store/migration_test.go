@@ -19,6 +19,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 
+	"github.com/pelham-grid/gonogo/internal/base/testutil"
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
 	"github.com/pelham-grid/gonogo/internal/storage/kv"
 )
@@ -110,6 +111,7 @@ func TestFormat1OpensWhole(t *testing.T) {
 }
 
 func TestMigrationSurvivesCrashAtEveryOperation(t *testing.T) {
+	testutil.SkipIfShort(t)
 	t.Parallel()
 	random := rand.New(rand.NewPCG(3, 3))
 	for failAt, isComplete := int64(0), false; !isComplete; failAt++ {

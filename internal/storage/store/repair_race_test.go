@@ -12,10 +12,12 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
+	"github.com/pelham-grid/gonogo/internal/base/testutil"
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
 )
 
 func TestReadsDuringARepairSeeEveryRecord(t *testing.T) {
+	testutil.SkipIfShort(t)
 	t.Parallel()
 	disk, records := archiveKeyedRecords(t, 10)
 	store, _ := openManualStore(t, makeOptions(disk))

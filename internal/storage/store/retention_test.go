@@ -51,6 +51,7 @@ func TestPruningDeletesExpiredRecordsAndKeys(t *testing.T) {
 
 // Each day has a restart and a decision under the wrong clock.
 func TestWrongClockNeverShortensRetention(t *testing.T) {
+	testutil.SkipIfShort(t)
 	t.Parallel()
 	const day, dayCount = 24 * time.Hour, 100
 	for name, offsetDays := range map[string]int{"ahead": 1024 * 7, "behind": -1024 * 7} {

@@ -11,9 +11,12 @@ import (
 	"github.com/cockroachdb/pebble/v2/sstable/block"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
+
+	"github.com/pelham-grid/gonogo/internal/base/testutil"
 )
 
 func TestDamagedTableMetadataCostsNoRecord(t *testing.T) {
+	testutil.SkipIfShort(t)
 	t.Parallel()
 	// The larger table has an index of two levels.
 	for recordCount, offsets := range map[int][]int{300: {1, 10, 40, 70, 120, 300, 500, 700}, 9000: {40, 2000}} {
@@ -31,6 +34,7 @@ func TestDamagedTableMetadataCostsNoRecord(t *testing.T) {
 }
 
 func TestDamagedFooterAndDataBlockCostOnlyThatBlock(t *testing.T) {
+	testutil.SkipIfShort(t)
 	t.Parallel()
 	random := rand.NewChaCha8([32]byte{})
 	disk, records := archiveKeyedRecords(t, 300)

@@ -19,6 +19,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
+	"github.com/pelham-grid/gonogo/internal/base/testutil"
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
 )
 
@@ -105,6 +106,7 @@ func TestRecursiveChownAtAnUpgradeIsNoRestore(t *testing.T) {
 }
 
 func TestCopyOverTheSameFilesIsARestore(t *testing.T) {
+	testutil.SkipIfShort(t)
 	t.Parallel()
 	for _, script := range []string{
 		`cp -a "$BACKUP"/. "$DATA"`,

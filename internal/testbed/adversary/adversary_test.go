@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/pelham-grid/gonogo/internal/base/testutil"
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
 	"github.com/pelham-grid/gonogo/internal/testbed/adversary"
 	"github.com/pelham-grid/gonogo/internal/testbed/check"
@@ -34,6 +35,7 @@ func runExperiment(t *testing.T, name string, timing decision.Timing, trials, wo
 }
 
 func TestEngineStaysWithinBound(t *testing.T) {
+	testutil.SkipIfShort(t)
 	for _, timing := range timings {
 		for _, a := range adversary.List() {
 			t.Run(a.Name+"/"+string(timing), func(t *testing.T) {
@@ -49,6 +51,7 @@ func TestEngineStaysWithinBound(t *testing.T) {
 
 // An adversary that never splits anything would pass the test above.
 func TestBestAdversariesApproachBound(t *testing.T) {
+	testutil.SkipIfShort(t)
 	t.Parallel()
 	// At a true rate of 8%, half of the bound is about four standard deviations away.
 	const trialCount = 1200
@@ -68,6 +71,7 @@ func TestBestAdversariesApproachBound(t *testing.T) {
 }
 
 func TestAdversariesBreakOtherEngines(t *testing.T) {
+	testutil.SkipIfShort(t)
 	tests := []struct {
 		name, adversary string
 		newEngine       engineFactory

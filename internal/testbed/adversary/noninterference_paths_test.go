@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/pelham-grid/gonogo/internal/base/testutil"
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
 	"github.com/pelham-grid/gonogo/internal/domain/fleet"
 	"github.com/pelham-grid/gonogo/internal/testbed/scenario"
@@ -14,6 +15,7 @@ import (
 
 // The group spans two wired relays, so its reports travel in bundles, and each of its cells has a secondary relay.
 func TestRules2And14ThresholdDoesNotShowThroughSecondaryRelaysOrBackupLinks(t *testing.T) {
+	testutil.SkipIfShort(t)
 	l := layout{members: []int{0, 1, 2, 3, 4, 5, 6, 7, 8, 9}, deadline: 20 * time.Second, timing: decision.TimingEarliest, maxSkew: maxSkew}
 	l.buildWorld = func(t *testing.T) *scenario.World {
 		world := parseWorld(t, `

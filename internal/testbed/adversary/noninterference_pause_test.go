@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/pelham-grid/gonogo/internal/base/testutil"
 	"github.com/pelham-grid/gonogo/internal/testbed/scenario"
 )
 
@@ -19,6 +20,7 @@ func pauseMachines(r *run, duration time.Duration, stations ...int) {
 
 // After a pause the members compare their timers, and those messages must not depend on the threshold.
 func TestThresholdDoesNotShowAfterAMachinePause(t *testing.T) {
+	testutil.SkipIfShort(t)
 	// pauseDuration exceeds twice max_clock_error, so the clock samples prove the pause.
 	const pauseDuration = time.Second
 	pauseBesideRestart := func(r *run, plainMembers, relays []int) {

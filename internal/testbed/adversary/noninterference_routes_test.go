@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/pelham-grid/gonogo/internal/base/testutil"
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
 	"github.com/pelham-grid/gonogo/internal/testbed/scenario"
 )
@@ -62,6 +63,7 @@ func findRootLayout(t *testing.T, timing decision.Timing) layout {
 
 // The star of listLayouts takes over the last levels only. That of the shortest deadline takes over all but the first.
 func TestRules2And14ThresholdDoesNotShowThroughRootOrWholeStar(t *testing.T) {
+	testutil.SkipIfShort(t)
 	for _, timing := range timings {
 		t.Run(string(timing), func(t *testing.T) {
 			t.Parallel()

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/pelham-grid/gonogo/internal/base/clock"
+	"github.com/pelham-grid/gonogo/internal/base/testutil"
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
 	"github.com/pelham-grid/gonogo/internal/domain/protocol"
 	"github.com/pelham-grid/gonogo/internal/link/wire"
@@ -384,6 +385,7 @@ func newProductionEngine(_ int, now clock.Now, config engine.Config) (sim.Engine
 }
 
 func TestRules2And14ThresholdDoesNotShow(t *testing.T) {
+	testutil.SkipIfShort(t)
 	for _, timing := range timings {
 		for name, l := range listLayouts(t, timing) {
 			for _, d := range disturbances {
@@ -399,6 +401,7 @@ func TestRules2And14ThresholdDoesNotShow(t *testing.T) {
 }
 
 func TestTraceComparisonFindsLeaks(t *testing.T) {
+	testutil.SkipIfShort(t)
 	for name, test := range map[string]struct {
 		newEngine engineFactory
 		timing    decision.Timing

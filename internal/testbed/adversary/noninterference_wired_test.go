@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/pelham-grid/gonogo/internal/base/testutil"
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
 	"github.com/pelham-grid/gonogo/internal/testbed/scenario"
 )
@@ -71,6 +72,7 @@ var primaryLinkOutage = disturbance{"primary links fail", func(r *run, plainMemb
 }}
 
 func TestRules2And14ThresholdDoesNotShowWithWiredRelays(t *testing.T) {
+	testutil.SkipIfShort(t)
 	for name, test := range map[string]struct {
 		layout       layout
 		disturbances []disturbance
@@ -93,6 +95,7 @@ func TestRules2And14ThresholdDoesNotShowWithWiredRelays(t *testing.T) {
 
 // A comparison that ends at the fault would say nothing about the secondary relay or the backup link.
 func TestLevelsGoOnAfterWiredDisturbances(t *testing.T) {
+	testutil.SkipIfShort(t)
 	l := newWiredLayout(t, backupLinkKeys, decision.TimingEarliest, maxSkew)
 	for _, d := range append(slices.Clone(survivableDisturbances), primaryLinkOutage) {
 		t.Run(d.name, func(t *testing.T) {
@@ -105,6 +108,7 @@ func TestLevelsGoOnAfterWiredDisturbances(t *testing.T) {
 }
 
 func TestTraceComparisonFindsLeaksWithWiredRelays(t *testing.T) {
+	testutil.SkipIfShort(t)
 	for name, test := range map[string]struct {
 		newEngine   engineFactory
 		timing      decision.Timing

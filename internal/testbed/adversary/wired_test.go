@@ -5,6 +5,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/pelham-grid/gonogo/internal/base/testutil"
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
 	"github.com/pelham-grid/gonogo/internal/testbed/adversary"
 )
@@ -21,6 +22,7 @@ func runWiredExperiment(t *testing.T, a adversary.Adversary, newEngine engineFac
 }
 
 func TestEngineStaysWithinBoundWithWiredRelays(t *testing.T) {
+	testutil.SkipIfShort(t)
 	for _, a := range adversary.List() {
 		t.Run(a.Name, func(t *testing.T) {
 			t.Parallel()
@@ -31,6 +33,7 @@ func TestEngineStaysWithinBoundWithWiredRelays(t *testing.T) {
 }
 
 func TestAdversariesBreakOtherEnginesWithWiredRelays(t *testing.T) {
+	testutil.SkipIfShort(t)
 	for name, newEngine := range map[string]engineFactory{"cut-after-vote": newFixedThresholdEngine, "hold-at-cutoff": newEarlyGoEngine} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

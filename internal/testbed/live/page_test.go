@@ -9,6 +9,7 @@ import (
 	"github.com/chromedp/chromedp"
 	"github.com/stretchr/testify/require"
 
+	"github.com/pelham-grid/gonogo/internal/base/testutil"
 	"github.com/pelham-grid/gonogo/internal/testbed/browsertest"
 	"github.com/pelham-grid/gonogo/internal/testbed/runner"
 )
@@ -28,6 +29,7 @@ func TestMain(m *testing.M) {
 }
 
 func TestPageVotesAndAppliesFaults(t *testing.T) {
+	testutil.SkipIfShort(t)
 	server, _ := startTestServer(t)
 	require.NoError(t, server.testbed.StartStations(t.Context()))
 	require.NoError(t, server.testbed.WaitUntilReady(t.Context()))

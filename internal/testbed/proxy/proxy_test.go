@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/pelham-grid/gonogo/internal/base/testutil"
 	"github.com/pelham-grid/gonogo/internal/testbed/linkmodel"
 	"github.com/pelham-grid/gonogo/internal/testbed/scenario"
 )
@@ -118,6 +119,7 @@ func waitForCounters(t *testing.T, p *Proxy, isExpected func(Counters) bool) Cou
 }
 
 func TestEveryPairIsForwardedFromThePublicAddressAfterTheModelledDelay(t *testing.T) {
+	testutil.SkipIfShort(t)
 	const stationCount = 12
 	for _, hostCount := range []int{1, 2, 3, 6, 12} {
 		t.Run(fmt.Sprint(hostCount, " hosts"), func(t *testing.T) {

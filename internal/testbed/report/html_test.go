@@ -15,6 +15,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pelham-grid/gonogo/client"
+	"github.com/pelham-grid/gonogo/internal/base/testutil"
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
 	"github.com/pelham-grid/gonogo/internal/testbed/audit"
 	"github.com/pelham-grid/gonogo/internal/testbed/browsertest"
@@ -109,6 +110,7 @@ func requireFigure(t *testing.T, key, text string, value float64) {
 }
 
 func TestPageFiguresEqualJSON(t *testing.T) {
+	testutil.SkipIfShort(t)
 	r := newFullReport(t)
 	page, keys := openReport(t, r, browsertest.Desktop)
 	figures := browsertest.Evaluate[[][2]string](page, `[...document.querySelectorAll("data")].map(e => [e.dataset.key, e.innerText])`)
@@ -142,6 +144,7 @@ func TestPageFiguresEqualJSON(t *testing.T) {
 }
 
 func TestPageExplainsFaultsPromisesAndReasons(t *testing.T) {
+	testutil.SkipIfShort(t)
 	// The initiator's equipment fails, and the members still claim completion, which breaks promise 4.
 	entries, confirmations := historytest.Decision{Request: 1, Members: []int{0, 1}}.NewRunInParts(2)
 	confirmations[0].Result = decision.ResultFailed
@@ -173,6 +176,7 @@ func TestPageExplainsFaultsPromisesAndReasons(t *testing.T) {
 }
 
 func TestMapColoursAgreeWithLegendAndJSON(t *testing.T) {
+	testutil.SkipIfShort(t)
 	r := newFullReport(t)
 	page, _ := openReport(t, r, browsertest.Desktop)
 	labels := browsertest.Evaluate[map[string]string](page, `Object.fromEntries([...document.querySelectorAll("[data-tower]")].map(area => [
@@ -193,6 +197,7 @@ func TestMapColoursAgreeWithLegendAndJSON(t *testing.T) {
 }
 
 func TestPageIsReadableAtEachWidth(t *testing.T) {
+	testutil.SkipIfShort(t)
 	r := newFullReport(t)
 	for _, viewport := range []browsertest.Viewport{browsertest.Desktop, browsertest.Phone} {
 		t.Run(viewport.Name, func(t *testing.T) {
@@ -221,6 +226,7 @@ func TestPageIsReadableAtEachWidth(t *testing.T) {
 }
 
 func TestPageShowsNoBoundForTwoPhaseCommit(t *testing.T) {
+	testutil.SkipIfShort(t)
 	header := historytest.NewHeader(2)
 	header.Protocol = history.ProtocolTwoPhase
 	page, _ := openReport(t, computeReport(t, header, historytest.Decision{Request: 1, Members: []int{0, 1}}.NewRun(1)...), browsertest.Phone)

@@ -34,6 +34,7 @@ func drainStation(t *testing.T, configPath string) error {
 }
 
 func TestUnrequestedExitFailsTheRunAndItsHistory(t *testing.T) {
+	testutil.SkipIfShort(t)
 	t.Parallel()
 	options, collector := newTestOptions(t, roleNode), new(check.Collector)
 	options.Sink = history.Tee{collector.NewPart("run"), sinkFunc(func(entry *history.Entry) {
@@ -54,6 +55,7 @@ type writerFunc func([]byte) (int, error)
 func (f writerFunc) Write(data []byte) (int, error) { return f(data) }
 
 func TestExitBeforeTheLoadFailsTheRunAndItsHistory(t *testing.T) {
+	testutil.SkipIfShort(t)
 	t.Parallel()
 	options, collector := newTestOptions(t, roleNode), new(check.Collector)
 	options.Hosts = &Hosts{Addresses: leaseHostAddresses(t)[:1], StartAt: time.Now().Add(2 * hostStartDelay).UTC()}

@@ -18,6 +18,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/pelham-grid/gonogo/internal/base/testutil"
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
 	"github.com/pelham-grid/gonogo/internal/testbed/check"
 	"github.com/pelham-grid/gonogo/internal/testbed/history"
@@ -132,6 +133,7 @@ func checkHistory(t *testing.T, collector *check.Collector) *report.Report {
 }
 
 func TestRunAppliesFaultsToRealProcessesAndKeepsThePromises(t *testing.T) {
+	testutil.SkipIfShort(t)
 	t.Parallel()
 	options := newTestOptions(t, roleNode)
 	world := options.World
@@ -163,6 +165,7 @@ func TestRunAppliesFaultsToRealProcessesAndKeepsThePromises(t *testing.T) {
 }
 
 func TestControllerFaultsOnRealProcessesRaiseAlarms(t *testing.T) {
+	testutil.SkipIfShort(t)
 	t.Parallel()
 	options := newTestOptions(t, roleNode, "network.loss=0", "fleet.stations=10")
 	world := options.World
@@ -203,6 +206,7 @@ func leaseHostAddresses(t *testing.T) []netip.AddrPort {
 }
 
 func TestTwoHostsRunOneScenario(t *testing.T) {
+	testutil.SkipIfShort(t)
 	t.Parallel()
 	addresses, startAt := leaseHostAddresses(t), time.Now().Add(hostStartDelay).UTC()
 	collector := new(check.Collector)
@@ -221,6 +225,7 @@ func TestTwoHostsRunOneScenario(t *testing.T) {
 }
 
 func TestDisksOfCrashedHostsReplaceWhatTheirHistoriesLost(t *testing.T) {
+	testutil.SkipIfShort(t)
 	t.Parallel()
 	addresses, startAt := leaseHostAddresses(t), time.Now().Add(hostStartDelay).UTC()
 	ctx, crash := context.WithCancel(t.Context())

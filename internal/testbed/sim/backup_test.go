@@ -12,6 +12,7 @@ import (
 const everyStationBackedUp = "fleet.backup_links=[{class: cellular, share: 0.7}, {class: radio, share: 0.3}]"
 
 func TestDecisionsOutlastTheLossOfOneLink(t *testing.T) {
+	testutil.SkipIfShort(t)
 	for name, overrides := range map[string][]string{
 		"dark tower":         {"faults=[{kind: tower_outage, at: 4s, for: 1m}]"},
 		"dark primary links": {"faults=[{kind: station_outage, at: 4s, for: 1m, count: 20, link: primary}]"},
@@ -31,6 +32,7 @@ func TestDecisionsOutlastTheLossOfOneLink(t *testing.T) {
 }
 
 func TestLossOfBothLinksAffectsAMember(t *testing.T) {
+	testutil.SkipIfShort(t)
 	r, _ := runProductionEngines(t, 1, everyStationBackedUp, "faults=[{kind: tower_outage, at: 0s, for: 1m, count: 2, select: adjacent}]")
 	require.Less(t, r.GoCounts.Unaffected.Eligible, r.GoCounts.All.Eligible)
 	require.Positive(t, r.GoCounts.Unaffected.Eligible)
@@ -39,6 +41,7 @@ func TestLossOfBothLinksAffectsAMember(t *testing.T) {
 
 // The planner chooses the deadline here, so it shows what the plans expect of the fades.
 func TestPlansFollowTheNumberOfWorkingLinks(t *testing.T) {
+	testutil.SkipIfShort(t)
 	getDeadline := func(overrides ...string) float64 {
 		r, _ := runProductionEngines(t, 1, append([]string{
 			"network={loss: 0.2, burst: 400ms}", "duration=70s",
@@ -85,6 +88,7 @@ func getGoRateInOutage(t *testing.T, overrides ...string) float64 {
 }
 
 func TestSlowBackupLinksLoseNoDecisionThatOutlastsAnOutage(t *testing.T) {
+	testutil.SkipIfShort(t)
 	require.Equal(t, 1.0, getGoRateInOutage(t, slowBackups, "fleet.wired_relays=1"))
 }
 

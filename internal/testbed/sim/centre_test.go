@@ -7,11 +7,13 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/pelham-grid/gonogo/internal/base/testutil"
 	"github.com/pelham-grid/gonogo/internal/planning/placement"
 	"github.com/pelham-grid/gonogo/internal/testbed/scenario"
 )
 
 func TestCentresEndWithEveryRecordAndGetAlarmsInTime(t *testing.T) {
+	testutil.SkipIfShort(t)
 	world := expandScenario(t, smallScenario, "fleet.centres=2", `faults=[
 	  {kind: kill, at: 8s, for: 10s, select: centres, count: 1, disk: empty}, {kind: kill, at: 9s, for: 20s, count: 2},
 	  {kind: tower_outage, at: 15s, for: 10s}, {kind: switch_failure, at: 10s, for: 10s, count: 10}]`)
@@ -46,6 +48,7 @@ func cutFromCentre(world *scenario.World, station int, at time.Duration, isOneWa
 }
 
 func TestReportsBypassACutToTheCentre(t *testing.T) {
+	testutil.SkipIfShort(t)
 	for _, isOneWay := range []bool{false, true} {
 		for _, isRelay := range []bool{false, true} {
 			world := expandScenario(t, smallScenario, "fleet.centres=1")

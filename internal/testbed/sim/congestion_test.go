@@ -4,12 +4,14 @@ import (
 	"fmt"
 	"testing"
 
+	"github.com/pelham-grid/gonogo/internal/base/testutil"
 	"github.com/pelham-grid/gonogo/internal/testbed/report"
 )
 
 // Without the mechanisms in journal/decisions/degraded-links.md the past delay breaks promise 2, the surge has a GO rate of
 // 0.66 and the long fades 0.59.
 func TestGoRateOnDegradedLinks(t *testing.T) {
+	testutil.SkipIfShort(t)
 	for name, test := range map[string]struct {
 		scenario  string
 		minGoRate float64
@@ -41,6 +43,7 @@ func TestGoRateOnDegradedLinks(t *testing.T) {
 }
 
 func TestFullRelayOfTheRouteShedsNoUrgentRequest(t *testing.T) {
+	testutil.SkipIfShort(t)
 	t.Parallel()
 	r := report.New(checkRun(t, Config{World: expandScenario(t, `{duration: 6s, fleet: {stations: 80, towers: 2},
 	  load: [{rate: 200, rounds: 10, deadline: 10s}, {rate: 10, rounds: 10, deadline: 10s, priority: urgent}]}`)}))

@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/pelham-grid/gonogo/internal/base/testutil"
 	"github.com/pelham-grid/gonogo/internal/testbed/report"
 )
 
@@ -15,6 +16,7 @@ const longRoutesScenario = `{duration: 10s, fleet: {stations: 200, towers: 20, w
 
 // The first needs a root, and the second a star for its last levels.
 func TestFieldRelaysCarryLongRoutesAndLargeTightGroups(t *testing.T) {
+	testutil.SkipIfShort(t)
 	for name, test := range map[string]struct {
 		scenario  string
 		minGoRate float64

@@ -10,6 +10,7 @@ import (
 
 // A few silent members cannot yet be told from dead ones.
 func TestKnownIssuePredictionIsTooHighEarlyInLongFades(t *testing.T) {
+	testutil.SkipIfShort(t)
 	t.Parallel()
 	var violation error
 	for seed := 1; seed <= 5 && violation == nil; seed++ {

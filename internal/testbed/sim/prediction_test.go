@@ -3,11 +3,13 @@ package sim
 import (
 	"testing"
 
+	"github.com/pelham-grid/gonogo/internal/base/testutil"
 	"github.com/pelham-grid/gonogo/internal/testbed/report"
 )
 
 // Each floor is for the admitted decisions that meet no new fault. journal/decisions/prediction-feedback.md has the rates without each mechanism.
 func TestAdmittedGoRateFloors(t *testing.T) {
+	testutil.SkipIfShort(t)
 	for name, test := range map[string]struct {
 		scenario  string
 		minGoRate float64
@@ -30,6 +32,7 @@ func TestAdmittedGoRateFloors(t *testing.T) {
 
 // With this seed a relay counts as replaced just after the fault, while its capacity estimate still slows its cell.
 func TestReplacedRelayKeepsItsLostCapacity(t *testing.T) {
+	testutil.SkipIfShort(t)
 	t.Parallel()
 	r := report.New(checkRun(t, Config{World: expandScenario(t, `{duration: 100s, fleet: {stations: 120, towers: 3}, network: {loss: 0},
 		load: {rate: 0.84, rounds: 50, deadline: 20s}, faults: [{kind: delay, at: 60s, for: 15s, count: 1, delay: 500ms}]}`)}))

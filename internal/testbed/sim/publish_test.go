@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pelham-grid/gonogo/internal/base/clock"
+	"github.com/pelham-grid/gonogo/internal/base/testutil"
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
 	"github.com/pelham-grid/gonogo/internal/domain/fleet"
 	"github.com/pelham-grid/gonogo/internal/overlay/fleetsync"
@@ -120,6 +121,7 @@ func (r *publishingRun) countInvitations(members ...int) (count int) {
 }
 
 func TestRemovedKeyOpensNoDecisionAndKeepsNoSession(t *testing.T) {
+	testutil.SkipIfShort(t)
 	runWithEachRelayKind(t, func(t *testing.T, config Config) {
 		r := startPublishingRun(t, config)
 		_, members := r.listPlainMembers()
@@ -137,6 +139,7 @@ func TestRemovedKeyOpensNoDecisionAndKeepsNoSession(t *testing.T) {
 
 // The relay keeps the previous revision and answers every poll, as one in a thief's hands would.
 func TestRemovedRelayCannotWithholdARevision(t *testing.T) {
+	testutil.SkipIfShort(t)
 	runWithEachRelayKind(t, func(t *testing.T, config Config) {
 		r := startPublishingRun(t, config)
 		cell, members := r.listPlainMembers()
@@ -151,6 +154,7 @@ func TestRemovedRelayCannotWithholdARevision(t *testing.T) {
 }
 
 func TestPreviousRelayAnnouncesARevisionThatAddsTheNewOne(t *testing.T) {
+	testutil.SkipIfShort(t)
 	world := expandScenario(t, smallScenario, "fleet.centres=1", "fleet.wired_relays=2")
 	world.Decisions = nil
 	r := startPublishingRun(t, Config{World: world, Workers: 1})
@@ -178,6 +182,7 @@ func TestRevisionThatRekeysEveryWiredRelayReachesTheStations(t *testing.T) {
 
 // The centre keeps the previous revision and answers every poll, as one in a thief's hands would.
 func TestRevisionFromAnyStationRemovesTheOnlyCentre(t *testing.T) {
+	testutil.SkipIfShort(t)
 	runWithEachRelayKind(t, func(t *testing.T, config Config) {
 		r := startPublishingRun(t, config)
 		_, members := r.listPlainMembers()
@@ -188,6 +193,7 @@ func TestRevisionFromAnyStationRemovesTheOnlyCentre(t *testing.T) {
 }
 
 func TestDarkTowerCatchesUpOnItsReturn(t *testing.T) {
+	testutil.SkipIfShort(t)
 	runWithEachRelayKind(t, func(t *testing.T, config Config) {
 		r := startPublishingRun(t, config)
 		r.ApplyFault(scenario.Fault{FaultSpec: scenario.FaultSpec{Kind: scenario.FaultTowerOutage, For: 5 * time.Minute}, Towers: []int{0}})
@@ -202,6 +208,7 @@ func TestDarkTowerCatchesUpOnItsReturn(t *testing.T) {
 }
 
 func TestRestartedCentreCompletesTheSpread(t *testing.T) {
+	testutil.SkipIfShort(t)
 	runWithEachRelayKind(t, func(t *testing.T, config Config) {
 		r := startPublishingRun(t, config)
 		r.removeStation(1)
@@ -232,6 +239,7 @@ func (e *slowVerifier) Advance(now clock.Now) engine.Output {
 }
 
 func TestOldDiskJoinsNoDecisionBeforeItHasCaughtUp(t *testing.T) {
+	testutil.SkipIfShort(t)
 	runWithEachRelayKind(t, func(t *testing.T, config Config) {
 		isHeld := false
 		config.NewEngine = func(_ int, now clock.Now, config engine.Config) (Engine, error) {
@@ -257,6 +265,7 @@ func TestOldDiskJoinsNoDecisionBeforeItHasCaughtUp(t *testing.T) {
 }
 
 func TestRevisionWithWrongAddressesIsCorrectedWithoutAVisit(t *testing.T) {
+	testutil.SkipIfShort(t)
 	for name, isWrong := range map[string]func(row *fleet.Station) bool{
 		"relays and centre": func(row *fleet.Station) bool { return !row.CanBeMember() },
 		"all nodes":         func(*fleet.Station) bool { return true },
@@ -285,6 +294,7 @@ func TestRevisionWithWrongAddressesIsCorrectedWithoutAVisit(t *testing.T) {
 }
 
 func TestNodeWithoutSignersTakesNoRevisionAndBlocksNone(t *testing.T) {
+	testutil.SkipIfShort(t)
 	runWithEachRelayKind(t, func(t *testing.T, config Config) {
 		declared, err := config.World.BuildFleet(GetAddress)
 		require.NoError(t, err)
@@ -310,6 +320,7 @@ var (
 
 // TestRevocationUnderLoad compares a run in which one station is removed with one in which none is.
 func TestRevocationUnderLoad(t *testing.T) {
+	testutil.SkipIfShort(t)
 	text := []byte(`{duration: 12s, fleet: {stations: 120, towers: 3, wired_relays: 2}, network: {loss: 0.1},
 	  load: {rate: 5, group_size: {min: 3, max: 8}, hotspot: {area: 0.3, share: 0.9}, rounds: 10, deadline: 10s}}`)
 	if *revocationScenario != "" {

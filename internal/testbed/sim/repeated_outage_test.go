@@ -5,10 +5,13 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/pelham-grid/gonogo/internal/base/testutil"
 )
 
 // With two towers, one cell's estimate of the fades is half of every plan's.
 func TestRepeatedOutagesOfAWiredTowerAreNoFades(t *testing.T) {
+	testutil.SkipIfShort(t)
 	faults := "faults=["
 	for _, outage := range [][2]int{{20, 12}, {40, 12}, {60, 3}, {66, 3}, {72, 3}, {80, 60}} {
 		faults += fmt.Sprintf("{kind: tower_outage, at: %ds, for: %ds, select: busiest}, ", outage[0], outage[1])

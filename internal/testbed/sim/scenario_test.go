@@ -11,6 +11,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/pelham-grid/gonogo/internal/base/testutil"
 	"github.com/pelham-grid/gonogo/internal/testbed/check"
 	"github.com/pelham-grid/gonogo/internal/testbed/history"
 	"github.com/pelham-grid/gonogo/internal/testbed/report"
@@ -99,6 +100,7 @@ func TestEveryFaultReplaysExactly(t *testing.T) {
 
 // Without loss, the checker excuses no admitted all-YES decision that is not GO.
 func TestLosslessSurgeRefusesSomeAndCompletesTheRest(t *testing.T) {
+	testutil.SkipIfShort(t)
 	r, _ := runProductionEngines(t, 0, "network.loss=0", "duration=3s", "fleet.stations=100", "fleet.towers=3",
 		`fleet.links=[{class: cellular, share: 0.7, delay: 30ms, jitter: 20ms, rate: 512kbit},
 		  {class: narrowband, share: 0.3, delay: 100ms, jitter: 60ms, rate: 32kbit}]`,
@@ -110,6 +112,7 @@ func TestLosslessSurgeRefusesSomeAndCompletesTheRest(t *testing.T) {
 }
 
 func TestUsageCoversOnlyTheLoad(t *testing.T) {
+	testutil.SkipIfShort(t)
 	// The levels of these decisions start long after the load has ended.
 	short, _ := runProductionEngines(t, 0, "duration=3s", "load.deadline=2m", "load.execution=fixed", "load.rounds=10")
 	long, _ := runProductionEngines(t, 0, "duration=3s", "load.deadline=2m", "load.execution=fixed", "load.rounds=100")
@@ -120,6 +123,7 @@ func TestUsageCoversOnlyTheLoad(t *testing.T) {
 }
 
 func TestSyncTimeSlowsTheDisk(t *testing.T) {
+	testutil.SkipIfShort(t)
 	measureOpenTime := func(syncTime string) (latency time.Duration) {
 		world := expandScenario(t, smallScenario, "duration=0s", "fleet.links=[{sync_time: "+syncTime+"}]")
 		world.AddDecision(0, 0, []int{0, 1}, scenario.Terms{Rounds: 10})
@@ -137,6 +141,7 @@ func TestSyncTimeSlowsTheDisk(t *testing.T) {
 }
 
 func TestCancellationStopsEarliestExecutionOnlyWithinCancelTime(t *testing.T) {
+	testutil.SkipIfShort(t)
 	r, _ := runProductionEngines(t, 0, "network.loss=0", "load={rate: 5, group_size: {max: 8}, cancel: 1, execution: earliest, cancel_time: 6s, rounds: 20, deadline: 12s}")
 	if tooLate := r.GoCounts.All; r.Admitted != r.Submitted || tooLate.Eligible == 0 || tooLate.Eligible == r.Submitted || tooLate.Go != tooLate.Eligible {
 		t.Errorf("of %d decisions, %d were admitted, and %+v were cancelled too late; expected some and not all, each of them GO", r.Submitted, r.Admitted, tooLate)
@@ -173,6 +178,7 @@ func TestControllerFaults(t *testing.T) {
 }
 
 func TestCancellationStopsOnlyDecisionsBeforeTheirLevels(t *testing.T) {
+	testutil.SkipIfShort(t)
 	r, _ := runProductionEngines(t, 0, "network.loss=0", "load={rate: 5, group_size: {max: 8}, cancel: 1, execution: fixed, rounds: 20, deadline: 12s}")
 	if tooLate := r.GoCounts.All; tooLate.Eligible == 0 || tooLate.Eligible == r.Submitted || tooLate.Go != tooLate.Eligible {
 		t.Errorf("of %d decisions, %d were cancelled too late and %d were GO; expected some and not all, each of them GO", r.Submitted, tooLate.Eligible, tooLate.Go)

@@ -3,11 +3,13 @@ package sim
 import (
 	"testing"
 
+	"github.com/pelham-grid/gonogo/internal/base/testutil"
 	"github.com/pelham-grid/gonogo/internal/testbed/report"
 )
 
 // Each floor is above the GO rate without the mechanism that names it. journal/decisions/late-decisions.md has both figures.
 func TestGoRateFloors(t *testing.T) {
+	testutil.SkipIfShort(t)
 	for name, test := range map[string]struct {
 		scenario  string
 		minGoRate float64
@@ -31,6 +33,7 @@ func TestGoRateFloors(t *testing.T) {
 }
 
 func TestDecisionsNameAMemberWhoseDiskIsFaulty(t *testing.T) {
+	testutil.SkipIfShort(t)
 	for _, fault := range []string{"kind: disk_stall, select: random", "kind: disk_full, select: busiest"} {
 		t.Run(fault, func(t *testing.T) {
 			t.Parallel()
@@ -45,6 +48,7 @@ func TestDecisionsNameAMemberWhoseDiskIsFaulty(t *testing.T) {
 }
 
 func TestStationThatRestartsOnAStalledDiskIsReadyOnlyOnceItCanJoin(t *testing.T) {
+	testutil.SkipIfShort(t)
 	t.Parallel()
 	r := report.New(checkRun(t, Config{World: expandScenario(t, `{duration: 22s, fleet: {stations: 10, towers: 1}, network: {loss: 0},
 		faults: [{kind: kill, count: 1, select: busiest, at: 2s, for: 2s}, {kind: disk_stall, count: 1, select: busiest, at: 3s, for: 14s}],
@@ -56,6 +60,7 @@ func TestStationThatRestartsOnAStalledDiskIsReadyOnlyOnceItCanJoin(t *testing.T)
 
 // The period is about one level, so levels often take two, and a surge of offers follows.
 func TestPeriodsLeaveAGuaranteedPlanItsSlack(t *testing.T) {
+	testutil.SkipIfShort(t)
 	t.Parallel()
 	r := report.New(checkRun(t, Config{World: expandScenario(t, `{seed: 61301, duration: 12s, network: {loss: 0},
 		fleet: {stations: 5, towers: 5, tower_rate: 5980kbit, queue: 936ms, links: [{class: first, share: 1, delay: 27ms, jitter: 7ms, rate: 350kbit}]},

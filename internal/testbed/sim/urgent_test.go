@@ -3,10 +3,12 @@ package sim
 import (
 	"testing"
 
+	"github.com/pelham-grid/gonogo/internal/base/testutil"
 	"github.com/pelham-grid/gonogo/internal/testbed/report"
 )
 
 func TestUrgentRequestsAreRefusedLastWithoutLoss(t *testing.T) {
+	testutil.SkipIfShort(t)
 	t.Parallel()
 	const terms = "group_size: {min: 4, max: 4}, spread: 0, rounds: 50, deadline: 30s, execution: fixed"
 	r := report.New(checkRun(t, Config{World: expandScenario(t, `{duration: 23s, network: {loss: 0},

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pelham-grid/gonogo/internal/base/clock"
+	"github.com/pelham-grid/gonogo/internal/base/testutil"
 	"github.com/pelham-grid/gonogo/internal/domain/fleet"
 	"github.com/pelham-grid/gonogo/internal/link/transport"
 	"github.com/pelham-grid/gonogo/internal/overlay/rpc"
@@ -63,6 +64,7 @@ func (r failoverRun) setFieldFleet(wiredCount int) {
 }
 
 func TestTowersFollowTheFirstRelayThatServes(t *testing.T) {
+	testutil.SkipIfShort(t)
 	t.Parallel()
 	const allTowers = 6
 	for name, test := range map[string]struct {
@@ -132,6 +134,7 @@ func TestTowersFollowTheFirstRelayThatServes(t *testing.T) {
 
 // A member cannot tell the loss of the wired relays from that of its own tower, which must not cause a takeover.
 func TestTowerOutageCausesNoTakeoverByFieldRelays(t *testing.T) {
+	testutil.SkipIfShort(t)
 	t.Parallel()
 	s, err := New(Config{World: expandScenario(t, failoverScenario, "duration=25s", "faults=[{kind: tower_outage, at: 2s, for: 15s, count: 3}]"), Sink: new(check.Collector).NewPart(t.Name()), Workers: 1})
 	require.NoError(t, err)
@@ -145,6 +148,7 @@ func TestTowerOutageCausesNoTakeoverByFieldRelays(t *testing.T) {
 
 // The NATs forget a path after 30 s, so each path that is in use here has been kept open or is avoided.
 func TestIdleMemberOfAWiredCellSendsLittleAndStaysReachable(t *testing.T) {
+	testutil.SkipIfShort(t)
 	t.Parallel()
 	const member, maxBytesPerSecond, measuredTime = 5, 19, 10 * time.Minute
 	world := expandScenario(t, failoverScenario, "duration=12m", "fleet.stations=16", "fleet.towers=2", "fleet.centres=2", "network.loss=0.01",
@@ -191,6 +195,7 @@ func TestIdleMemberOfAWiredCellSendsLittleAndStaysReachable(t *testing.T) {
 
 // Without a limit on handshakes and control messages, the stations' first contacts overflow the towers.
 func TestFieldRelaysTakeAStormOverWithoutOverflow(t *testing.T) {
+	testutil.SkipIfShort(t)
 	t.Parallel()
 	r := report.New(checkRun(t, Config{World: expandScenario(t, `{duration: 17s, fleet: {stations: 80, towers: 2, wired_relays: 2},
 		load: {rate: 12, rounds: 50, deadline: 20s}, faults: [{kind: kill, at: 6s, for: 1h, count: 2, select: wired_relays}]}`)}))

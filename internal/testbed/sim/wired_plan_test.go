@@ -6,11 +6,13 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/pelham-grid/gonogo/internal/base/testutil"
 	"github.com/pelham-grid/gonogo/internal/testbed/report"
 )
 
 // Each case has the density of a full scenario. journal/decisions/wired-plans.md has the figures without each mechanism.
 func TestWiredCellsMeetTheirLimits(t *testing.T) {
+	testutil.SkipIfShort(t)
 	const stormFleet = "fleet: {stations: 120, towers: 3, wired_relays: 2}"
 	for name, test := range map[string]struct {
 		scenario                         string
@@ -36,6 +38,7 @@ func TestWiredCellsMeetTheirLimits(t *testing.T) {
 
 // In fades no single link is suspected for seconds.
 func TestDecisionsNameTheMembersOfATowerThatHasJustGoneDark(t *testing.T) {
+	testutil.SkipIfShort(t)
 	t.Parallel()
 	result := checkRun(t, Config{World: expandScenario(t, `{duration: 10s, fleet: {stations: 90, towers: 3, wired_relays: 2}, network: {loss: 0.1, burst: 300ms},
 		load: {rate: 40, group_size: {min: 5, max: 10}, rounds: 20, deadline: 15s}, faults: [{kind: tower_outage, at: 6s, for: 60s, count: 1, select: busiest}]}`)})

@@ -6,12 +6,14 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/pelham-grid/gonogo/internal/base/testutil"
 	"github.com/pelham-grid/gonogo/internal/testbed/scenario"
 	"github.com/pelham-grid/gonogo/internal/testbed/sim"
 )
 
 // Each fleet loses nothing and meets a tenfold surge after a quiet start. Each has a bottleneck that is easy to miscount.
 func TestAdmittedDecisionsReachGoInASurge(t *testing.T) {
+	testutil.SkipIfShort(t)
 	for name, c := range map[string]struct {
 		fleet, load string
 		rate        int
@@ -70,6 +72,7 @@ func TestAdmittedDecisionsReachGoInASurge(t *testing.T) {
 
 // The burst needs the relay for about three times as long as it lasts, and the deadlines leave time for that.
 func TestBurstIsQueuedWhenItsPlansHaveTime(t *testing.T) {
+	testutil.SkipIfShort(t)
 	for name, request := range map[string]string{"given deadline": "rounds: 20, deadline: 90s", "free deadline": "rounds: 50"} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

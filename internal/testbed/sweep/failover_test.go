@@ -5,6 +5,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/pelham-grid/gonogo/internal/base/testutil"
 	"github.com/pelham-grid/gonogo/internal/testbed/report"
 	"github.com/pelham-grid/gonogo/internal/testbed/scenario"
 	"github.com/pelham-grid/gonogo/internal/testbed/sim"
@@ -25,6 +26,7 @@ func simulateText(t *testing.T, text string) *report.Report {
 // The stations of a dark tower hold decisions to reconcile with most of the fleet. Whatever they are sending
 // when the tower returns competes with the decisions that can still reach GO.
 func TestDarkTowerStartsFewHandshakes(t *testing.T) {
+	testutil.SkipIfShort(t)
 	t.Parallel()
 	const maxDarkDatagrams = 20_000
 	r := simulateText(t, `{seed: 1, duration: 14s, fleet: {stations: 120, towers: 3}, load: {rate: 12, rounds: 10, deadline: 8s},
@@ -36,6 +38,7 @@ func TestDarkTowerStartsFewHandshakes(t *testing.T) {
 
 // Decisions that are opened during an outage have 7 to 17 of their 18 s left when it ends. Their levels need about 6 s after vote_by.
 func TestDecisionsOpenedInAnOutageRunAfterIt(t *testing.T) {
+	testutil.SkipIfShort(t)
 	t.Parallel()
 	const minGoRate = 0.9
 	for _, timing := range []string{"fixed", "earliest"} {

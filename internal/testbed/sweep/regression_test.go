@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/pelham-grid/gonogo/internal/base/testutil"
 	"github.com/pelham-grid/gonogo/internal/testbed/scenario"
 	"github.com/pelham-grid/gonogo/internal/testbed/sim"
 )
@@ -18,6 +19,7 @@ type limits struct {
 // Each case stands for one regime in which the network layers have their own mechanism. A change that
 // makes levels slower, frames longer or predictions wrong breaks no promise, so no other test sees it.
 func TestGoRateCostAndPredictionStayWithinLimits(t *testing.T) {
+	testutil.SkipIfShort(t)
 	for name, c := range map[string]struct {
 		keys string
 		limits
