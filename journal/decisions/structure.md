@@ -11,7 +11,7 @@ The aim of at most about 60 methods for a type is further off:
 |---|---|---|---|
 | `recovery.Reconciler` | 195 | 195 | History check 24; lookup 18; records for actions 13; catch-up 11 |
 | `engine.Engine` | 125 | 141 | Review of actions 11; calls 10; spec search 9; centre 9; wired relay and fleet sync 11 |
-| `transport.Link` | 90 | 95, and 62 since | The pacer, the outbox, liveness, and a path's wake-up and burst samples are now types. The source address is still chosen for the whole link: as a path it would double the frames of a station with one link in each timeout |
+| `transport.Link` | 90 | 95, and 60 since | The pacer, the outbox, liveness, and a path's wake-up and burst samples are now types. The source address is still chosen for the whole link: as a path it would double the frames of a station with one link in each timeout |
 | `centre.Centre` | 79 | 92 | Disk and completeness 13; calls and RPC 9 |
 | `linkstate.Monitor` | 75 | 96 | Ranks of relays 11; secondary relay 10; roles of links 8 |
 | `database.Database` | 86 | 89 | Faults, instance, names and retention 27; earlier formats 8 |

@@ -83,7 +83,7 @@ func (t *Transport) mayBypassFault(now time.Duration, l *Link, p *Path) bool {
 		// Independent loss explains a few unanswered frames, and a repeat on the same path does as well as a copy.
 		isOverdue = isOverdue && max(active.unconfirmedCount, l.liveness.unansweredCount, l.paths.missedCount) > countUnlikelyLosses(loss.Probability)
 	}
-	isOverdue = isOverdue && (!l.isSilent() || now+earlySend >= *l.getSearchedAt()+l.getSearchSpacing())
+	isOverdue = isOverdue && (!l.isSilent() || now+earlySend >= *l.getSearchedAt()+l.pacer.getSearchSpacing())
 	heardAt := t.uplinks[active.id.GetLocal()].heardAt
 	switch {
 	case p.id.GetLocal() == active.id.GetLocal():
@@ -109,12 +109,7 @@ func (l *Link) countMissedFrames(now time.Duration) (count int) {
 
 func (l *Link) isSilent() bool { return l.liveness.isSuspected || !l.HasSession() }
 
-// getSearchSpacing returns the least time between path probes and copies to a silent peer. Neither has a reservation, and in an
-// outage most links need them at once. So the links of a cell share a part of their relay, and all others count as one of them.
-func (l *Link) getSearchSpacing() time.Duration {
-	return searchSpacingRatio * cmp.Or(l.role.ProbeSpacing, l.transport.pacing.probeSpacing)
-}
-
+// getSearchedAt returns when the search spacing last began. The links without a role share one, as if they were one link of a cell.
 func (l *Link) getSearchedAt() *time.Duration {
 	if l.role.HasAdvert || l.role.KeepsBackupOpen {
 		return &l.paths.searchedAt
@@ -127,7 +122,7 @@ func (l *Link) updatePaths(now time.Duration) {
 	if !l.paths.hasBackup() {
 		return
 	}
-	l.paths.testedBy = cmp.Or(l.paths.testedBy, now+outageTime+firstTestRoundTrips*max(l.paths.getFailoverTime(), l.getSearchSpacing()))
+	l.paths.testedBy = cmp.Or(l.paths.testedBy, now+outageTime+firstTestRoundTrips*max(l.paths.getFailoverTime(), l.pacer.getSearchSpacing()))
 	redundancy := l.pacer.redundancy
 	downTime := min(max(minPathDownTime, pathDownFades*redundancy.Fade), outageTime)
 	previous, wasInOutage := l.paths.active, l.paths.isPrimaryInOutage
@@ -149,7 +144,7 @@ func (l *Link) findPathProbe(now time.Duration) (p *Path, kind wire.PathProbeKin
 		return nil, wire.NoPathProbe, clock.Never
 	}
 	p, kind, dueAt = l.paths.findNextProbe(now, l.ackedSentAt, l.role.KeepsBackupOpen, l.openCount > 0)
-	return p, kind, max(dueAt, *l.getSearchedAt()+l.getSearchSpacing())
+	return p, kind, max(dueAt, *l.getSearchedAt()+l.pacer.getSearchSpacing())
 }
 
 // sendPathProbe sends a frame with a fresh counter on p alone.

@@ -145,6 +145,12 @@ func (p *pacer) getProbeSpacing() time.Duration {
 	return max(cmp.Or(p.probeSpacing, p.station.probeSpacing), min(p.spacing, maxProbeInterval))
 }
 
+// getSearchSpacing returns the least time between path probes and copies to a silent peer. Neither has a reservation, and in an
+// outage most links of a cell need them at once.
+func (p *pacer) getSearchSpacing() time.Duration {
+	return searchSpacingRatio * cmp.Or(p.probeSpacing, p.station.probeSpacing)
+}
+
 // getSlot returns the earliest time of the next frame at the given spacing.
 func (p *pacer) getSlot(spacing time.Duration) time.Duration {
 	return p.lastSentAt + max(spacing, p.minGap)

@@ -30,7 +30,7 @@ type pathSet struct {
 	missedCount int
 	// testedBy is when each path has had the time for its first confirmation, or zero before the peer's next frame.
 	testedBy time.Duration
-	// searchedAt is when Link.getSearchSpacing last began.
+	// searchedAt is that of Link.getSearchedAt.
 	searchedAt time.Duration
 
 	// heard holds the paths of the frames that have arrived since the last acknowledgement, as the peer sees them. It

@@ -116,7 +116,7 @@ type Transport struct {
 	// lastSource is the source that a link last found to work.
 	lastSource Source
 	uplinks    [fleet.UplinkCount]uplinkState
-	// searchedAt is when Link.getSearchSpacing last began.
+	// searchedAt is that of Link.getSearchedAt.
 	searchedAt time.Duration
 
 	// silentSince is since when the station has waited for an acknowledgement and received nothing on any

@@ -132,6 +132,7 @@ func findNoGoBehindModems(t *testing.T, firstOpenAt time.Duration) (refusedCount
 }
 
 func TestModemsStayAwake(t *testing.T) {
+	testutil.SkipIfShort(t)
 	t.Parallel()
 	refusedCount, violation := findNoGoBehindModems(t, 10*time.Minute)
 	require.NoError(t, violation)
@@ -140,6 +141,7 @@ func TestModemsStayAwake(t *testing.T) {
 
 // A link learns of its modem only by letting it go idle.
 func TestKnownIssueDecisionThatMeetsTheFirstWakeupIsNoGo(t *testing.T) {
+	testutil.SkipIfShort(t)
 	t.Parallel()
 	_, violation := findNoGoBehindModems(t, 0)
 	testutil.RequireKnownIssue(t, violation)

@@ -63,6 +63,7 @@ func TestPlansFollowTheNumberOfWorkingLinks(t *testing.T) {
 
 // One seed has only about 45 decisions, and those of the first 2 s are planned before any station can know of the fault.
 func TestGoRateIsHighSoonAfterPrimaryLinksFailInFades(t *testing.T) {
+	testutil.SkipIfShort(t)
 	t.Parallel()
 	for _, count := range []int{40, 12} {
 		const seedCount = 4
@@ -94,11 +95,13 @@ func TestSlowBackupLinksLoseNoDecisionThatOutlastsAnOutage(t *testing.T) {
 
 // An opening call waits 0.9 s for the route's answer, which takes longer over these links.
 func TestSlowAnswersOverBackupLinksRefuseFewGuaranteedPlans(t *testing.T) {
+	testutil.SkipIfShort(t)
 	require.Greater(t, getGoRateInOutage(t, "network.loss=0", "fleet.backup_links=[{delay: 300ms, jitter: 100ms, rate: 1Mbit}]"), 0.9)
 }
 
 // The relay answers, so its cell's decisions do not wait for the tower's return.
 func TestKnownIssueFieldRelayOnANarrowBackupLinkLowersTheGoRate(t *testing.T) {
+	testutil.SkipIfShort(t)
 	var violation error
 	const largeCells = "fleet={stations: 60, towers: 2}"
 	if without, with := getGoRateInOutage(t, largeCells), getGoRateInOutage(t, largeCells, slowBackups); with < without {
@@ -108,6 +111,7 @@ func TestKnownIssueFieldRelayOnANarrowBackupLinkLowersTheGoRate(t *testing.T) {
 }
 
 func TestMovedTrafficBreaksNoGuaranteeOfAnotherTower(t *testing.T) {
+	testutil.SkipIfShort(t)
 	t.Parallel()
 	const surge = `duration: 3s
 fleet: {stations: 43, towers: 3, tower_rate: 1790kbit, queue: 60ms, backup_links: [{delay: 150ms, jitter: 300ms, rate: 4Mbit}],

@@ -26,3 +26,15 @@ fill the members' links and overflow them. Requests of the next 2 s are admitted
 
 The fourth row passes by refusing. The fifth gains because it refuses most requests during the outage, which on faster links wait for its end and reach GO. Neither was kept.
 A fix must let the messages of decisions that have lost their guarantee yield to the others, on each link and in both directions. `TestKnownIssueBacklogOfAnOutageBreaksLaterGuarantees`.
+
+A second series took that test's seeds 1 and 2, and six runs of `extreme-backup` (2163, 3107, 3222, 3314, and 3331 with and without backup links). This kind was most of that family's remaining violations.
+
+| Attempt, 8 runs | Violations | Mean GO rate |
+|---|---|---|
+| None | 84 | 29.3% |
+| An initiator whose relay is unreachable at the opening waits for it until the answer's timeout, outside its offer credit | 53 | 29.7% |
+| That, and each link spreads the offers and invitations of the outage over 15% of its rate, so that new ones overtake them | 46 | 31.6% |
+| The wait, and for 2 s after a return or a forced offer a relay refuses guarantees while a member's link holds 0.3 s of messages, or all links 0.2 s | 14 | 27.3% |
+| All three, with 25% of the rate | 24 | 28.7% |
+
+None was kept. Yielding messages are not enough, since the levels of the outage's decisions then fill the narrow links. The wait also ends late after the crash of a wired relay, where the secondary one could answer at once.
