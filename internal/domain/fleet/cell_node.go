@@ -33,7 +33,7 @@ func (f *Fleet) findCellNode(id StationID) *Station {
 	if node, found := f.cellNodes.Load(id); found {
 		return node.(*Station)
 	}
-	process, anchor := f.byID[id.GetProcess()], f.byID[id.GetAnchor()]
+	process, anchor := f.findRow(id.GetProcess()), f.findRow(id.GetAnchor())
 	if process == nil || id > MaxNodeID {
 		return nil
 	}

@@ -2,6 +2,7 @@ package fleet
 
 import (
 	"bytes"
+	"crypto/sha256"
 	"encoding/csv"
 	"errors"
 	"fmt"
@@ -17,16 +18,31 @@ import (
 const MaxFileBytes = 64 << 20
 
 // Load reads the fleet file at path.
-func Load(path string) (*Fleet, error) {
+func Load(path string) (*Fleet, error) { return Reload(path, nil) }
+
+// Reload is Load, but returns known, which may be nil, if that was loaded from a file with the same content.
+func Reload(path string, known *Fleet) (*Fleet, error) {
 	file, err := os.Open(path)
 	if err != nil {
 		return nil, fmt.Errorf("fleet file: %w", err)
 	}
 	defer file.Close()
-	f, err := Parse(file)
+	var content bytes.Buffer
+	if info, err := file.Stat(); err == nil {
+		content.Grow(int(min(info.Size(), MaxFileBytes)) + bytes.MinRead)
+	}
+	if _, err := content.ReadFrom(&sizeLimitedReader{input: file}); err != nil {
+		return nil, fmt.Errorf("fleet file %s: %w", path, err)
+	}
+	digest := sha256.Sum256(content.Bytes())
+	if known != nil && known.fileDigest == digest {
+		return known, nil
+	}
+	f, err := parseContent(content.Bytes())
 	if err != nil {
 		return nil, fmt.Errorf("fleet file %s: %w", path, err)
 	}
+	f.fileDigest = digest
 	return f, nil
 }
 
@@ -37,6 +53,10 @@ func Parse(input io.Reader) (*Fleet, error) {
 	if err != nil {
 		return nil, err
 	}
+	return parseContent(content)
+}
+
+func parseContent(content []byte) (*Fleet, error) {
 	if signed := SplitSignature(content); signed != nil {
 		return signed.Parse()
 	}

@@ -2,7 +2,12 @@
 package fleet
 
 import (
+	"cmp"
+	"crypto/sha256"
 	"net/netip"
+	"slices"
+	"sort"
+	"strings"
 	"sync"
 	"time"
 )
@@ -72,13 +77,15 @@ func (s *Station) CanBeMember() bool { return !s.RelayOnly && !s.IsCentre }
 // Fleet is an immutable, validated set of stations. It is safe for concurrent use.
 type Fleet struct {
 	stations []Station
-	byID     map[StationID]*Station
-	byName   map[string]*Station
-	centres  []*Station
-	derived  sync.Map
+	// nameOrder has the indexes of stations in order of name. Every node holds the whole fleet, and a map is ten times as large.
+	nameOrder []int32
+	centres   []*Station
+	derived   sync.Map
 	// cellNodes caches findCellNode, by StationID.
 	cellNodes sync.Map
 	lineage
+	// fileDigest is the SHA-256 of the file that Reload has read, or zero.
+	fileDigest [sha256.Size]byte
 }
 
 // Stations returns all stations in order of ID. The caller must not modify them.
@@ -92,13 +99,39 @@ func (f *Fleet) FindByID(id StationID) *Station {
 	if id.IsCell() {
 		return f.findCellNode(id)
 	}
-	return f.byID[id]
+	return f.findRow(id)
+}
+
+func (f *Fleet) findRow(id StationID) *Station {
+	if index, found := f.FindIndex(id); found {
+		return &f.stations[index]
+	}
+	return nil
+}
+
+// FindIndex returns the index of id in Stations.
+func (f *Fleet) FindIndex(id StationID) (index int, found bool) {
+	count := len(f.stations)
+	if count == 0 || id == 0 || id > f.stations[count-1].ID {
+		return 0, false
+	}
+	// IDs count from 1, so the index is id-1 less the number of lower IDs that are unused.
+	unusedCount := int(f.stations[count-1].ID) - count
+	if unusedCount == 0 {
+		return int(id) - 1, true
+	}
+	start, end := max(int(id)-1-unusedCount, 0), min(int(id), count)
+	index, found = sort.Find(end-start, func(offset int) int { return cmp.Compare(id, f.stations[start+offset].ID) })
+	return start + index, found
 }
 
 // FindByName returns nil if no station has name. It ignores how accents and white space are encoded.
 func (f *Fleet) FindByName(name string) *Station {
-	if station := f.byName[name]; station != nil {
-		return station
+	position, found := slices.BinarySearchFunc(f.nameOrder, normalizeName(name), func(index int32, name string) int {
+		return strings.Compare(f.stations[index].Name, name)
+	})
+	if !found {
+		return nil
 	}
-	return f.byName[normalizeName(name)]
+	return &f.stations[f.nameOrder[position]]
 }

@@ -253,7 +253,7 @@ func BenchmarkParse(b *testing.B) {
 		var list strings.Builder
 		list.WriteString("name,address,public_key,tower,x,y\n")
 		for index := 1; index <= count; index++ {
-			fmt.Fprintf(&list, "s%d,127.0.0.1:%d,%064x,t%d,%v,%v\n", index, index, index, index/40, math.Sin(float64(index)), math.Cos(float64(index)))
+			fmt.Fprintf(&list, "s%d,127.0.0.1:%d,09%060x00,t%d,%v,%v\n", index, index, index, index/40, math.Sin(float64(index)), math.Cos(float64(index)))
 		}
 		text := formatFleet(b, mustBuild(b, list.String(), nil))
 		b.Run(fmt.Sprint(count), func(b *testing.B) {

@@ -42,6 +42,9 @@ func validateName(name string) error {
 // JoinNames formats names as one CSV record without a line ending, so that a name that contains
 // separator or a quotation mark is quoted.
 func JoinNames(names []string, separator rune) string {
+	if len(names) == 0 {
+		return "" // A csv.Writer allocates 4 kB, and most cells of an export are empty.
+	}
 	var record strings.Builder
 	writer := csv.NewWriter(&record)
 	writer.Comma = separator

@@ -6,6 +6,8 @@ import (
 	"math"
 	"net/netip"
 	"slices"
+	"sort"
+	"strings"
 	"time"
 )
 
@@ -53,20 +55,20 @@ func assemble(stations []Station, problems *problemList) (*Fleet, error) {
 	if err := problems.toError(); err != nil {
 		return nil, err
 	}
-	slices.SortFunc(stations, func(a, b Station) int { return cmp.Compare(a.ID, b.ID) })
+	sort.Slice(stations, func(a, b int) bool { return stations[a].ID < stations[b].ID })
 	f := &Fleet{
-		stations: stations,
-		byID:     make(map[StationID]*Station, len(stations)),
-		byName:   make(map[string]*Station, len(stations)),
-		lineage:  lineage{nextID: stations[len(stations)-1].ID + 1},
+		stations:  stations,
+		nameOrder: make([]int32, len(stations)),
+		lineage:   lineage{nextID: stations[len(stations)-1].ID + 1},
 	}
 	for index := range stations {
 		station := &stations[index]
-		f.byID[station.ID], f.byName[station.Name] = station, station
+		f.nameOrder[index] = int32(index)
 		if station.IsCentre {
 			f.centres = append(f.centres, station)
 		}
 	}
+	slices.SortFunc(f.nameOrder, func(a, b int32) int { return strings.Compare(stations[a].Name, stations[b].Name) })
 	return f, nil
 }
 
@@ -96,6 +98,9 @@ func validateStation(s *Station, index int, problems *problemList) {
 		problems.addCell(index, columnName, "name is empty")
 	}
 	for column, name := range (row{columnName: s.Name, columnLinkClass: s.Link.Class}) {
+		if name == "" {
+			continue
+		}
 		if err := validateName(name); err != nil {
 			problems.addCell(index, column, "%s %.80q %v", columnNames[column], name, err)
 		}

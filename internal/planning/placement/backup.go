@@ -39,7 +39,7 @@ func (l *layout) ListGuests(tower string) []*fleet.Station { return l.getTowerUs
 // ListTowerCells returns the cells of the stations whose primary link is on tower. The caller must not modify the result.
 func (p *Placement) ListTowerCells(tower string) []*Cell {
 	if member := p.getTowerUsers(tower).member; member != nil {
-		return p.listCells(p.positions[member.ID].site)
+		return p.listCells(p.findPosition(member.ID).site)
 	}
 	return nil
 }

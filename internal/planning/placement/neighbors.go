@@ -14,6 +14,9 @@ func (p *Placement) ListNeighbors(station *fleet.Station, count int) []fleet.Sta
 
 // ListNearestMembers is ListNeighbors for a caller with no Placement.
 func ListNearestMembers(stations *fleet.Fleet, station *fleet.Station, count int) []fleet.StationID {
+	if count >= len(stations.Stations()) {
+		return sortMembers(stations.Stations(), station)
+	}
 	var nearest []*fleet.Station
 	for index := range stations.Stations() {
 		if other := &stations.Stations()[index]; other.CanBeMember() {
@@ -23,6 +26,22 @@ func ListNearestMembers(stations *fleet.Fleet, station *fleet.Station, count int
 	ids := make([]fleet.StationID, len(nearest))
 	for index, other := range nearest {
 		ids[index] = other.ID
+	}
+	return ids
+}
+
+// sortMembers returns all other members in the order of insertNearest, which would take quadratic time.
+func sortMembers(stations []fleet.Station, origin *fleet.Station) []fleet.StationID {
+	distances := make([]distance, 0, len(stations))
+	for index := range stations {
+		if other := &stations[index]; other.CanBeMember() && other.ID != origin.ID {
+			distances = append(distances, measureDistance(origin, other))
+		}
+	}
+	slices.SortFunc(distances, func(a, b distance) int { return cmp.Or(a.compare(b), cmp.Compare(b.station, a.station)) })
+	ids := make([]fleet.StationID, len(distances))
+	for index := range distances {
+		ids[index] = distances[index].station
 	}
 	return ids
 }
@@ -40,7 +59,7 @@ func (p *Placement) ListNearestRelays(station *fleet.Station, count int) (neares
 // FindNearestCellRelay returns the cell node of a wired relay that is nearest to station, and a primary one if it has any.
 func (l *layout) FindNearestCellRelay(station *fleet.Station, process fleet.StationID) *fleet.Station {
 	getRank := func(node *fleet.Station) int {
-		return slices.Index(l.ListWiredCells(node.ID), l.positions[node.ID].cell)
+		return slices.Index(l.ListWiredCells(node.ID), l.findPosition(node.ID).cell)
 	}
 	return slices.MinFunc(l.cellRelays[process], func(a, b *fleet.Station) int {
 		return cmp.Or(cmp.Compare(getRank(a), getRank(b)), compareDistance(station, a, b))
@@ -57,12 +76,22 @@ func insertNearest(nearest []*fleet.Station, origin, other *fleet.Station, count
 	return nearest[:min(len(nearest), count)]
 }
 
+// distance is that of station from an origin.
+type distance struct {
+	square         float64
+	idGap, station fleet.StationID
+}
+
+func measureDistance(origin, s *fleet.Station) distance {
+	dx, dy := s.Location.X-origin.Location.X, s.Location.Y-origin.Location.Y
+	return distance{square: dx*dx + dy*dy, idGap: max(s.ID, origin.ID) - min(s.ID, origin.ID), station: s.ID}
+}
+
+func (d distance) compare(other distance) int {
+	return cmp.Or(cmp.Compare(d.square, other.square), cmp.Compare(d.idGap, other.idGap))
+}
+
 // compareDistance orders a and b by distance from origin, or by closeness of ID without locations.
 func compareDistance(origin, a, b *fleet.Station) int {
-	getSquare := func(s *fleet.Station) float64 {
-		dx, dy := s.Location.X-origin.Location.X, s.Location.Y-origin.Location.Y
-		return dx*dx + dy*dy
-	}
-	getIDGap := func(s *fleet.Station) fleet.StationID { return max(s.ID, origin.ID) - min(s.ID, origin.ID) }
-	return cmp.Or(cmp.Compare(getSquare(a), getSquare(b)), cmp.Compare(getIDGap(a), getIDGap(b)))
+	return measureDistance(origin, a).compare(measureDistance(origin, b))
 }

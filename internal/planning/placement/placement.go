@@ -47,9 +47,11 @@ type position struct {
 
 // layout is the part of a Placement that follows from the fleet file alone.
 type layout struct {
-	fleet     *fleet.Fleet
-	sites     []*site
-	positions map[fleet.StationID]position
+	fleet *fleet.Fleet
+	sites []*site
+	// memberPositions is parallel to the stations of fleet.
+	memberPositions []position
+	cellPositions   map[fleet.StationID]position
 	// cellRelays maps each of wiredRelays to its cell nodes.
 	wiredRelays []fleet.StationID
 	cellRelays  map[fleet.StationID][]*fleet.Station
@@ -83,7 +85,7 @@ func Get(f *fleet.Fleet) *Placement {
 
 func buildLayout(f *fleet.Fleet) *layout {
 	l := &layout{
-		fleet: f, positions: make(map[fleet.StationID]position, len(f.Stations())),
+		fleet: f, memberPositions: make([]position, len(f.Stations())), cellPositions: map[fleet.StationID]position{},
 		cellRelays: map[fleet.StationID][]*fleet.Station{}, classes: map[classKey]int{},
 	}
 	var members, wiredRelays []*fleet.Station
@@ -127,9 +129,18 @@ func (l *layout) addSite(members []*fleet.Station, fieldCells ...*Cell) {
 	l.sites = append(l.sites, s)
 	for _, cell := range fieldCells {
 		for _, member := range cell.Members {
-			l.positions[member.ID] = position{s, cell}
+			index, _ := l.fleet.FindIndex(member.ID)
+			l.memberPositions[index] = position{s, cell}
 		}
 	}
+}
+
+// findPosition returns the zero value for a node that is neither a member nor a cell node.
+func (l *layout) findPosition(node fleet.StationID) position {
+	if index, found := l.fleet.FindIndex(node); found {
+		return l.memberPositions[index]
+	}
+	return l.cellPositions[node]
 }
 
 // WithLostRelays returns the placement of the same fleet in which exactly the wired relays lostRelays serve no cell.
@@ -162,7 +173,7 @@ func (p *Placement) listCells(s *site) []*Cell {
 
 // FindAreaCell returns the cell of a member, or the one that a cell node serves or would serve. It is nil for any other node.
 func (p *Placement) FindAreaCell(node fleet.StationID) *Cell {
-	position := p.positions[node]
+	position := p.findPosition(node)
 	if position.site != nil {
 		if cell := p.listCells(position.site)[0]; cell.IsWired() {
 			return cell
@@ -184,13 +195,13 @@ func (l *layout) FindFieldCell(member fleet.StationID) *Cell {
 	if member.IsCell() {
 		return nil
 	}
-	return l.positions[member].cell
+	return l.findPosition(member).cell
 }
 
 // ListWiredCells returns the cells that wired relays can form of the tower of a member or a cell node: that of the primary
 // relay, and that of the secondary one. The caller must not modify the result.
 func (l *layout) ListWiredCells(node fleet.StationID) []*Cell {
-	if s := l.positions[node].site; s != nil {
+	if s := l.findPosition(node).site; s != nil {
 		return s.wiredCells
 	}
 	return nil
@@ -212,12 +223,12 @@ func (l *layout) HasWiredCells() bool { return len(l.wiredRelays) > 0 }
 
 // HaveSameSite reports whether two members or cell nodes belong to one tower or, if the fleet file names none, one field cell.
 func (l *layout) HaveSameSite(a, b fleet.StationID) bool {
-	return l.positions[a].site == l.positions[b].site
+	return l.findPosition(a).site == l.findPosition(b).site
 }
 
 // CanRelay reports whether node is a cell node, or the relay of a field cell, whether or not it serves a cell now.
 func (l *layout) CanRelay(node fleet.StationID) bool {
-	cell := l.positions[node].cell
+	cell := l.findPosition(node).cell
 	return node.IsCell() || cell != nil && cell.Relay.ID == node
 }
 
@@ -227,7 +238,7 @@ func (p *Placement) GetCapacity(node *fleet.Station) scheduler.Capacity {
 	switch cell := p.FindAreaCell(node.ID); {
 	case cell == nil:
 	case node.ID.IsCell():
-		return p.positions[node.ID].cell.Capacity
+		return p.findPosition(node.ID).cell.Capacity
 	case cell.Relay == node || cell.SecondaryRelay == node:
 		capacity = cell.Capacity
 	}

@@ -21,7 +21,7 @@ var (
 )
 
 // makeFleet puts count stations with slow links on a line and on one tower, and lets edit change each.
-func makeFleet(t *testing.T, count int, edit func(index int, station *fleet.Station)) *fleet.Fleet {
+func makeFleet(t testing.TB, count int, edit func(index int, station *fleet.Station)) *fleet.Fleet {
 	stations := make([]fleet.Station, count)
 	for index := range stations {
 		stations[index] = fleet.Station{

@@ -26,7 +26,7 @@ func (l *layout) addWiredCells(wiredRelays []*fleet.Station) {
 		}
 		for otherIndex, part := range splitIntoRegions(region, len(others)) {
 			for _, anchor := range part {
-				l.addWiredSite(l.positions[anchor.ID].site, len(region), primary, others[otherIndex])
+				l.addWiredSite(l.findPosition(anchor.ID).site, len(region), primary, others[otherIndex])
 			}
 		}
 	}
@@ -55,7 +55,7 @@ func (l *layout) addWiredSite(s *site, cellCount int, wiredRelays ...*fleet.Stat
 		towerRate := s.fieldCells[0].Capacity.TowerRate
 		cell := &Cell{Relay: node, Members: s.members, Capacity: scheduler.Capacity{Link: link.Rate, TowerShare: towerRate, TowerRate: towerRate, IsWired: true}}
 		cell.SlowestRate = slices.MinFunc(s.members, func(a, b *fleet.Station) int { return cmp.Compare(a.Link.Rate, b.Link.Rate) }).Link.Rate
-		s.wiredCells, l.cellRelays[process.ID], l.positions[node.ID] = append(s.wiredCells, cell), append(l.cellRelays[process.ID], node), position{s, cell}
+		s.wiredCells, l.cellRelays[process.ID], l.cellPositions[node.ID] = append(s.wiredCells, cell), append(l.cellRelays[process.ID], node), position{s, cell}
 	}
 	if cells := s.wiredCells; len(cells) == 2 {
 		cells[0].SecondaryRelay, cells[1].SecondaryRelay = cells[1].Relay, cells[0].Relay

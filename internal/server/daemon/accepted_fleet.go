@@ -30,10 +30,10 @@ func (c *Config) getFleetHistoryFile() string {
 // loadFleet returns the newer of the fleet file and accepted, which may be nil. If it returns accepted with an error,
 // the file is valid, but would undo a change.
 func loadFleet(config *Config, accepted *fleet.Fleet) (*fleet.Fleet, error) {
-	loaded, err := fleet.Load(config.FleetFile)
+	loaded, err := fleet.Reload(config.FleetFile, accepted)
 	if err != nil {
 		return nil, &fieldError{field: "fleet_file", cause: err}
-	} else if accepted == nil {
+	} else if accepted == nil || loaded == accepted {
 		return loaded, nil
 	}
 	switch err := accepted.CheckSuccessor(loaded); {
