@@ -40,12 +40,15 @@ type deliveryState struct {
 }
 
 func (c *Centre) readDeliveryState(now time.Time, from, before decision.ID) deliveryState {
-	state, stored, refills := deliveryState{since: now}, c.db.ListStations(), c.db.ListRefills()
-	for _, station := range c.GetFleet().Stations() {
+	state, contacts, refills := deliveryState{since: now}, c.contacts.takeReading(), c.db.ListRefills()
+	stations := c.GetFleet().Stations()
+	for index := range stations {
+		station := &stations[index]
 		if station.IsCentre {
 			continue
 		}
-		last, isSilent := stored[station.ID], c.contacts.isSilent(station.ID)
+		last, _ := c.db.FindStation(station.ID)
+		isSilent := contacts.isSilentWithin(station.ID, 0)
 		state.hasContact = state.hasContact || !isSilent
 		switch {
 		case !before.IsZero() && !last.ResumeFrom.Before(before.CreatedAt()):

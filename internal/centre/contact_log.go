@@ -74,22 +74,44 @@ func (l *contactLog) recordContact(station fleet.StationID) {
 	l.contacts[station] = contact{silentAt: l.readRunningTime() + silenceTimeout, heardAt: time.Now()}
 }
 
-// hasRecentContact is false from a start until the station's first report, and may be so after a pause.
 func (l *contactLog) hasRecentContact(station fleet.StationID) bool {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	return time.Since(l.contacts[station].heardAt) < silenceTimeout
+	return l.takeReading().hasRecentContact(station)
 }
 
-func (l *contactLog) isSilent(station fleet.StationID) bool { return l.isSilentWithin(station, 0) }
+func (l *contactLog) isSilent(station fleet.StationID) bool {
+	return l.takeReading().isSilentWithin(station, 0)
+}
 
-// isSilentWithin reports whether station is silent, or will be after lead unless it reports.
-func (l *contactLog) isSilentWithin(station fleet.StationID, lead time.Duration) bool {
+// contactReading judges any number of stations by one reading of the clock, which costs more than a lookup.
+type contactReading struct {
+	log         *contactLog
+	readAt      time.Time
+	runningTime time.Duration
+}
+
+func (l *contactLog) takeReading() contactReading {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	runningTime := l.readRunningTime() + lead
+	runningTime := l.readRunningTime()
+	return contactReading{l, l.readAt, runningTime}
+}
+
+// findContact counts the silence of a station that has not reported yet from the start.
+func (l *contactLog) findContact(station fleet.StationID) contact {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
 	if last, isKnown := l.contacts[station]; isKnown {
-		return runningTime >= last.silentAt
+		return last
 	}
-	return runningTime >= silenceTimeout
+	return contact{silentAt: silenceTimeout}
+}
+
+// hasRecentContact is false from a start until the station's first report, and may be so after a pause.
+func (r contactReading) hasRecentContact(station fleet.StationID) bool {
+	return r.readAt.Sub(r.log.findContact(station).heardAt) < silenceTimeout
+}
+
+// isSilentWithin reports whether station is silent, or will be after lead unless it reports.
+func (r contactReading) isSilentWithin(station fleet.StationID, lead time.Duration) bool {
+	return r.runningTime+lead >= r.log.findContact(station).silentAt
 }

@@ -82,16 +82,22 @@ func (f *sizedFS) GetDiskUsage(string) (vfs.DiskUsage, error) {
 
 func formatStationName(id fleet.StationID) string { return fmt.Sprintf("Station <%d>", id) }
 
-func startScriptedFleet(t testing.TB) *scriptedFleet {
+func startScriptedFleet(t testing.TB) *scriptedFleet { return startExtendedFleet(t, 0) }
+
+// startExtendedFleet adds extraCount stations, on towers of 40, after the centre.
+func startExtendedFleet(t testing.TB, extraCount int) *scriptedFleet {
 	s := &scriptedFleet{t: t, random: rand.New(rand.NewPCG(1, 1)), hub: api.NewHub(time.Now), openedByKey: map[string]*decision.Spec{}, disk: &sizedFS{FS: vfs.Default}}
 	s.startedAt, s.endpoints, s.cancellations = time.Now(), map[fleet.StationID]*rpc.Endpoint{}, map[decision.ID][]decision.ActionCancellation{}
-	rows := make([]fleet.Station, stationCount+1)
+	rows := make([]fleet.Station, stationCount+1+extraCount)
 	for index := range rows {
 		id := fleet.StationID(index + 1)
 		rows[index] = fleet.Station{
 			ID: id, Name: formatStationName(id), Address: netip.AddrPortFrom(netip.AddrFrom4([4]byte{127, 0, 0, 1}), uint16(id)),
 			PublicKey: fleet.PublicKey{9, byte(id), byte(id >> 8)}, Link: fleet.Link{Rate: fleet.Mbit},
 			Location: fleet.Location{X: s.random.Float64(), Y: s.random.Float64()}, HasLocation: true,
+		}
+		if id > centreID {
+			rows[index].Tower.Name = fmt.Sprint("tower ", index/40)
 		}
 	}
 	rows[stationCount].Name, rows[stationCount].IsCentre, rows[stationCount].CanOperate = "North", true, true

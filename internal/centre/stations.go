@@ -56,20 +56,27 @@ func (m *StationMonitor) saveActions(context.Context) error {
 
 // HasController reports whether a current report of station shows a controller.
 func (m *StationMonitor) HasController(station fleet.StationID) bool {
-	return m.contacts.hasRecentContact(station) && m.db.ListStations()[station].Health.HasController
+	last, _ := m.db.FindStation(station)
+	return m.contacts.hasRecentContact(station) && last.Health.HasController
 }
 
 // DescribeFleet returns the state of every station and wired relay, in order of ID.
-func (m *StationMonitor) DescribeFleet() client.Fleet { return m.describeFleet(m.node.GetFleet()) }
-
-func (m *StationMonitor) describeFleet(stations *fleet.Fleet) client.Fleet {
-	self, stored, isFaulty := stations.FindByID(m.self), m.db.ListStations(), m.db.GetFault() != nil
+func (m *StationMonitor) DescribeFleet() client.Fleet {
+	stations := m.node.GetFleet()
+	self := stations.FindByID(m.self)
 	result := client.Fleet{
 		Centre: self.Name, CanOperate: self.CanOperate, FleetRevision: stations.GetRevision().String(),
 		Time: decision.TruncateTime(m.readClock()), Stations: make([]client.StationState, 0, len(stations.Stations())),
 	}
-	month, isSpreading, savedAlarms := feed.GetMonth(result.Time), m.isSpreading(stations), m.db.GetStationAlarms()
-	isOnSilentTower := m.findStationsOfSilentTowers(stations)
+	m.visitStations(stations, result.Time, func(_ fleet.StationID, state client.StationState) { result.Stations = append(result.Stations, state) })
+	return result
+}
+
+// visitStations visits the states of DescribeFleet. It runs twice a second, so it allocates next to nothing for a station without an alarm.
+func (m *StationMonitor) visitStations(stations *fleet.Fleet, now time.Time, visit func(fleet.StationID, client.StationState)) {
+	contacts, isFaulty, revision := m.contacts.takeReading(), m.db.GetFault() != nil, stations.GetRevision()
+	month, isSpreading, savedAlarms := feed.GetMonth(now), m.isSpreading(stations), m.db.GetStationAlarms()
+	isOnSilentTower, revisionText := findStationsOfSilentTowers(stations, contacts), revision.String()
 	for index := range stations.Stations() {
 		station := &stations.Stations()[index]
 		if station.IsCentre {
@@ -77,33 +84,35 @@ func (m *StationMonitor) describeFleet(stations *fleet.Fleet) client.Fleet {
 		}
 		state := client.StationState{Name: station.Name, Tower: station.Tower.Name, RelayOnly: station.RelayOnly, TowerSilent: isOnSilentTower[station.ID]}
 		if station.HasLocation {
-			state.Location = &client.Location{X: station.Location.X, Y: station.Location.Y}
+			state.Location = (*client.Location)(&station.Location)
 		}
 		state.MonthBytes = m.describeTraffic(station.ID, month)
-		last, hasReported := stored[station.ID]
+		last, hasReported := m.db.FindStation(station.ID)
 		if health := &last.Health; hasReported {
-			state.LastContact, state.Version, state.FleetRevision = last.LastContact, health.Version, health.Revision.String()
+			state.LastContact, state.Version, state.FleetRevision = last.LastContact, health.Version, revisionText
+			if health.Revision != revision {
+				state.FleetRevision = health.Revision.String()
+			}
 			state.Ready, state.NotReadyReason, state.Draining, state.Controller = health.IsReady, health.NotReadyReason, health.IsDraining, health.HasController
 			if id := slices.Index(health.IsLinkDown[:], true); id >= 0 {
 				state.DownLink = fleet.UplinkID(id).String()
 			}
 		}
 		// What a silent station last said may no longer hold.
-		if m.contacts.isSilent(station.ID) {
+		if contacts.isSilentWithin(station.ID, 0) {
 			state.Alarms = []client.AlarmType{client.AlarmSilent}
 		} else if hasReported {
 			if state.Controller {
 				state.DeviceFault = m.Catalogue.DescribeFaults(station.ID)
 			}
 			_, hasMismatchAlarm := savedAlarms[database.StationAlarmKey{Station: station.ID, Type: client.AlarmFleetMismatch}]
-			state.Alarms = listHealthAlarms(&state, state.FleetRevision != result.FleetRevision && (hasMismatchAlarm || !isSpreading))
+			state.Alarms = listHealthAlarms(&state, last.Health.Revision != revision && (hasMismatchAlarm || !isSpreading))
 		}
-		if state.Stale = isFaulty || state.TowerSilent || !m.contacts.hasRecentContact(station.ID); state.Stale {
+		if state.Stale = isFaulty || state.TowerSilent || !contacts.hasRecentContact(station.ID); state.Stale {
 			state.Ready, state.Controller = false, false
 		}
-		result.Stations = append(result.Stations, state)
+		visit(station.ID, state)
 	}
-	return result
 }
 
 type firstSeenKey struct{ monitor *StationMonitor }
@@ -135,18 +144,24 @@ func listHealthAlarms(state *client.StationState, hasFleetMismatch bool) (alarms
 
 // findStationAlarms iterates over the alarms whose cause holds now.
 func (m *StationMonitor) findStationAlarms() iter.Seq2[database.StationAlarmKey, client.Alarm] {
-	stations, saved := m.node.GetFleet(), m.db.GetStationAlarms()
-	described := m.describeFleet(stations)
+	stations, saved, now := m.node.GetFleet(), m.db.GetStationAlarms(), decision.TruncateTime(m.readClock())
+	var ids []fleet.StationID
+	var states []client.StationState
+	m.visitStations(stations, now, func(id fleet.StationID, state client.StationState) {
+		if state.TowerSilent || len(state.Alarms) > 0 {
+			ids, states = append(ids, id), append(states, state)
+		}
+	})
 	return func(yield func(database.StationAlarmKey, client.Alarm) bool) {
 		namesByTower := map[string][]string{}
-		for index := range described.Stations {
-			state := &described.Stations[index]
+		for index := range states {
+			state := &states[index]
 			if state.TowerSilent {
 				namesByTower[state.Tower] = append(namesByTower[state.Tower], state.Name)
 			}
 			for _, alarmType := range state.Alarms {
-				key := database.StationAlarmKey{Station: stations.FindByName(state.Name).ID, Type: alarmType}
-				alarm := client.Alarm{Type: alarmType, Stations: []string{state.Name}, Station: state, RaisedAt: cmp.Or(saved[key].RaisedAt, described.Time)}
+				key := database.StationAlarmKey{Station: ids[index], Type: alarmType}
+				alarm := client.Alarm{Type: alarmType, Stations: []string{state.Name}, Station: state, RaisedAt: cmp.Or(saved[key].RaisedAt, now)}
 				if alarm.Detail = describeCause(alarmType, state); state.TowerSilent && alarmType == client.AlarmSilent {
 					alarm.Tower = state.Tower
 				}
@@ -158,7 +173,7 @@ func (m *StationMonitor) findStationAlarms() iter.Seq2[database.StationAlarmKey,
 		for _, tower := range slices.Sorted(maps.Keys(namesByTower)) {
 			// The history has a tower's alarm under its first station, with the tower's name as the detail.
 			key := database.StationAlarmKey{Station: stations.FindByName(namesByTower[tower][0]).ID, Type: client.AlarmTowerSilent}
-			if !yield(key, client.Alarm{Type: key.Type, Stations: namesByTower[tower], Tower: tower, RaisedAt: cmp.Or(saved[key].RaisedAt, described.Time)}) {
+			if !yield(key, client.Alarm{Type: key.Type, Stations: namesByTower[tower], Tower: tower, RaisedAt: cmp.Or(saved[key].RaisedAt, now)}) {
 				return
 			}
 		}

@@ -51,7 +51,7 @@ func (c *Centre) fetchLackingSpec(ctx context.Context, summary *database.Summary
 func (c *Centre) checkUnsaved(ctx context.Context, summary *database.Summary) error {
 	var checks errgroup.Group
 	for index, member := range summary.Stations {
-		if summary.States[index].Status != decision.StatusUnsaved || !c.contacts.hasRecentContact(member) || !c.db.ListStations()[member].Health.IsReady {
+		if last, _ := c.db.FindStation(member); summary.States[index].Status != decision.StatusUnsaved || !c.contacts.hasRecentContact(member) || !last.Health.IsReady {
 			continue
 		}
 		checks.Go(func() error {

@@ -43,14 +43,14 @@ func listTowers(stations *fleet.Fleet) []towerStations {
 }
 
 // findStationsOfSilentTowers returns the stations of each tower from which none has reported.
-func (m *StationMonitor) findStationsOfSilentTowers(stations *fleet.Fleet) map[fleet.StationID]bool {
+func findStationsOfSilentTowers(stations *fleet.Fleet, contacts contactReading) map[fleet.StationID]bool {
 	found := map[fleet.StationID]bool{}
 	for _, tower := range listTowers(stations) {
 		var lead time.Duration
 		if len(tower.stations) >= minEarlyStationCount {
 			lead = towerSilenceLead
 		}
-		if !slices.ContainsFunc(tower.stations, func(station *fleet.Station) bool { return !m.contacts.isSilentWithin(station.ID, lead) }) {
+		if !slices.ContainsFunc(tower.stations, func(station *fleet.Station) bool { return !contacts.isSilentWithin(station.ID, lead) }) {
 			for _, station := range tower.stations {
 				found[station.ID] = true
 			}

@@ -194,7 +194,15 @@ func (d *Database) prepareForWrites() (err error) {
 // Close waits for the disk operations in progress, and releases the directory. Call it once.
 func (d *Database) Close() error { return d.disk.close() }
 
-// ListStations returns every station that has ever reported.
+// FindStation returns the zero value for a station that has never reported.
+func (d *Database) FindStation(id fleet.StationID) (station Station, hasReported bool) {
+	d.cache.mutex.Lock()
+	defer d.cache.mutex.Unlock()
+	station, hasReported = d.cache.stations[id]
+	return station, hasReported
+}
+
+// ListStations returns every station that has ever reported. The copy takes 8 MB for 20,000 stations, so prefer FindStation.
 func (d *Database) ListStations() map[fleet.StationID]Station {
 	d.cache.mutex.Lock()
 	defer d.cache.mutex.Unlock()

@@ -3,6 +3,7 @@ package api
 import (
 	"context"
 	"net/http"
+	"slices"
 
 	"github.com/danielgtaylor/huma/v2"
 	"github.com/klauspost/compress/gzhttp"
@@ -93,7 +94,8 @@ func (s *server) listViews(ctx context.Context, hint centre.Hint, from decision.
 	return s.Backend.List(ctx, from, scanBatchSize, isDescending)
 }
 
-func (n stationNames) convertMemberStates(view *decision.View) (states []client.MemberState) {
+func (n stationNames) convertMemberStates(view *decision.View) []client.MemberState {
+	states := slices.Grow([]client.MemberState(nil), len(view.Members))
 	for index, state := range view.Members {
 		states = append(states, client.MemberState{
 			Station: n.formatStation(view.Spec.Members[index]), Vote: client.Vote(state.Vote), VotedAt: state.VotedAt,

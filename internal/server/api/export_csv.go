@@ -85,8 +85,8 @@ func escapeFormula(text string) string {
 		if atCellStart && strings.ContainsRune("=+-@＝＋－＠", r) {
 			escaped.WriteByte('\'')
 		}
-		isSkipped := r == '"' || unicode.IsSpace(r) || !unicode.IsPrint(r)
-		atCellStart = strings.ContainsRune(";\t\r\n", r) || (atCellStart && isSkipped)
+		isSeparator := r == ';' || r == '\t' || r == '\r' || r == '\n'
+		atCellStart = isSeparator || atCellStart && (r == '"' || unicode.IsSpace(r) || !unicode.IsPrint(r))
 		escaped.WriteRune(r)
 	}
 	return escaped.String()
