@@ -63,9 +63,9 @@ func parseTimeFlag(name, text string) (time.Time, error) {
 }
 
 func newListCommand() *cobra.Command {
-	const maxLimit, pageSize = 100_000, 1000
-	command := &cobra.Command{Use: "list", Short: "List this station's decisions, oldest first", Args: cobra.NoArgs}
-	readFilter := addFilterFlags(command, "1h")
+	const maxLimit, pageSize, defaultSince = 100_000, 1000, "1h"
+	command := &cobra.Command{Use: "list", Short: "List the decisions of the last hour, or since --since, oldest first", Args: cobra.NoArgs}
+	readFilter := addFilterFlags(command, defaultSince)
 	limit := command.Flags().Int("limit", pageSize, "most decisions to list")
 	newestFirst := command.Flags().Bool("newest-first", false, "start with the newest decision")
 	return newClientCommand(command, func(ctx context.Context, station *stationSession, _ []string) error {
@@ -90,6 +90,9 @@ func newListCommand() *cobra.Command {
 				fmt.Fprintln(station.stderr, warning)
 			}
 			decisions, request.PageToken = append(decisions, page.Decisions...), page.NextPageToken
+		}
+		if len(decisions) == 0 && !command.Flags().Changed("since") {
+			defer fmt.Fprintf(station.stderr, "only the last %s was listed; give --since for earlier decisions\n", defaultSince)
 		}
 		if request.PageToken != "" {
 			omitted := "newer"

@@ -29,3 +29,10 @@ func TestListWarnsOnceOfALossThatALaterPageFinds(t *testing.T) {
 	output := requireCommand(t, 0, "", "list", "--limit", "5000")
 	require.Equal(t, 1, strings.Count(output, message), "warning count")
 }
+
+func TestEmptyListNamesItsDefaultRange(t *testing.T) {
+	station := startScriptedStation(t)
+	station.Store(apitest.NewView(time.Now().Add(-2*time.Hour), 1, decision.StatusNoGo))
+	requireCommand(t, 0, "only the last 1h was listed", "list")
+	require.NotContains(t, requireCommand(t, 0, "", "list", "--since", "90m"), "only the last")
+}
