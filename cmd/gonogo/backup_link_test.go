@@ -66,7 +66,7 @@ func startBackedUpFleet(t *testing.T, wiredRelayCount int) *backedUpFleet {
 		nft 'add table ip carrier; add chain ip carrier forwarding { type filter hook forward priority 0; }'
 		nft 'add chain ip carrier translation { type nat hook postrouting priority 100; }'
 		nft add rule ip carrier translation ip saddr %v snat to 192.0.2.1 random`, getLinkAddress(natStation, fleet.Backup, 2))
-	directory, names := t.TempDir(), make([]string, backedUpStationCount+wiredRelayCount)
+	directory, names := testutil.CreateMemoryDirectory(t), make([]string, backedUpStationCount+wiredRelayCount)
 	for index := range names {
 		names[index] = fmt.Sprint("s", index)
 	}
@@ -218,10 +218,8 @@ func TestStationsDecideThroughTheLossOfTheirPrimaryLinks(t *testing.T) {
 	testutil.SkipIfShort(t)
 	t.Parallel()
 	for name, wiredRelayCount := range map[string]int{"field relays": 0, "wired relay": 1} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			startBackedUpFleet(t, wiredRelayCount).checkFailover()
-		})
+		// With the race detector one fleet needs most of a core, so the two do not run in parallel.
+		t.Run(name, func(t *testing.T) { startBackedUpFleet(t, wiredRelayCount).checkFailover() })
 	}
 }
 

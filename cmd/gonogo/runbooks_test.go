@@ -125,7 +125,7 @@ func (f *runbookFleet) runBlocks(count int, node string, environment ...string) 
 func startRunbookFleet(t *testing.T) *runbookFleet {
 	page, err := os.ReadFile("../../docs/operating/runbooks.md")
 	require.NoError(t, err)
-	f := &runbookFleet{t: t, directory: t.TempDir(), workstation: t.TempDir(), host: fleettest.DrawHost(), processes: map[string]*exec.Cmd{}}
+	f := &runbookFleet{t: t, directory: testutil.CreateMemoryDirectory(t), workstation: t.TempDir(), host: fleettest.DrawHost(), processes: map[string]*exec.Cmd{}}
 	for _, block := range regexp.MustCompile("(?s)```bash\n(.*?)```").FindAllSubmatch(page, -1) {
 		f.blocks = append(f.blocks, string(block[1]))
 	}

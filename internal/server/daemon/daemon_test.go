@@ -197,7 +197,6 @@ func (s *testStation) runController(t *testing.T) <-chan string {
 func startReadyFleet(t *testing.T, stationCount int) []*testStation {
 	t.Helper()
 	configs, _ := createFleet(t, stationCount)
-	moveDataToMemory(t, configs)
 	return startReadyStations(t, configs)
 }
 

@@ -16,6 +16,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/pelham-grid/gonogo/internal/base/testutil"
 	"github.com/pelham-grid/gonogo/internal/domain/fleet"
 	"github.com/pelham-grid/gonogo/internal/domain/fleet/fleettest"
 )
@@ -25,7 +26,7 @@ const testTimeout = 30 * time.Second
 // createFleet writes a fleet file and keys for the stations s0, s1 and so on.
 func createFleet(t *testing.T, stationCount int) ([]Config, []fleet.Station) {
 	t.Helper()
-	directory, names := t.TempDir(), make([]string, stationCount)
+	directory, names := testutil.CreateMemoryDirectory(t), make([]string, stationCount)
 	for index := range names {
 		names[index] = fmt.Sprint("s", index)
 	}
@@ -38,20 +39,6 @@ func createFleet(t *testing.T, stationCount int) ([]Config, []fleet.Station) {
 		configs = append(configs, config)
 	}
 	return configs, files.Stations
-}
-
-// moveDataToMemory puts the data directories in /dev/shm, if it is writable. On a disk that other tests share, a sync can take longer
-// than planned, and the station then rightly answers unsaved.
-func moveDataToMemory(t *testing.T, configs []Config) {
-	t.Helper()
-	directory, err := os.MkdirTemp("/dev/shm", "gonogo-test-*")
-	if err != nil {
-		return
-	}
-	t.Cleanup(func() { require.NoError(t, os.RemoveAll(directory)) })
-	for index := range configs {
-		configs[index].DataDirectory = filepath.Join(directory, configs[index].Station)
-	}
 }
 
 // writeCertificate gives config a new self-signed certificate, and returns the pool that trusts it.

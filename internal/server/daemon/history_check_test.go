@@ -29,7 +29,6 @@ func TestExportAtAReplacedDiskFailsAndAtANewStationSucceeds(t *testing.T) {
 	testutil.SkipIfShort(t)
 	t.Parallel()
 	configs, _ := createFleet(t, 3)
-	moveDataToMemory(t, configs)
 	seedLoss(t, configs[0], 1, decision.HistoryGap{IsClosed: true}, decision.Record{
 		Spec: decision.Spec{
 			ID: decision.NewID(time.Now().Add(-48*time.Hour), 1, [decision.IDRandomBytes]byte{}), Members: []fleet.StationID{1, 2}, Action: testAction, Rounds: 10,

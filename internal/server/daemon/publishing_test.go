@@ -34,7 +34,6 @@ func signRevision(t *testing.T, previous *fleet.Fleet, stations []fleet.Station,
 // createSignedFleet is createFleet with publishing. The first node is a centre.
 func createSignedFleet(t *testing.T, nodeCount int) ([]Config, *fleet.Fleet) {
 	configs, stations := createFleet(t, nodeCount)
-	moveDataToMemory(t, configs)
 	stations[0].IsCentre = true
 	unsigned, err := fleet.Load(configs[0].FleetFile)
 	require.NoError(t, err)

@@ -19,7 +19,6 @@ func TestDecisionOfARelayOnlyHolderIsReportedAndFetched(t *testing.T) {
 	configs, rows := createFleet(t, 3)
 	rows[0].RelayOnly = true
 	fleettest.Save(t, configs[0].FleetFile, rows)
-	moveDataToMemory(t, configs)
 	id := decision.NewID(time.Now().Add(-48*time.Hour), 2, [decision.IDRandomBytes]byte{})
 	seedLoss(t, configs[0], 1, decision.HistoryGap{IsClosed: true}, decision.Record{
 		Spec: decision.Spec{

@@ -19,7 +19,6 @@ func TestWiredRelayServesItsTowersThroughReloadAndDrain(t *testing.T) {
 	t.Parallel()
 	const memberCount = 4
 	configs, declared := createFleet(t, memberCount+2)
-	moveDataToMemory(t, configs)
 	for index := range declared {
 		if declared[index].RelayOnly = index >= memberCount; index < memberCount {
 			declared[index].Tower = fleet.Tower{Name: fmt.Sprint("t", index%3), Rate: 10 * fleet.Mbit}

@@ -1,0 +1,9 @@
+package sweep
+
+import (
+	"testing"
+
+	"github.com/pelham-grid/gonogo/internal/base/testutil"
+)
+
+func TestMain(m *testing.M) { testutil.RunAtLowPriority(m) }
