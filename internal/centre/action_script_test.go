@@ -58,7 +58,11 @@ func expandVariants(name, body string) map[string]string {
 		values = values[:1]
 	}
 	for _, value := range values {
-		maps.Copy(variants, expandVariants(name+" "+words[1]+"="+value, strings.ReplaceAll(rest, "$"+words[1], value)))
+		variables, parts, expanded := strings.Split(words[1], ","), strings.Split(value, "/"), rest
+		for index, variable := range variables {
+			expanded = strings.ReplaceAll(expanded, "$"+variable, parts[index])
+		}
+		maps.Copy(variants, expandVariants(name+" "+words[1]+"="+strings.Join(parts, ","), expanded))
 	}
 	return variants
 }
@@ -282,6 +286,10 @@ func (r *scriptRun) buildRequest(command scriptCommand) (request decision.Reques
 			request.Deadline, request.ExecuteAt = r.parseDuration(value), time.Time{}
 		case "execute-in":
 			request.Deadline, request.ExecuteAt = 0, decision.TruncateTime(time.Now().Add(r.parseDuration(value)))
+		case "execution":
+			request.Timing = decision.Timing(value)
+		case "vote-time":
+			request.VoteTime = r.parseDuration(value)
 		case "cancel-time":
 			request.CancelTime = new(r.parseDuration(value))
 		case "ride-through":
@@ -351,9 +359,9 @@ func (r *scriptRun) runFleetCommand(command scriptCommand) bool {
 	switch words := command.words; words[0] {
 	case "run":
 		r.runFor(r.parseDuration(words[1]))
-	case "run-to-levels":
+	case "run-to-commit":
 		id := r.findID(words[1])
-		r.runFor(time.Until(id.CreatedAt().Add(r.stations[id.Initiator()-1].disk.records[id].Spec.CommitAt + 100*time.Millisecond)))
+		r.runFor(time.Until(id.CreatedAt().Add(r.stations[id.Initiator()-1].disk.records[id].Spec.CommitAt + r.parseDuration(words[2]))))
 	case "executed":
 		r.requireExecutionCount(parseValue(r.t, strconv.Atoi, words[1]))
 	case "drop-reports":
@@ -396,6 +404,9 @@ func (r *scriptRun) runNodeCommand(node *virtualNode, command scriptCommand) {
 	case "keep":
 	case "start":
 		node.startProcess()
+	case "start-in-turn":
+		node.startProcess()
+		r.runFor(r.parseDuration(words[2]))
 	case "stop":
 		node.stopProcess()
 	case "replace-disk":
@@ -420,18 +431,27 @@ func (r *scriptRun) runNodeCommand(node *virtualNode, command scriptCommand) {
 		node.extraSyncTime = r.parseDuration(words[2])
 	case "controller":
 		node.vote = map[string]protocol.Vote{"yes": protocol.VoteYes, "no": protocol.VoteNo, "silent": protocol.VoteNone}[cmp.Or(command.options["vote"], "yes")]
-		node.result = decision.Result(cmp.Or(command.options["result"], "switched"))
+		node.result = decision.Result(strings.TrimSuffix(cmp.Or(command.options["result"], "switched"), "none"))
 	case "vote":
 		id := r.findID(words[2])
 		node.scheduleInput(0, func(now clock.Now) {
 			node.engine.CastVote(now, id, decision.Ballot{Vote: protocol.Vote(words[3])})
 		})
+	case "report":
+		id := r.findID(words[2])
+		node.scheduleInput(0, func(now clock.Now) { node.engine.ReportResult(now, id, decision.Result(words[3])) })
+	case "acknowledge":
+		_, err := node.centre.Alarms.AcknowledgeAlarms(r.t.Context(), r.findID(words[2]), nil, "operator")
+		require.NoError(r.t, err)
+	case "resolve":
+		failed := protocol.MemberSet(parseValue(r.t, strconv.Atoi, cmp.Or(command.options["failed"], "0")))
+		r.resolveDecision(node, r.findID(words[2]), failed, slices.Contains(words, "all-alarms"))
 	case "show":
-		view := r.getView(r.getAPI(node), r.findID(words[2]))
-		shown := map[string]string{"status": string(view.Status), "reason": string(view.Reason), "group": string(view.Group), "noted": fmt.Sprint(view.Note == cancellationNote)}
-		for field, expected := range command.options {
-			require.Equal(r.t, expected, shown[field], field+" at "+node.row.Name)
-		}
+		r.requireFields(node, command, describeView(r.getView(r.getAPI(node), r.findID(words[2]))))
+	case "stored":
+		r.requireFields(node, command, describeRecord(node.disk.records[r.findID(words[2])]))
+	case "state":
+		r.requireFields(node, command, r.describeNode(node))
 	default:
 		r.t.Fatalf("command %q is unknown", words[0])
 	}

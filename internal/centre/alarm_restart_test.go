@@ -12,47 +12,24 @@ import (
 	"github.com/pelham-grid/gonogo/internal/domain/alarm"
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
 	"github.com/pelham-grid/gonogo/internal/domain/fleet"
+	"github.com/pelham-grid/gonogo/internal/domain/protocol"
 	"github.com/pelham-grid/gonogo/internal/station/feed"
 )
 
-func (f *virtualFleet) countOpenAlarms(alarmType alarm.Type) int {
-	_, counts, err := f.centres[0].Alarms.ListDecisionAlarms(1)
-	require.NoError(f.t, err)
-	return counts[alarmType]
-}
-
-func (f *virtualFleet) resolveAllAlarms(id decision.ID) {
-	entries, err := f.centres[0].Alarms.ListDecisionAlarmHistory(id)
+// resolveDecision names no alarm unless namesAllAlarms.
+func (f *virtualFleet) resolveDecision(node *virtualNode, id decision.ID, failed protocol.MemberSet, namesAllAlarms bool) {
+	entries, err := node.centre.Alarms.ListDecisionAlarmHistory(id)
 	require.NoError(f.t, err)
 	var numbers []int
 	for _, entry := range entries {
-		numbers = append(numbers, entry.Number)
+		if namesAllAlarms {
+			numbers = append(numbers, entry.Number)
+		}
 	}
 	f.runCall(func(ctx context.Context) {
-		_, err = f.centres[0].Resolve(ctx, id, decision.Resolution{Note: "all checked"}, 0, numbers, "operator")
+		_, err = node.centre.Resolve(ctx, id, decision.Resolution{Note: "all checked", Failed: failed}, 0, numbers, "operator")
 	})
 	require.NoError(f.t, err)
-}
-
-func TestUnsavedAlarmEndsOnceTheMemberRunsOnAWorkingDisk(t *testing.T) {
-	testutil.SkipIfShort(t)
-	for name, replacesDisk := range map[string]bool{"restart": false, "replaced disk": true} {
-		t.Run(name, func(t *testing.T) {
-			runVirtualFleet(t, 3, func(f *virtualFleet) {
-				member := f.stations[2]
-				member.extraSyncTime = time.Hour
-				f.openDecision(f.stations[0], buildOrder(f.stations...))
-				f.runFor(20 * time.Minute)
-				require.Equal(t, 1, f.countOpenAlarms(alarm.Unsaved), "while the disk is stalled")
-				if member.extraSyncTime = 0; replacesDisk {
-					member.disk = newVirtualDisk()
-				}
-				member.startProcess()
-				f.runFor(30 * time.Second)
-				require.Zero(t, f.countOpenAlarms(alarm.Unsaved), "after the start")
-			})
-		})
-	}
 }
 
 func TestUnsavedAlarmEndsIfNoStationHasStoredTheDecision(t *testing.T) {
@@ -68,28 +45,6 @@ func TestUnsavedAlarmEndsIfNoStationHasStoredTheDecision(t *testing.T) {
 	testutil.WaitUntil(t, "the alarm has ended", func() bool { return s.db.GetAlarmCounts()[alarm.Unsaved] == 0 })
 }
 
-func TestStationCountsAConflictingResultAcrossARestartUntilItIsResolved(t *testing.T) {
-	runVirtualFleet(t, 2, func(f *virtualFleet) {
-		member := f.stations[1]
-		countAlarms := func() int { return member.engine.GetStatus(f.getNow()).OpenAlarms[alarm.ConflictingResult] }
-		id := f.openDecision(f.stations[0], buildOrder(f.stations...))
-		f.runFor(orderDuration)
-		member.scheduleInput(0, func(now clock.Now) { member.engine.ReportResult(now, id, decision.ResultFailed) })
-		f.runFor(time.Minute)
-		require.Equal(t, 1, countAlarms(), "before the restart")
-		member.startProcess()
-		require.Equal(t, 1, countAlarms(), "after the restart")
-		f.runFor(time.Minute)
-		f.resolveAllAlarms(id)
-		f.runFor(time.Minute)
-		require.Zero(t, countAlarms(), "after the resolution")
-
-		f.stations[0].scheduleInput(0, func(now clock.Now) { f.stations[0].engine.ReportResult(now, id, decision.ResultFailed) })
-		f.runFor(time.Second)
-		require.Equal(t, 1, f.stations[0].engine.GetStatus(f.getNow()).OpenAlarms[alarm.ConflictingResult], "a conflict that the resolution did not know")
-	})
-}
-
 func TestResolvedDecisionKeepsItsMarksAfterEveryDiskIsLost(t *testing.T) {
 	runVirtualFleet(t, 3, func(f *virtualFleet) {
 		conflicting, missing := f.stations[1], f.stations[2]
@@ -103,7 +58,7 @@ func TestResolvedDecisionKeepsItsMarksAfterEveryDiskIsLost(t *testing.T) {
 		f.runFor(orderDuration)
 		conflicting.scheduleInput(0, func(now clock.Now) { conflicting.engine.ReportResult(now, id, decision.ResultFailed) })
 		f.runFor(time.Minute)
-		f.resolveAllAlarms(id)
+		f.resolveDecision(f.nodes[3], id, 0, true)
 		f.runFor(time.Minute)
 		for _, station := range f.stations {
 			station.disk = newVirtualDisk()

@@ -2,7 +2,6 @@ package centre_test
 
 import (
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -11,24 +10,6 @@ import (
 	"github.com/pelham-grid/gonogo/internal/domain/protocol"
 	"github.com/pelham-grid/gonogo/internal/station/feed"
 )
-
-func TestTowerWithEmptyDisksGetsItsDecisionFromACentreUnasked(t *testing.T) {
-	t.Parallel()
-	runVirtualFleet(t, 5, func(f *virtualFleet) {
-		id := f.openDecision(f.stations[2], buildOrder(f.stations[2:]...))
-		f.requireExecutionCount(1)
-		for index, station := range f.stations {
-			if station.stopProcess(); index <= 2 {
-				station.disk = newVirtualDisk()
-				station.startProcess()
-			}
-		}
-		f.runFor(30 * time.Second)
-		record, _, err := f.stations[2].disk.FindRecord(id)
-		require.NoError(f.t, err)
-		require.Equal(f.t, string(decision.StatusGo), string(record.Outcome), "outcome on the new disk")
-	})
-}
 
 func TestCentreKeepsAVetoBesideAMemberThatWasDrained(t *testing.T) {
 	t.Parallel()

@@ -371,7 +371,7 @@ func TestTerminationIsNegativeUnlessEveryMemberHasSwitched(t *testing.T) {
 				m.sendRequests(newCommand(asdu.DoubleOn, true))
 				m.requireResponses(test.expectedRepeat)
 				if test.expectedState == scada.StateFailed {
-					f.resolveAllAlarms(f.findLatestDecision().Spec.ID)
+					f.resolveDecision(f.nodes[len(f.stations)], f.findLatestDecision().Spec.ID, 0, true)
 					m.sendRequests(newCommand(asdu.DoubleOn, true))
 					m.requireResponses(confirmed)
 					m.requireLastValue(closeState, scada.StateResolved)

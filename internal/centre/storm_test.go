@@ -91,7 +91,7 @@ func TestAcknowledgedIncidentStaysListedAtBothCentresUntilItIsResolved(t *testin
 		f.startCentreOnDisk(node, disk.CrashClone(vfs.CrashCloneCfg{}))
 		f.runFor(time.Minute)
 		requireListed(1, 0, 0, 1)
-		f.resolveAllAlarms(id)
+		f.resolveDecision(f.nodes[len(f.stations)], id, 0, true)
 		f.runFor(time.Minute)
 		requireListed(0, 0, 0, 0)
 	})

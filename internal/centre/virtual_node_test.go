@@ -77,6 +77,8 @@ func (n *virtualNode) LoadActionState(id decision.ActionID) (action.State, error
 	return n.centre.LoadActionState(id)
 }
 
+func (n *virtualNode) FindSpec(id decision.ID) (*decision.Spec, error) { return n.centre.FindSpec(id) }
+
 func (n *virtualNode) stopProcess() { n.engine = nil }
 
 func (n *virtualNode) replaceDisk() {

@@ -11,6 +11,6 @@
   it gets [only datagrams of an unknown version](../../decisions/undetectable-faults.md#centres), so without the alarm the second run would be a false all-clear. Reading them needs a second session, transport and report format.
   What must hold is the end state: no false alarm open, and no true one lost. On real processes, two towers and two centres of f96d07f were upgraded in the documented order, with 105 decisions
   of seven kinds opened before and between the steps. Both centres ended with the 16 true alarms and no other. With SIGKILL in place of each drain no true alarm was lost and no false `unconfirmed` stayed,
-  but 5 groups were `uncertain`, at their members too, as after any such kill. `TestUpgradeLeavesACentreWithOnlyTheTrueAlarms` models the upgrade as a partition; it needed no fix.
+  but 5 groups were `uncertain`, at their members too, as after any such kill. `TestActionScripts/alarms/an_upgrade` models the upgrade as a partition; it needed no fix.
 - **Tests:** `TestOpenOnFullDiskServesReadsAndResumes`, `TestCentreWithAFaultyDiskSaysSoCancelsAndResumes`,
   `TestAlarmsThatAnEarlierMigrationLeftOutEnterTheHistory`.

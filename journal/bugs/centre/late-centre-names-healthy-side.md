@@ -12,4 +12,4 @@
 
 If a majority is cut off together and can still talk among itself, such a centre names the minority, which that majority could not reach.
 
-**Test.** `TestCentreThatWasDownOrRefilledDoesNotNameTheLargerSideOfACut`.
+**Test.** `TestActionScripts/held_up_by/larger_side`.

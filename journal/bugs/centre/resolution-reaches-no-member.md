@@ -11,4 +11,4 @@ With the first change alone, the member answered from the result of its earlier 
 
 **Cost.** Such a member is in `undelivered` until it has fetched the decision.
 
-**Tests.** `TestResolutionReachesMembersThatHaveNoRecord`, and `TestResolutionReachesAReplacedDiskWhileItsPartnerIsDown` for a lookup of the catch-up, which the first fix left out.
+**Tests.** `TestActionScripts/alarms/no_record`, and `TestActionScripts/alarms/partner_is_down` for a lookup of the catch-up, which the first fix left out.

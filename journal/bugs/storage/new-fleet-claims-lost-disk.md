@@ -13,7 +13,7 @@
 
 **Cost.** None beyond that write.
 
-**Test.** `TestRestartsOfANewFleetAreNoDiskLoss`.
+**Test.** `TestActionScripts/replaced_disk/restarts_of_a_new_fleet`.
 
 **After a lookup.** An independent model's test of dbb088a got the same answer from a station that had found a missed decision by its key. It then lists that member's decisions, and took the suspicion of a restarted member for a first answer.
-That now counts only if the decision predates the station's disk. From reading, the neighbour that replaces a silent station of the sweep had the same effect. Test: `TestLookupOfAMissedDecisionAtARestartedMemberIsNoDiskLoss`.
+That now counts only if the decision predates the station's disk. From reading, the neighbour that replaces a silent station of the sweep had the same effect. Test: `TestActionScripts/replaced_disk/the_lookup`.

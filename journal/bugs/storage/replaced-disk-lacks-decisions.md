@@ -21,7 +21,7 @@ station, 5 s apart and the distant ones first. Any answer that suggests an earli
 Another tower's relay knows that the station's process is new, and could say so at no cost to a new fleet. That was not built. A station of the sweep that merely suspects an earlier
 disk only speeds the sweep up, since one restart in a new fleet would otherwise make the others distrust their disks.
 
-The cost is one request and one page between any two stations, once. `TestTowerWithEmptyDisksFindsDecisionWithDistantMemberUnasked` and `TestTowerWithEmptyDisksGetsItsDecisionFromACentreUnasked` show it.
+The cost is one request and one page between any two stations, once. `TestTowerWithEmptyDisksFindsDecisionWithDistantMemberUnasked` and `TestActionScripts/replaced_disk/a_tower` show it.
 The tests that need an unnoticed loss now lose the disk 75 minutes after the decision, since a centre would return a more recent one.
 
 **Tests.** `TestReplacedDiskFindsDecisionWithDistantMemberUnasked`, `TestCentreRestoresGoThatNoMemberKnows`, `TestCentreRestoresDecisionThatEveryMemberLost`.

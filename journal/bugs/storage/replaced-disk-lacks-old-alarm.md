@@ -14,6 +14,6 @@ A longer window was rejected. A day is about 14,000 decisions for each station, 
 
 **Cost.** No further message where no old alarm is open. Otherwise one page for each 24 alarms, and at a centre one for each 256 of the fleet's. An alarm that `release` had freed without a resolution takes its interlock again.
 
-**Tests.** `TestReplacedDiskGetsEveryOpenAlarmBack`, `TestCentreReturnsAnOldOpenAlarmToAReplacedDisk`.
+**Tests.** `TestReplacedDiskGetsEveryOpenAlarmBack`, `TestActionScripts/replaced_disk/a_centre_returns`.
 
 Older decisions without an alarm return only by `get`. [Lists and exports say so](export-at-replaced-disk-lacks-decisions.md).

@@ -17,7 +17,7 @@ earlier decision of the station. An independent model's test of c5b4405 stopped 
 **Cost.** One more write after a first boot. A station that is added to a running fleet counts as replaced for `retention_days`, now also after a restart. In a group of only such stations with one member silent,
 a request with a key gets `timeout` on the first day, and later its NO-GO exits with 13. The retry without that member works.
 
-**Tests.** `TestReplacedDiskIsRememberedAfterARestart`, `TestCentresWithoutTheDecisionDoNotRefuteAReplacedDisk`, `TestStationsThatAreNewInAnOldFleetRetryWithoutADeadMember`, `TestDiskOriginIsKeptUntilTheNextLostBefore`.
+**Tests.** `TestActionScripts/replaced_disk/a_replaced_disk_is_remembered`, `TestActionScripts/replaced_disk/centres_without`, `TestActionScripts/replaced_disk/stations_that_are_new`, `TestDiskOriginIsKeptUntilTheNextLostBefore`.
 
 **Why a new station stays suspect.** In run A a station is added, and starts on an empty disk. In run B it was added earlier, switched with one partner while the centres were down and its neighbours still had the old fleet file, and then lost its disk.
 With that partner down, every node that answers has the same state in both. Denying the key would switch twice in B, so A gets `timeout` too. A group with one older member that answers is not affected.
