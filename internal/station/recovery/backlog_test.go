@@ -2,7 +2,12 @@ package recovery
 
 import (
 	"testing"
+	"time"
 
+	"github.com/stretchr/testify/require"
+
+	"github.com/pelham-grid/gonogo/internal/domain/decision"
+	"github.com/pelham-grid/gonogo/internal/domain/protocol"
 	"github.com/pelham-grid/gonogo/internal/station/lifecycle"
 )
 
@@ -47,4 +52,40 @@ func TestOpenRecordDoesNotWaitBehindTheBacklogOfMembersWithoutARecord(t *testing
 	}
 	c.runFor(5 * lifecycle.ReportTimeout)
 	s.assertAnswer(spec.ID, "abstained/uncertain/")
+}
+
+// The links return from a long outage so congested that one exchange in ten succeeds.
+func TestOpenRecordsCloseSoonAfterAnOutageInHeavyLoss(t *testing.T) {
+	for seed := range uint64(5) {
+		c := newTestCluster(t, 8, seed)
+		s := c.stations[0]
+		var ids []decision.ID
+		for range 20 {
+			spec := c.newSpec(c.stations...)
+			ids, s.disk.records[spec.ID] = append(ids, spec.ID), newOpenRecord(spec, k-1)
+			for _, other := range c.stations[1:] {
+				record := closeRecord(newOpenRecord(spec, k-1))
+				record.Finished = true
+				other.disk.records[spec.ID] = record
+			}
+		}
+		c.runFor(testDeadline)
+		s.isDark = true
+		s.start()
+		c.runFor(30 * time.Second)
+		s.isDark, c.loss = false, 0.68
+		c.runFor(45 * time.Second)
+		for _, id := range ids {
+			require.Equal(t, protocol.OutcomeAbstained, s.disk.records[id].Outcome, "outcome with seed %d", seed)
+		}
+	}
+}
+
+func TestRequestsOfAnOpenRecordBackOffInALongOutage(t *testing.T) {
+	c := newTestCluster(t, 8, 1)
+	s, spec := c.stations[0], c.newSpec(c.stations...)
+	s.disk.records[spec.ID], s.isDark = newOpenRecord(spec, k-1), true
+	s.start()
+	c.runFor(2 * time.Hour)
+	require.Less(t, c.countBytesSent(s.id, c.mono-time.Hour, c.mono)/3600, 50, "bytes a second in the second hour")
 }

@@ -19,16 +19,16 @@ func (e *trackedEntry) updateRequests(now clock.Now) {
 		e.cancelRequest(member, spec.ID)
 	}
 	e.requested = e.targets
-	priority, timeout := rpc.PriorityBulk, clock.Never
-	if urgentUntil := e.DueAt + urgentRequestTime; e.origin.IsOpenSinceBeforeStart(&e.Latest) && !e.isFetched && !e.origin.PredatesLoss(spec.ID) && now.Mono < urgentUntil {
-		// The outcome of an open record is due within lifecycle.ReportTimeout, however many alarms the station is reconciling.
-		priority, timeout = rpc.PriorityUrgent, urgentUntil-now.Mono
+	priority := rpc.PriorityBulk
+	if e.origin.IsOpenSinceBeforeStart(&e.Latest) && !e.isFetched && !e.origin.PredatesLoss(spec.ID) {
+		// A controller waits for the outcome, however many alarms the station is reconciling and however long an outage has lasted.
+		priority = rpc.PriorityUrgent
 	}
 	for _, member := range spec.ListMembers(e.targets) {
 		request := e.buildStateItem(now, member, &item{})
 		lacksFirstCutoff := isSpecFromCentre(spec) && spec.CutoffSpan > 0 && e.Latest.FirstCutoff == 0
 		request.needsSpec, request.needsTimes = e.Latest.Threshold == 0 || lacksFirstCutoff, now.Mono < e.inspectUntil
-		e.sendRequest(now, member, request, priority, timeout, encodeFlag(request.needsSpec, specAnswerBytes))
+		e.sendRequest(now, member, request, priority, clock.Never, encodeFlag(request.needsSpec, specAnswerBytes))
 	}
 }
 

@@ -45,7 +45,7 @@ const (
 	maxPageRetryDelay = 30 * time.Second
 	// liveRequestTimeout spans the time between two calls of AskLiveResults and one round trip on slow links.
 	liveRequestTimeout = 3 * time.Second
-	// urgentRequestTime is how long the requests about an open record pass the background ones. It bounds their traffic during an outage.
+	// urgentRequestTime is how long a lookup passes the background requests, for a member whose open record waits for it.
 	urgentRequestTime = 30 * time.Second
 	// specAnswerBytes is charged for a request that will be answered with a spec, which paces those answers.
 	specAnswerBytes = 100
