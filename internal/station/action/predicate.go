@@ -50,6 +50,10 @@ type Obstacle struct {
 // FindObstacle is the predicate. An attempt is runnable if its number exceeds Closed, it lists every cancellation, and every
 // other attempt is void or failed. candidate need not be in s.
 func (s *State) FindObstacle(candidate Attempt) Obstacle {
+	// A member asks at every level, and most actions have one attempt.
+	if len(s.Attempts) == 1 && s.Attempts[0].ID == candidate.ID && s.Attempts[0].Status == StatusOpen && len(s.Cancellations) == 0 && candidate.Number > s.Closed {
+		return Obstacle{}
+	}
 	findOther := func(isSelected func(*Attempt) bool) (id decision.ID) {
 		if other := s.findGreatest(func(other *Attempt) bool { return other.ID != candidate.ID && isSelected(other) }); other != nil {
 			id = other.ID

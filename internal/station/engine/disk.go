@@ -25,12 +25,13 @@ func (e *Engine) takeBatch(now clock.Now) *decision.Batch {
 // CompleteSync reports the result of the outstanding batch. After an error nothing counts as saved,
 // and the engine hands the same state over again in a later batch.
 func (e *Engine) CompleteSync(now clock.Now, err error) {
-	batch, elapsed := e.node.Records.CompleteSync(e.node.CorrectClock(now), err)
+	corrected := e.node.CorrectClock(now)
+	batch, elapsed := e.node.Records.CompleteSync(corrected, err)
 	if err == nil {
 		e.centre.reportRecords(now, batch.Records)
 		e.syncProbe.recordSync(now, elapsed)
 	}
-	e.node.Reconciler.CompleteSync(e.node.CorrectClock(now), batch, err)
+	e.node.Reconciler.CompleteSync(corrected, batch, err)
 	e.node.Actions.CompleteSync(batch, err)
 	e.operations.ResumeCalls()
 	e.live.ApplyChanges(now)

@@ -43,7 +43,7 @@ type Engine struct {
 	Operations
 	Controller
 
-	node       *node.Node
+	node       node.Node
 	live       *live.Set
 	operations *operations.Service
 	clockWatch clockWatch
@@ -69,11 +69,12 @@ func New(now clock.Now, config Config) (*Engine, error) {
 	if _, err := io.ReadFull(config.Random, seed[:]); err != nil {
 		return nil, fmt.Errorf("read random seed: %w", err)
 	}
-	n := &node.Node{
+	e := &Engine{now: now, node: node.Node{
 		Settings: config.Settings, Self: self, Fleet: config.Fleet, Random: config.Random, ThresholdRandom: config.ThresholdRandom,
 		Sessions: mux.New(sessions), JoinAfterMono: now.Mono + 2*config.MaxClockError,
-	}
-	e := &Engine{node: n, live: live.NewSet(n, config.ConfirmController), now: now}
+	}}
+	n := &e.node
+	e.live = live.NewSet(n, config.ConfirmController)
 	startLowerLayers(now, n, &config, seed)
 	e.operations = operations.New(n, e.live)
 	e.Operations, e.Controller = e.operations, e.live
@@ -107,7 +108,7 @@ func startLowerLayers(now clock.Now, n *node.Node, config *Config, seed [32]byte
 		Retention: n.Retention, ConfirmTimeout: n.ConfirmTimeout, IsStartProvisional: len(n.Fleet.Stations()) >= minQuorumFleetSize,
 	}
 	n.Records = lifecycle.New(now, recordsConfig)
-	n.Origin, n.Reconciler = n.Records.Origin, recovery.New(now, recovery.Config{
+	n.Origin, n.Reconciler = &n.Records.Origin, recovery.New(now, recovery.Config{
 		Config: recordsConfig, Records: n.Records, Directory: n, Neighbors: n.Network.ListNeighbors(neighborCount), Random: jitter, ClockID: clockID, RPC: n.RPC(),
 	})
 	n.Actions = actionsync.NewTable(n.Self.ID, n.Fleet, n.RPC())
@@ -137,7 +138,7 @@ func (e *Engine) handleInput(now clock.Now) {
 
 // Advance runs timers and returns the pending work.
 func (e *Engine) Advance(now clock.Now) Output {
-	n := e.node
+	n := &e.node
 	e.now = now
 	hasRead := n.Records.Reader.TakeRetrySignal(now)
 	if hasRead {
@@ -153,8 +154,9 @@ func (e *Engine) Advance(now clock.Now) Output {
 	e.clockWatch.advanceTiming(now)
 	n.Network.SetDiskFault(n.Records.Writer.IsFaulty(now))
 	n.Network.RunTimers(now)
-	n.Records.Advance(n.CorrectClock(now))
-	n.Reconciler.Advance(n.CorrectClock(now))
+	corrected := n.CorrectClock(now)
+	n.Records.Advance(corrected)
+	n.Reconciler.Advance(corrected)
 	e.live.AnnounceWaiting(now)
 	e.pollNetwork(now)
 	if hasRead {
@@ -165,7 +167,7 @@ func (e *Engine) Advance(now clock.Now) Output {
 	}
 	calls := e.operations.Advance(now)
 	e.live.ApplyChanges(now)
-	n.Reconciler.ApplyChanges(n.CorrectClock(now))
+	n.Reconciler.ApplyChanges(corrected)
 	fleetOutput := e.advanceFleetSync(now)
 	output := Output{Batch: e.takeBatch(now), Calls: calls, FleetUpdate: fleetOutput.Update}
 	output.Datagrams, output.WakeAt = n.Network.Transmit(now)
@@ -180,7 +182,7 @@ func (e *Engine) Advance(now clock.Now) Output {
 
 // SetFleet replaces the fleet and this station's key. On an error nothing changes.
 func (e *Engine) SetFleet(now clock.Now, f *fleet.Fleet, key fleet.PrivateKey) error {
-	n := e.node
+	n := &e.node
 	self := f.FindByID(n.Self.ID)
 	switch {
 	case self == nil || self.Name != n.Self.Name:

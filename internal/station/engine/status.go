@@ -8,7 +8,7 @@ import (
 
 // GetStatus returns a snapshot.
 func (e *Engine) GetStatus(now clock.Now) Status {
-	n := e.node
+	n := &e.node
 	status := Status{
 		NotReadyReason: n.FindNotReadyReason(now), Draining: n.IsDraining, ControllerConnected: e.live.IsControllerConnected(),
 		ClockOffset: n.Clocks.GetOffset(now).Proven, ClonedStations: n.Sessions.ListClones(now.Mono),
@@ -17,7 +17,7 @@ func (e *Engine) GetStatus(now clock.Now) Status {
 	}
 	status.Ready = status.NotReadyReason == ""
 	for m := range e.live.All() {
-		status.OpenAlarms.Add(lifecycle.GetAlarms(&m.Latest, n.Self.ID) | alarm.Unsaved.If(n.Records.IsUnsaved(now, m.Entry)))
+		status.OpenAlarms.Add(lifecycle.GetAlarms(&m.Latest, n.Self.ID) | alarm.Unsaved.If(n.Records.IsUnsaved(now, &m.Entry)))
 	}
 	lower := n.Network.GetStatus(now)
 	if n.Cells != nil {

@@ -56,27 +56,27 @@ type Times struct {
 	UnsavedAt, OverdueAt time.Duration
 }
 
-// Entry is one record in memory, in three states: latest, saved and published.
+// Entry is one record in memory, in three states: latest, saved and published. The fields that each level uses come first.
 type Entry struct {
-	// Latest is the state to save. While the entry is live, its Durable is current only once the member has closed, and its sets
-	// count the station's own result only once that is saved.
-	Latest decision.Record
+	phase Phase
+	// isDirty means that more than the level has changed since the last batch.
+	isDirty, isQueued, isWriting bool
+	// hasUnsavedAlarm means that saved lacks an alarm of Latest. That is published all the same from publishAlarmAt on.
+	hasUnsavedAlarm bool
+	publishAlarmAt  time.Duration
+	// member is the source of the durable state while the entry is live, and Driver is then its live decision.
+	member *protocol.Member
+	Driver any
+	// saved is the state on disk, or nil before the first sync. A live entry's saved level is that of member.
+	saved *decision.Record
+	// published is what the controller has been told, or nil.
+	published *decision.Record
 	Times
 	// Self is this station, and Others every other member.
 	Self, Others protocol.MemberSet
-
-	phase Phase
-	// member is the source of the durable state while the entry is live.
-	member *protocol.Member
-	// saved is the state on disk, or nil before the first sync.
-	saved *decision.Record
-	// published is what the controller has been told.
-	published decision.Record
-	// publishAlarmAt is when the first alarm that saved lacks is published all the same. It applies while hasUnsavedAlarm.
-	publishAlarmAt  time.Duration
-	hasUnsavedAlarm bool
-	// isDirty means that more than the level has changed since the last batch.
-	isDirty, isQueued, isWriting bool
+	// Latest is the state to save. While the entry is live, its Durable is current only once the member has closed, and its sets
+	// count the station's own result only once that is saved.
+	Latest decision.Record
 	// alarmOnlyElement is the position in Table.alarmOnly.
 	alarmOnlyElement *list.Element
 }
@@ -94,7 +94,7 @@ func (e *Entry) GetPhase() Phase { return e.phase }
 // IsLive reports whether a protocol.Member drives the entry.
 func (e *Entry) IsLive() bool { return e.phase <= PhaseGathering }
 
-// GetSaved returns the state on disk, or nil. The caller must not modify it.
+// GetSaved returns the state on disk, or nil. The caller must not modify or keep it.
 func (e *Entry) GetSaved() *decision.Record { return e.saved }
 
 // MarkDirty follows a change of Latest that needs a write. Table.QueueWrite must follow.
@@ -106,7 +106,7 @@ func (e *Entry) HasPendingWrite() bool { return e.isDirty || e.isQueued || e.isW
 // IsInputSaved reports whether all that callers have added is on disk: a live decision's spec and vote, the result, the
 // conflicting result and the resolution.
 func (e *Entry) IsInputSaved() bool {
-	if e.IsLive() && (e.saved == nil || e.member.GetLatest().Vote != e.saved.Vote) {
+	if e.IsLive() && (e.saved == nil || e.member.GetLatest().Vote != e.member.GetSaved().Vote) {
 		return false
 	}
 	saved, latest := cmp.Or(e.saved, &e.Latest), &e.Latest

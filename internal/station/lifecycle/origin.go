@@ -42,9 +42,9 @@ const (
 	writeOutstanding
 )
 
-func newOrigin(now clock.Now, config *Config, reader *Reader) *Origin {
+func newOrigin(now clock.Now, config *Config, reader *Reader) Origin {
 	recovered := &config.Recovered
-	o := &Origin{
+	o := Origin{
 		StartedAt: now.Mono, JoinAfter: now.Wall.Add(2 * config.MaxClockError), IsStartProvisional: config.IsStartProvisional,
 		config: config, reader: reader, lostBefore: recovered.LostBefore, diskOrigin: recovered.DiskOrigin, savedDiskOrigin: recovered.DiskOrigin,
 	}

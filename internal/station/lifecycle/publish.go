@@ -34,8 +34,14 @@ func (e *Entry) GetPublishTime() time.Duration { return e.publishAlarmAt }
 // IsUnsaved reports whether the outcome is overdue on disk. That is false after a disk loss, because unsaved would deny an
 // outcome that was once saved.
 func (t *Table) IsUnsaved(now clock.Now, e *Entry) bool {
-	return e.Latest.Outcome != protocol.OutcomeNone && now.Mono >= e.UnsavedAt && (e.saved == nil || GetOutcome(e.saved) == protocol.OutcomeNone) &&
-		(e.IsLive() || !t.Origin.PredatesLoss(e.GetID()))
+	switch {
+	case now.Mono < e.UnsavedAt || e.Latest.Outcome == protocol.OutcomeNone:
+		return false
+	case e.IsLive():
+		return e.phase == PhaseDeciding
+	default:
+		return (e.saved == nil || GetOutcome(e.saved) == protocol.OutcomeNone) && !t.Origin.PredatesLoss(e.GetID())
+	}
 }
 
 func (t *Table) publishFacts(now clock.Now, e *Entry) {
@@ -44,15 +50,21 @@ func (t *Table) publishFacts(now clock.Now, e *Entry) {
 	} else if e.phase == PhaseDeciding || e.saved == nil {
 		return
 	}
-	before := e.published
-	if e.published = *e.saved; e.IsLive() {
-		e.addLiveFacts()
+	if e.published == nil {
+		e.published = &decision.Record{}
 	}
-	if t.isAlarmDue(now, e, &before) {
-		e.addUnsavedAlarms()
+	before, record := *e.published, e.published
+	*record = *e.saved
+	if e.IsLive() {
+		if e.addLiveFacts(record); record.Execution == decision.ExecutionExecuted {
+			e.phase = PhaseGathering
+		}
 	}
-	if before.Confirmation == decision.ConfirmationUnconfirmed && e.published.Confirmation == decision.ConfirmationPending {
-		e.published.Confirmation = before.Confirmation // The results that end the alarm are not on disk either.
+	if t.isAlarmDue(now, e, &before) && record.Outcome != protocol.OutcomeNone {
+		e.addUnsavedAlarms(record)
+	}
+	if before.Confirmation == decision.ConfirmationUnconfirmed && record.Confirmation == decision.ConfirmationPending {
+		record.Confirmation = before.Confirmation // The results that end the alarm are not on disk either.
 	}
 	t.emitDifferences(now, e, &before)
 }
@@ -63,14 +75,12 @@ func (e *Entry) hasReleasedOutcome(now clock.Now) bool {
 }
 
 // addLiveFacts publishes what needs no write: the GO that a saved level implies, and the state of the execution.
-func (e *Entry) addLiveFacts() {
-	record := &e.published
+func (e *Entry) addLiveFacts(record *decision.Record) {
+	record.Durable, record.Execution = e.member.GetSaved(), e.Latest.Execution
 	if releaseGo(record); e.Latest.Confirmation != decision.ConfirmationNone {
 		record.Confirmation = cmp.Or(record.Confirmation, decision.ConfirmationPending)
 	}
-	if record.Execution, record.Skew = e.Latest.Execution, e.member.GetSkew(); record.Execution == decision.ExecutionExecuted {
-		e.phase = PhaseGathering
-	}
+	record.Skew = e.member.GetSkew()
 }
 
 // releaseGo gives record the GO that its level implies, if it has no outcome.
@@ -88,11 +98,11 @@ func (t *Table) isAlarmDue(now clock.Now, e *Entry, before *decision.Record) boo
 	}
 	// A live decision's unconfirmed alarm is due at its stated time, and a further failure extends an alarm that is already open.
 	isPrompt := e.IsLive() && (e.Latest.Confirmation == decision.ConfirmationUnconfirmed || before.Confirmation == decision.ConfirmationFailed)
-	return isPrompt || e.hasUnsavedAlarm && now.Mono >= e.publishAlarmAt && e.published.Outcome != protocol.OutcomeNone
+	return isPrompt || e.hasUnsavedAlarm && now.Mono >= e.publishAlarmAt
 }
 
-func (e *Entry) addUnsavedAlarms() {
-	record, latest := &e.published, &e.Latest
+func (e *Entry) addUnsavedAlarms(record *decision.Record) {
+	latest := &e.Latest
 	if latest.Group == protocol.GroupSplit {
 		record.Group = latest.Group // A unanimous group is no alarm, and a crash would take it back.
 	}
@@ -105,7 +115,7 @@ func (e *Entry) addUnsavedAlarms() {
 }
 
 func (t *Table) emitDifferences(now clock.Now, e *Entry, before *decision.Record) {
-	record, self := &e.published, t.config.Self
+	record, self := e.published, t.config.Self
 	emitIf := func(isNew bool, eventType decision.EventType) {
 		if isNew {
 			t.Emit(decision.Event{Type: eventType, View: t.Describe(now, e)})
@@ -149,9 +159,10 @@ func (t *Table) TakeEvents() (events []decision.Event) {
 
 // Describe returns the view of e.
 func (t *Table) Describe(now clock.Now, e *Entry) decision.View {
-	record := e.published
+	record := *cmp.Or(e.published, &decision.Record{Spec: e.Latest.Spec})
 	if e.phase == PhaseDeciding && e.hasReleasedOutcome(now) {
-		record = *e.saved // The event that announces it is about to follow.
+		record = *e.saved
+		e.addLiveFacts(&record) // The event that announces them is about to follow.
 	} else if e.phase == PhaseDeciding {
 		view := decision.View{Spec: e.Latest.Spec, Vote: e.member.GetSaved().Vote, OpenedBy: e.Latest.OpenedBy, Status: decision.StatusPending}
 		if view.Vote != protocol.VoteNone {

@@ -83,10 +83,9 @@ type Reader struct {
 	droppedUntil time.Time
 }
 
-func newReader(archive decision.Archive) *Reader {
-	r := &Reader{archive: archive, jobs: map[query]*readJob{}}
+func (r *Reader) start(archive decision.Archive) {
+	r.archive, r.jobs = archive, map[query]*readJob{}
 	r.stallTimer.Fire, r.expiryTimer.Fire = func(clock.Now) { r.isStalled, r.isRetryDue = true, true }, r.expireResults
-	return r
 }
 
 // loadResult returns the result of fetch, or decision.ErrPending, or a *decision.Error. fetch must not

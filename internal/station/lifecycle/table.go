@@ -54,20 +54,22 @@ type Config struct {
 
 // Table is the records of one station. A method that reads the archive may return decision.ErrPending.
 type Table struct {
-	Origin *Origin
-	Reader *Reader
-	Writer *Writer
+	// Every wake-up reads these first fields, so they share cache lines.
+	liveChanges, trackedChanges []Change
+	events                      []decision.Event
+	unsavedAlarms               unsavedAlarms
+	recent                      recentIndex
 
-	config  Config
+	Origin Origin
+	Writer Writer
+	Reader Reader
+
 	entries map[decision.ID]*Entry
 	// liveCount of the entries are live.
 	liveCount int
 	// alarmOnly has the entries in PhaseAlarmOnly, oldest first.
-	alarmOnly                   list.List
-	recent                      recentIndex
-	liveChanges, trackedChanges []Change
-	events                      []decision.Event
-	unsavedAlarms               unsavedAlarms
+	alarmOnly list.List
+	config    Config
 }
 
 // ChangeKind says what has happened to an entry.
@@ -77,7 +79,7 @@ type ChangeKind uint8
 const (
 	// ChangeOther needs only another look at the entry.
 	ChangeOther ChangeKind = iota
-	// ChangeSynced is the end of a write, and ChangeOwnStateSaved that of one with a new result, execution or group.
+	// ChangeSynced is the end of a write, and ChangeOwnStateSaved that of one with a new result, execution or group, unless the entry is live.
 	ChangeSynced
 	ChangeOwnStateSaved
 	// ChangeResult, ChangeConflict and ChangeLate are a result, a conflicting result and a late execution of this station.
@@ -100,8 +102,9 @@ type Change struct {
 // New returns an empty table.
 func New(now clock.Now, config Config) *Table {
 	config.Recovered.Unfinished = nil
-	t := &Table{config: config, entries: map[decision.ID]*Entry{}, Reader: newReader(config.Archive), unsavedAlarms: newUnsavedAlarms(config.UnsavedAlarms)}
-	t.Origin, t.Writer = newOrigin(now, &t.config, t.Reader), &Writer{}
+	t := &Table{config: config, entries: map[decision.ID]*Entry{}, unsavedAlarms: newUnsavedAlarms(config.UnsavedAlarms)}
+	t.Reader.start(config.Archive)
+	t.Origin = newOrigin(now, &t.config, &t.Reader)
 	if config.Recovered.WasDrained {
 		t.Writer.DrainMark = decision.DrainCleared
 	}
@@ -137,31 +140,30 @@ func (t *Table) FindEntry(now clock.Now, id decision.ID) (*Entry, error) {
 	return t.NewEntry(now, *record, true), nil
 }
 
-func (t *Table) buildEntry(record decision.Record, isSaved bool) *Entry {
-	e := &Entry{Latest: record, phase: PhaseStored, Self: GetMember(&record.Spec, t.config.Self), isDirty: !isSaved}
-	if e.Others, e.published.Spec = protocol.AllMembers(len(record.Spec.Members))&^e.Self, record.Spec; isSaved {
-		e.saved, e.published = new(record), record
+func (t *Table) initializeEntry(e *Entry, record *decision.Record, isSaved bool) {
+	e.Latest, e.phase, e.isDirty, e.Self = *record, PhaseStored, !isSaved, GetMember(&record.Spec, t.config.Self)
+	if e.Others = protocol.AllMembers(len(record.Spec.Members)) &^ e.Self; isSaved {
+		e.saved, e.published = new(*record), new(*record)
 	}
-	return e
 }
 
 // NewEntry returns an entry in PhaseStored. isSaved means that record is on disk.
 func (t *Table) NewEntry(now clock.Now, record decision.Record, isSaved bool) *Entry {
-	e := t.buildEntry(record, isSaved)
+	e := &Entry{}
+	t.initializeEntry(e, &record, isSaved)
 	e.Times = t.EstimateTimes(now, &e.Latest)
 	return e
 }
 
-// StartLive adds the entry of a decision that member runs. The table must have none of it.
-func (t *Table) StartLive(record decision.Record, isSaved bool, member *protocol.Member) *Entry {
-	e := t.buildEntry(record, isSaved)
+// StartLive makes e, which is zero but for its Driver, the entry of a decision that member runs. The table must have none of it.
+func (t *Table) StartLive(e *Entry, record *decision.Record, isSaved bool, member *protocol.Member) {
+	t.initializeEntry(e, record, isSaved)
 	if e.member, e.phase = member, PhaseDeciding; record.Outcome != protocol.OutcomeNone {
 		e.phase = PhaseDecided
 	}
 	t.entries[e.GetID()] = e
 	t.liveCount++
 	t.QueueWrite(e)
-	return e
 }
 
 // EndLive removes a live entry that has no pending write. Unless its Latest is finished, the caller passes that to recovery.
@@ -232,7 +234,8 @@ func takeChanges(changes *[]Change, yield func(Change) bool) {
 			return
 		}
 	}
-	*changes = slices.Delete(*changes, 0, len(*changes))
+	clear(*changes)
+	*changes = (*changes)[:0]
 }
 
 // NewBusyError returns the refusal for a limit on the decisions that are in the state activity at once.

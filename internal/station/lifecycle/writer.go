@@ -1,7 +1,6 @@
 package lifecycle
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
@@ -42,8 +41,8 @@ type Writer struct {
 type write struct {
 	entry *Entry
 	state protocol.Durable
-	// record is nil if only the level has changed.
-	record *decision.Record
+	// recordIndex is that in Batch.Records, or -1 if only the level has changed.
+	recordIndex int
 }
 
 // IsFaulty reports whether the last write has failed, or the outstanding one is stalled.
@@ -85,7 +84,7 @@ func (t *Table) Save(e *Entry) {
 
 // BuildBatch returns the queued writes, or nil if no batch may start. The caller may add to the batch, and then calls StartBatch.
 func (t *Table) BuildBatch(now clock.Now) *decision.Batch {
-	w := t.Writer
+	w := &t.Writer
 	if w.isOutstanding || now.Mono < w.retryAt {
 		return nil
 	}
@@ -105,13 +104,13 @@ func (t *Table) BuildBatch(now clock.Now) *decision.Batch {
 }
 
 func (w *Writer) addWrite(e *Entry) {
-	added := write{entry: e}
+	added := write{entry: e, recordIndex: -1}
 	if e.hasOnlyNewLevel() {
 		added.state = e.member.GetLatest()
 		w.batch.Levels = append(w.batch.Levels, decision.LevelUpdate{ID: e.GetID(), Level: added.state.Level})
 	} else {
-		added.record = new(e.BuildRecord())
-		added.state, w.batch.Records = added.record.Durable, append(w.batch.Records, *added.record)
+		added.recordIndex, w.batch.Records = len(w.batch.Records), append(w.batch.Records, e.BuildRecord())
+		added.state = w.batch.Records[added.recordIndex].Durable
 	}
 	e.isDirty, e.isQueued, e.isWriting = false, false, true
 	w.writing = append(w.writing, added)
@@ -129,7 +128,7 @@ func (e *Entry) hasOnlyNewLevel() bool {
 
 // StartBatch returns the result of BuildBatch, which is then outstanding until CompleteSync, or nil if that is empty.
 func (t *Table) StartBatch(now clock.Now) *decision.Batch {
-	w, batch := t.Writer, &t.Writer.batch
+	w, batch := &t.Writer, &t.Writer.batch
 	if len(batch.Records)+len(batch.Levels)+len(batch.Actions)+len(batch.Keys) == 0 && batch.LostBefore.IsZero() && batch.DrainMark == decision.DrainUnchanged {
 		return nil
 	}
@@ -140,7 +139,7 @@ func (t *Table) StartBatch(now clock.Now) *decision.Batch {
 // CompleteSync takes the result of the outstanding batch, and returns that and how long it took. After an error nothing counts
 // as saved, and a later batch has the same state again.
 func (t *Table) CompleteSync(now clock.Now, err error) (batch *decision.Batch, elapsed time.Duration) {
-	w := t.Writer
+	w := &t.Writer
 	if batch, w.isOutstanding, w.hasFailed = &w.batch, false, err != nil; err != nil {
 		w.retryAt = now.Mono + WriteRetryDelay
 	} else if w.keys = w.keys[len(batch.Keys):]; batch.DrainMark == w.DrainMark {
@@ -157,7 +156,7 @@ func (t *Table) CompleteSync(now clock.Now, err error) (batch *decision.Batch, e
 		if e.isWriting = false; err == nil {
 			kind = t.confirmWrite(now, write)
 		} else {
-			e.isDirty = e.isDirty || write.record != nil
+			e.isDirty = e.isDirty || write.recordIndex >= 0
 			t.QueueWrite(e)
 		}
 		if err == nil || e.IsLive() {
@@ -169,17 +168,22 @@ func (t *Table) CompleteSync(now clock.Now, err error) (batch *decision.Batch, e
 }
 
 func (t *Table) confirmWrite(now clock.Now, write write) ChangeKind {
-	e, before := write.entry, write.entry.saved
-	e.saved = cmp.Or(write.record, before)
-	if e.IsLive() {
-		// The driver publishes, once it has chosen the execution.
-		e.member.ConfirmSaved(now.Mono-e.CreatedAt, write.state)
-		e.saved.Durable = write.state
-		e.Latest.Switched, e.Latest.Failed = e.Latest.Switched|e.saved.Switched, e.Latest.Failed|e.saved.Failed
-		return ChangeSynced
+	e, kind := write.entry, ChangeSynced
+	if write.recordIndex >= 0 {
+		record := &t.Writer.batch.Records[write.recordIndex]
+		if e.saved == nil {
+			e.saved, kind = &decision.Record{}, ChangeOwnStateSaved
+		} else if e.saved.Result != record.Result || e.saved.Execution != record.Execution || e.saved.Group != record.Group {
+			kind = ChangeOwnStateSaved
+		}
+		*e.saved = *record
+		e.Latest.Switched, e.Latest.Failed = e.Latest.Switched|record.Switched, e.Latest.Failed|record.Failed
 	}
-	if t.publishFacts(now, e); before == nil || before.Result != e.saved.Result || before.Execution != e.saved.Execution || before.Group != e.saved.Group {
-		return ChangeOwnStateSaved
+	if !e.IsLive() {
+		t.publishFacts(now, e)
+		return kind
 	}
+	// The driver publishes, once it has chosen the execution.
+	e.member.ConfirmSaved(now.Mono-e.CreatedAt, write.state)
 	return ChangeSynced
 }

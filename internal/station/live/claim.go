@@ -7,6 +7,7 @@ import (
 	"github.com/pelham-grid/gonogo/internal/base/clock"
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
 	"github.com/pelham-grid/gonogo/internal/domain/protocol"
+	"github.com/pelham-grid/gonogo/internal/station/lifecycle"
 	"github.com/pelham-grid/gonogo/internal/station/timing"
 )
 
@@ -37,8 +38,8 @@ func (m *Decision) getClaim() claim {
 }
 
 func (m *Decision) getSavedResult() decision.Result {
-	if saved := m.GetSaved(); saved != nil {
-		return saved.Result
+	if m.GetPhase() != lifecycle.PhaseDeciding {
+		return m.GetSaved().Result
 	}
 	return decision.ResultNone
 }

@@ -44,7 +44,7 @@ func (x *execution) isGatheringResults(now clock.Now) bool {
 func (x *execution) askForResults(now clock.Now) time.Duration {
 	if x.askResultsAt = max(x.askResultsAt, x.getLatestExecuteAt()+routeResultTime); now.Mono >= x.askResultsAt {
 		x.askResultsAt = now.Mono + askResultsInterval
-		x.node.Reconciler.AskLiveResults(x.node.CorrectClock(now), x.Entry)
+		x.node.Reconciler.AskLiveResults(x.node.CorrectClock(now), &x.Entry)
 	}
 	return x.askResultsAt
 }

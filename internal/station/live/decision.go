@@ -16,7 +16,6 @@ const closeSlack = 20 * time.Millisecond
 // Decision is one live decision at one member, from its offer until the group's results are known
 // or overdue. claim.go is its interface to the network.
 type Decision struct {
-	participant
 	set *Set
 	// closedAt is when this process fixed the outcome.
 	closedAt  time.Duration
@@ -46,6 +45,7 @@ type Decision struct {
 	// isAwaitingReservation withholds the initiator's YES, and the end of its opening call.
 	isAwaitingReservation bool
 	hasProposed           bool
+	participant
 }
 
 // getUnsavedAt returns when a closed member with no outcome on disk says so. One that closed late, after a
@@ -99,8 +99,8 @@ func (m *Decision) Advance(now clock.Now) {
 		m.execution.resolveGroup(group)
 		m.execution.advanceExecution(now, outcome)
 	}
-	s.Records.Publish(now, m.Entry)
-	s.Records.QueueWrite(m.Entry)
+	s.Records.Publish(now, &m.Entry)
+	s.Records.QueueWrite(&m.Entry)
 	m.timers.SetProgress(now, m.getProgress())
 	m.setTimerOrRetire(now)
 }
@@ -187,7 +187,7 @@ func (m *Decision) retire(now clock.Now) {
 	m.route.close(now)
 	delete(s.decisions, id)
 	s.Actions.Release(m.action.Action)
-	if s.Records.EndLive(m.Entry); !m.Latest.Finished {
+	if s.Records.EndLive(&m.Entry); !m.Latest.Finished {
 		s.Reconciler.Track(s.CorrectClock(now), m.Latest)
 	}
 	m.execution.releaseTimers(now)
@@ -201,7 +201,7 @@ func (m *Decision) retire(now clock.Now) {
 
 // BuildView adds what the route has said of the votes.
 func (m *Decision) BuildView(now clock.Now) decision.View {
-	view := m.node.Records.Describe(now, m.Entry)
+	view := m.node.Records.Describe(now, &m.Entry)
 	if view.Status == decision.StatusPending {
 		if view.MissingVotes = m.Latest.Spec.ListMembers(m.getMissingVotes()); m.member.GetLatest().Level == 0 {
 			view.Unreachable = m.Latest.Spec.ListMembers(m.unreachable | m.plannedUnreachable&m.getMissingVotes())

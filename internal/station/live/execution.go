@@ -78,7 +78,7 @@ func (s *Set) FinishExecuteDelivery(now clock.Now, id decision.ID, isWritten boo
 // watchExecution starts the check of a handover of execute.
 func (s *Set) watchExecution(now clock.Now, x *execution) {
 	if x.timers.RecordExecution(now); x.IsLive() {
-		s.Records.ApplyTimeCheck(x.Entry, x.timers.GetCheck())
+		s.Records.ApplyTimeCheck(&x.Entry, x.timers.GetCheck())
 	} else {
 		s.applyTimers(now, x.timers)
 	}
@@ -91,8 +91,8 @@ func (x *execution) getExecuteNotAfter() time.Duration {
 func (x *execution) markExecuted(now clock.Now) {
 	if x.Latest.Execution == decision.ExecutionDue {
 		x.Latest.Execution = decision.ExecutionExecuted
-		x.node.Records.Save(x.Entry)
-		x.node.Records.Publish(now, x.Entry)
+		x.node.Records.Save(&x.Entry)
+		x.node.Records.Publish(now, &x.Entry)
 	}
 }
 

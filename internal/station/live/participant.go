@@ -13,12 +13,12 @@ import (
 
 // participant is the state that every part of a Decision reads: the record, the member and their times.
 type participant struct {
-	*lifecycle.Entry
 	node   *node.Node
-	member protocol.Member
 	timers *timing.Timers
 	// isRestored means that an earlier process joined the decision.
 	isRestored bool
+	member     protocol.Member
+	lifecycle.Entry
 }
 
 // CanCancel reports whether the member is open, and certain to have claimed no level.

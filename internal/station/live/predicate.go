@@ -74,7 +74,7 @@ func (m *Decision) checkAction(now clock.Now) (mayClaim bool) {
 	switch record, outcome := &m.Latest, m.member.GetLatest().Outcome; {
 	case outcome == protocol.OutcomeGo:
 		// The others execute whatever this member does, so it executes too, with an alarm.
-		_ = m.node.Records.MarkRepeatedSwitch(m.Entry) // A live entry needs no room.
+		_ = m.node.Records.MarkRepeatedSwitch(&m.Entry) // A live entry needs no room.
 	case outcome != protocol.OutcomeNone && record.Outcome == protocol.OutcomeNone && record.Reason == decision.ReasonNone:
 		record.Reason, record.Note = obstacle.GetReason()
 		record.HeldUpBy = m.Self

@@ -56,7 +56,8 @@ func (s *Set) addDecision(now clock.Now, record decision.Record, isRestored bool
 	if isRestored {
 		m.member = protocol.RestoreMember(record.Threshold, record.GetSchedule(), record.Durable)
 	}
-	m.Entry, m.timer.Fire = s.Records.StartLive(record, isRestored, &m.member), m.Advance
+	m.Driver, m.timer.Fire = m, m.Advance
+	s.Records.StartLive(&m.Entry, &record, isRestored, &m.member)
 	s.decisions[record.Spec.ID] = m
 	m.acquireAction()
 	m.startTimers(now)
@@ -68,7 +69,7 @@ func (s *Set) addDecision(now clock.Now, record decision.Record, isRestored bool
 // ApplyChanges takes what the table and the reconciler have done to the live entries.
 func (s *Set) ApplyChanges(now clock.Now) {
 	for change := range s.Records.TakeLiveChanges {
-		m := s.decisions[change.Entry.GetID()]
+		m := change.Entry.Driver.(*Decision)
 		switch change.Kind {
 		case lifecycle.ChangeSynced:
 			m.route.sendOffer(now, m.start)

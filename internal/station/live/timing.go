@@ -45,7 +45,7 @@ func (s *Set) applyTimers(now clock.Now, timers *timing.Timers) {
 	if m := s.decisions[id]; m != nil {
 		m.CreatedAt = timers.GetCreatedAt()
 		m.execution.isHandOverRequested = m.execution.isHandOverRequested || check.Verdict >= timing.VerdictUnverifiable
-		s.Records.ApplyTimeCheck(m.Entry, check)
+		s.Records.ApplyTimeCheck(&m.Entry, check)
 		if m.Advance(now); check.Verdict != timing.VerdictLate {
 			return
 		}
@@ -75,7 +75,7 @@ func (x *execution) watchUnrecordedExecution(now clock.Now) {
 		return
 	}
 	x.timers.AssumeExecution(now, x.Latest.Execution == decision.ExecutionExecuted)
-	x.node.Records.ApplyTimeCheck(x.Entry, x.timers.GetCheck())
+	x.node.Records.ApplyTimeCheck(&x.Entry, x.timers.GetCheck())
 }
 
 // watchResults takes the members whose results have just arrived. What that changes shares their write.

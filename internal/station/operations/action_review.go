@@ -121,6 +121,9 @@ func (s *Service) ObserveBatch(batch *decision.Batch) {
 
 // observeSwitch takes in that the decision id has switched equipment. Unlike ObserveBatch it waits for no disk.
 func (s *Service) observeSwitch(id decision.ID) {
+	if m := s.live.Get(id); m != nil && len(m.GetAction().State().Attempts) == 1 {
+		return // Any other live attempt would be in that state.
+	}
 	for m := range s.live.All() {
 		if _, isFound := m.GetAction().State().FindAttempt(id); isFound && m.GetID() != id && !m.Latest.Spec.Test {
 			s.addEvidence(m.GetAction().ID(), *m.GetAction().State(), id)

@@ -356,7 +356,7 @@ func (c *openCall) isSameRequest(now clock.Now, spec *decision.Spec) (isSame boo
 // bindKey returns the step that answers with the decision of spec once the disk has the key for it, so that the station refuses
 // the key for any other request, also after a crash.
 func (c *openCall) bindKey(spec *decision.Spec) step {
-	w, key := c.service.Records.Writer, c.request.IdempotencyKey
+	w, key := &c.service.Records.Writer, c.request.IdempotencyKey
 	m := c.service.live.Get(spec.ID)
 	if c.key.scope != decision.KeyScopeInitiator || c.key.key == "" || m != nil && m.Latest.IdempotencyKey == key {
 		return c.awaitAdmission(spec)

@@ -36,7 +36,7 @@ type trackedEntry struct {
 // wrapEntry does not add the result to r.tracked.
 func (r *Reconciler) wrapEntry(entry *lifecycle.Entry) *trackedEntry {
 	record := cmp.Or(entry.GetSaved(), &entry.Latest)
-	e := &trackedEntry{Entry: entry, environment: r.environment, isRetired: record.Finished, rounds: rounds{askAt: clock.Never, askUntil: entry.DueAt + exchangeTimeout}}
+	e := &trackedEntry{Entry: entry, environment: &r.environment, isRetired: record.Finished, rounds: rounds{askAt: clock.Never, askUntil: entry.DueAt + exchangeTimeout}}
 	e.timer.Fire = func(now clock.Now) { r.advanceEntry(now, e) }
 	if record.Finished {
 		e.alarms = lifecycle.GetAlarms(record, r.config.Self)

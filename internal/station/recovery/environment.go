@@ -14,11 +14,11 @@ import (
 
 // environment is what the parts of a Reconciler share: the station's records, one queue of timers, and the outstanding requests.
 type environment struct {
-	config   Config
 	records  *lifecycle.Table
 	origin   *lifecycle.Origin
 	timers   clock.Timers
 	requests map[stateRequest]rpc.CallID
+	config   Config
 }
 
 func (env *environment) getNeighbors() []fleet.StationID {

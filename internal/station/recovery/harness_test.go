@@ -225,7 +225,8 @@ func (s *testStation) release(record decision.Record) {
 // startLive saves record, and gives it a live entry.
 func (s *testStation) startLive(record decision.Record) {
 	s.applyEngineWrite(record)
-	entry := s.records.StartLive(record, true, new(protocol.RestoreMember(record.Threshold, record.GetSchedule(), record.Durable)))
+	entry := &lifecycle.Entry{}
+	s.records.StartLive(entry, &record, true, new(protocol.RestoreMember(record.Threshold, record.GetSchedule(), record.Durable)))
 	if s.live[record.Spec.ID] = entry; record.Outcome != protocol.OutcomeNone {
 		s.records.Publish(s.cluster.getNow(), entry)
 	}

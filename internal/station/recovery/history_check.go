@@ -93,15 +93,13 @@ func (h *historyCheck) findListingCursor(now clock.Now) int {
 	return slices.IndexFunc(h.cursors, func(cursor *historyCursor) bool { return cursor.isListing(now) })
 }
 
-func newHistoryCheck(now clock.Now, env *environment, catchUp *catchUp) *historyCheck {
-	// In a new fleet, each station starts at a different node.
-	h := &historyCheck{environment: env, catchUp: catchUp, slowRequestAt: now.Mono + firstBootSweepInterval, nextIndex: int(env.config.Self)}
-	if gap := env.config.Recovered.HistoryGap; gap != nil {
+func (h *historyCheck) start(now clock.Now) {
+	if gap := h.config.Recovered.HistoryGap; gap != nil {
 		h.gap, h.savedGap, h.isStored = *gap, *gap, true
 	}
-	h.timer.Fire = h.advanceHistoryCheck
+	// In a new fleet, each station starts at a different node.
+	h.slowRequestAt, h.nextIndex, h.timer.Fire = now.Mono+firstBootSweepInterval, int(h.config.Self), h.advanceHistoryCheck
 	h.wakeHistoryCheck(now)
-	return h
 }
 
 func (h *historyCheck) isHistoryCheckOpen() bool {
@@ -137,7 +135,7 @@ func (h *historyCheck) isHistoryLossSuspected() bool {
 
 // noteHistorySuspicion ends the slow pace of a first boot.
 func (h *historyCheck) noteHistorySuspicion(now clock.Now) {
-	if !h.isLossSuspected && h.isHistoryLossSuspected() {
+	if h.isStored && !h.isLossSuspected && h.isHistoryLossSuspected() {
 		h.isLossSuspected = true
 		h.wakeHistoryCheck(now)
 	}

@@ -46,10 +46,10 @@ type Config struct {
 
 // Reconciler is the recovery and reconciliation state of one station.
 type Reconciler struct {
-	*environment
-	finder  *finder
-	catchUp *catchUp
-	history *historyCheck
+	environment
+	finder  finder
+	catchUp catchUp
+	history historyCheck
 
 	tracked  map[decision.ID]*trackedEntry
 	evicted  map[decision.ID]*evictedAlarm
@@ -63,18 +63,19 @@ type Reconciler struct {
 // New starts a Reconciler. The caller passes each unfinished record that is not live to Track.
 func New(now clock.Now, config Config) *Reconciler {
 	config.Recovered.Unfinished = nil
-	env := &environment{config: config, records: config.Records, origin: config.Records.Origin, requests: map[stateRequest]rpc.CallID{}}
 	r := &Reconciler{
-		environment: env, finder: &finder{environment: env, lookups: map[decision.ID]*lookup{}},
-		tracked: map[decision.ID]*trackedEntry{}, evicted: map[decision.ID]*evictedAlarm{}, peerLosses: map[fleet.StationID]time.Time{},
+		environment: environment{config: config, records: config.Records, origin: &config.Records.Origin, requests: map[stateRequest]rpc.CallID{}},
+		tracked:     map[decision.ID]*trackedEntry{}, evicted: map[decision.ID]*evictedAlarm{}, peerLosses: map[fleet.StationID]time.Time{},
 	}
-	r.catchUp = &catchUp{environment: env, finder: r.finder}
+	r.finder = finder{environment: &r.environment, lookups: map[decision.ID]*lookup{}}
+	r.catchUp = catchUp{environment: &r.environment, finder: &r.finder}
 	r.catchUp.timer.Fire, r.overflow.timer.Fire = r.catchUp.advanceCatchUp, r.scanOverflow
 	// The previous process may have stopped in the middle of its catch-up.
 	if isLost := config.Recovered.DiskLost; isLost || now.Wall.Before(r.origin.GetLossTime().Add(catchUpTimeout)) {
 		r.catchUp.startCatchUp(now, isLost)
 	}
-	r.history = newHistoryCheck(now, env, r.catchUp)
+	r.history = historyCheck{environment: &r.environment, catchUp: &r.catchUp}
+	r.history.start(now)
 	return r
 }
 
