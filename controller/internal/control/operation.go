@@ -100,6 +100,10 @@ func (c *controller) reportResult(ctx context.Context, pending operation, isLate
 		if isLate {
 			current, err = c.station.Get(ctx, pending.DecisionID, 0)
 		}
+		if err == nil && c.restoration.mayHaveBeenReleased(current) {
+			logger.Error("ALARM", "type", "no result", "error", "the station and the controller have lost their records of the decision")
+			return nil
+		}
 		if err == nil && current.Result == "" {
 			// After the result, a position from before the operation would make a repeated SCADA command look new.
 			_ = c.sendReport(ctx) // publishCatalogue logs a failure, which must not hold the result back.

@@ -127,6 +127,12 @@ func (r *restoration) adoptRecoveredDecision(event client.Event, logger *slog.Lo
 	}
 }
 
+// mayHaveBeenReleased reports whether the station and this controller have both lost their record of decision. A later decision
+// may then have operated its equipment, so the present position is not its result.
+func (r *restoration) mayHaveBeenReleased(decision client.Decision) bool {
+	return decision.Reason == client.ReasonRecovered && slices.Contains(r.file.getSnapshot().KnownIDs, decision.ID)
+}
+
 // releaseSupersededHolders frees the equipment of action from decisions that were released before state.json was lost.
 // Only a later GO on one of their devices shows that, and the station may have recovered it after them.
 func (r *restoration) releaseSupersededHolders(ctx context.Context, action config.Action) {

@@ -94,3 +94,42 @@ func TestRebuildKeepsTheAlarmOfADecisionThatWaitedForANewerOne(t *testing.T) {
 		require.Equal(t, "close 1", s.file.state.Interlocks["Q1"])
 	})
 }
+
+func TestPositionIsNoResultOfADecisionWhoseRecordsWereBothLost(t *testing.T) {
+	for name, test := range map[string]struct {
+		reason             client.Reason
+		execution          client.Execution
+		isListedAtTheStart bool
+		expected           client.Result
+	}{
+		"recovered after the rebuild":  {client.ReasonRecovered, client.ExecutionMissed, false, ""},
+		"recovered before the rebuild": {client.ReasonRecovered, client.ExecutionUnknown, true, ""},
+		"the station kept its record":  {"", client.ExecutionMissed, true, client.ResultFailed},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runSubstation(t, "50ms", func(t *testing.T, s *substation) {
+				addDecision := func() client.Decision {
+					return s.updateDecision("close 1", func(d *client.Decision) {
+						d.CreatedAt, d.ExecuteAt = scriptedTime.Add(-time.Hour), scriptedTime.Add(-time.Hour)
+						d.Vote, d.Outcome, d.Confirmation, d.Reason, d.Execution = client.VoteYes, client.OutcomeGo, client.ConfirmationFailed, test.reason, test.execution
+					})
+				}
+				if test.isListedAtTheStart {
+					addDecision()
+				}
+				require.NoError(t, s.restoration.rebuildState(s.ctx))
+				s.replaceInterlocks(s.file.state.Interlocks)
+				if pending, found := s.file.findOperation("close 1"); found {
+					require.NoError(t, s.finishOperation(s.ctx, pending, client.Event{}))
+				}
+				if !test.isListedAtTheStart {
+					require.NoError(t, s.handleEvent(s.ctx, client.Event{Type: client.EventFailed, Decision: addDecision()}, client.StreamState{}))
+				}
+				s.startSupervision()
+				time.Sleep(time.Minute)
+				require.Equal(t, []string{"close 1"}, s.interlocks.ListHolders())
+				require.Equal(t, test.expected, s.getDecision("close 1").Result)
+			})
+		})
+	}
+}

@@ -156,7 +156,7 @@ func (c *controller) reviewHolder(ctx context.Context, holder client.Decision, s
 		c.tasks.Go(func() error { return c.interlocks.Update(holder) })
 	case holder.Outcome == client.OutcomePending && holder.Vote == client.VoteYes || holder.Execution == client.ExecutionScheduled:
 		c.startRecheck(ctx, holder, holder.CommitAt.Sub(stationTime))
-	case holder.Outcome == client.OutcomeGo && holder.Result == "" && !wasOperating && hasWindowClosed(holder, stationTime):
+	case holder.Outcome == client.OutcomeGo && holder.Result == "" && !wasOperating && hasWindowClosed(holder, stationTime) && !c.restoration.mayHaveBeenReleased(holder):
 		c.startOperation(ctx, client.Event{Decision: holder}, func(*state) {})
 	}
 }

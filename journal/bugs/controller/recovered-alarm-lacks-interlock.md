@@ -23,3 +23,15 @@
 **Fix.** A proposal that meets such an interlock looks for a GO on one of its devices that was voted on before the loss and executed after it. A release with no later GO has left no trace, so the refusal then stays until the next `release`.
 
 **Test.** `TestRecoveredAlarmIsReleasedOnlyByAGoThatFollowedItBeforeTheLoss`.
+
+## A later decision's position was reported as the result
+
+**Symptom.** On real processes, found by an independent model: a member missed its execution, an operator resolved the incident, and a new decision closed the breaker. The member then lost both directories.
+Its controller read the closed breaker and reported `switched` for the first decision, so the centre showed it as `completed`, with a false `conflicting_resolution`. It happened in 5 of 12 runs, and in each run with a paused centre.
+
+**Cause.** A read-back is a decision's result only while that decision has held the interlock throughout. The members restore a record without its resolution, which only a centre delivers.
+
+**Fix.** The controller reports no result for a decision that it adopted and that the station has recovered from the group. A member that switched just before it lost both directories now leaves an alarm for the operator.
+Passing resolutions on with recovered records would not cover a `release`.
+
+**Test.** `TestPositionIsNoResultOfADecisionWhoseRecordsWereBothLost`.
