@@ -7,8 +7,8 @@ masters:
   - {name: control-room, address: 127.0.0.1, can_operate: true}
 
 actions:
-  - {action: close tie 14, command: 1001, value: on, state: 2001, vote_time: 3s}
-  - {action: open tie 14, command: 1001, value: off, state: 2002, vote_time: 3s, priority: urgent}
+  - {action: close tie 14, members: [north, east], command: 1001, value: on, state: 2001, vote_time: 3s}
+  - {action: open tie 14, members: [north, east], command: 1001, value: off, state: 2002, vote_time: 3s, priority: urgent}
 
 alarms:
   split: 3001

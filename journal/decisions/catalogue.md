@@ -19,6 +19,7 @@ The centre first kept the catalogue in memory only, since the other members of e
 `propose` and a SCADA point switched the other one, on real processes, where both had refused before. So the actions are now stored. Refusing until every station has reported was rejected: a large fleet always has a silent one.
 A centre that has lost its disk has no such store, and did switch the other group on real processes. It now supplies no group while it lacks the actions of two stations, which is the least that can form one.
 That costs a fleet with dead stations the filled-in groups at that centre until they return or are removed. Letting the stations remember which texts are shared would avoid it, but needs a message and a stored item of its own.
+On real processes any two dead stations then stopped every SCADA command that relied on the catalogue, and a master cannot add the members as an operator can. A command point therefore always names its group.
 It shows a set only once it is whole, or every start would raise warnings about missing actions.
 
 The cause of a failure belongs to the action and not to the decision's record. That needs no change of the stored formats, and the interlock keeps an action from failing again before its incident is resolved. Older causes are only in the controller's log.

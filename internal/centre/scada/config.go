@@ -59,7 +59,7 @@ type Master struct {
 // Action is one command point, with the terms of its decisions.
 type Action struct {
 	Action string `yaml:"action"`
-	// Members is needed only if the catalogue has no single group for Action.
+	// Members is required. The catalogue cannot supply it while a centre with a new disk awaits a dead station.
 	Members []string `yaml:"members"`
 	// Command and State are information object addresses. State may be 0 for none.
 	Command int    `yaml:"command"`
@@ -132,7 +132,7 @@ func (c *Config) Validate() error {
 		key, command := fmt.Sprintf("actions[%d]", index), action.getCommandKey()
 		text := feed.NormalizeAction(action.Action)
 		require(text != "" && len(action.Action) <= decision.MaxActionBytes, key+".action", "needs a text of at most %d bytes", decision.MaxActionBytes)
-		require(action.Members == nil || len(action.Members) >= protocol.MinMembers, key+".members", "needs at least %d names", protocol.MinMembers)
+		require(len(action.Members) >= protocol.MinMembers, key+".members", "needs the names of the group, at least %d; `gonogo actions` lists them", protocol.MinMembers)
 		require(command.isOn || strings.EqualFold(action.Value, "off"), key+".value", "expected on or off, got %q", action.Value)
 		require(keyByCommand[command] == "", key, "has the command and value of %s", keyByCommand[command])
 		// The two values of one address are two actions.

@@ -12,7 +12,6 @@ import (
 
 	"github.com/pelham-grid/gonogo/client"
 	"github.com/pelham-grid/gonogo/internal/centre"
-	"github.com/pelham-grid/gonogo/internal/centre/catalogue"
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
 	"github.com/pelham-grid/gonogo/internal/domain/fleet"
 	"github.com/pelham-grid/gonogo/internal/station/feed"
@@ -56,15 +55,8 @@ type group struct {
 func (p *actionPoint) findGroup() (*group, error) {
 	stations := p.server.centre.GetFleet()
 	listed := p.server.centre.Stations.Catalogue.ListActions(stations, client.CatalogueRequest{Action: p.Action.Action, Limit: len(stations.Stations())})
-	names := p.Members
-	if names == nil {
-		var err error
-		if names, err = catalogue.FindGroup(p.Action.Action, listed); err != nil {
-			return nil, err
-		}
-	}
 	found := &group{}
-	for _, name := range names {
+	for _, name := range p.Members {
 		member := stations.FindByName(name)
 		if member == nil {
 			return nil, fmt.Errorf("the member %q is not in the fleet file", name)

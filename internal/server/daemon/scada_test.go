@@ -25,7 +25,9 @@ func TestScadaFileErrorsNameTheCause(t *testing.T) {
 	config := &Config{Station: "north", ScadaFile: filepath.Join(t.TempDir(), "scada.yaml")}
 	for _, test := range []struct{ old, replacement, expected string }{
 		{"# A control", "\ufeff# A control", ""},
-		{"value: on", "value: ON, deadline: 30s, max_risk: 0.01, members: [007, east]", ""},
+		{"value: on", "value: ON, deadline: 30s, max_risk: 0.01", ""},
+		{"[north, east]", "[007, east]", ""},
+		{"members: [north, east], ", "", "actions[0].members: needs the names of the group"},
 		{"127.0.0.1:2404", "2404", `listen_address: "2404" is not`},
 		{"common_address: 1", "common_address: 65535", "common_address: is required, from 1 to 65534"},
 		{"# tls:", "tls:", "scada.crt: no such file"},
