@@ -19,15 +19,13 @@ import (
 const (
 	// cellTick is the period in which a wired relay reads its socket and runs its cells. A wake-up costs more than a datagram, and a
 	// relay gets tens of them in a tick. The wait adds about a hundredth to the time of a level.
-	cellTick = time.Millisecond
+	cellTick = timerResolution
 	// workerTimePerTick is the work in one tick for which one more worker is woken.
 	workerTimePerTick = cellTick / 2
 	// rootInterval is how soon the engine acts on the cells' clock samples and handshakes, and an idle poller on the engine's frames.
 	rootInterval = 20 * time.Millisecond
 	// maxDatagramsPerTick lets cells run during a flood of datagrams.
 	maxDatagramsPerTick = 2048
-	// pollerTimerSlack is the kernel's default.
-	pollerTimerSlack = 50 * time.Microsecond
 	// relayBufferBytes holds about 0.3 s of the datagrams of 500 stations in a storm, at the kernel's accounting.
 	relayBufferBytes = 4 << 20
 )
@@ -49,13 +47,6 @@ type cellDriver struct {
 	// busyNanoseconds is the time that all workers have spent on cells. countedNanoseconds is that as of the last tick.
 	busyNanoseconds    atomic.Int64
 	countedNanoseconds int64
-}
-
-// useAllProcessors undoes the single processor of TuneRuntime.
-func useAllProcessors() {
-	if os.Getenv("GOMAXPROCS") == "" {
-		runtime.SetDefaultGOMAXPROCS()
-	}
 }
 
 func newCellDriver(host *cellhost.Host, socket *udpSocket, readClock func() clock.Now, advanceRoot func()) *cellDriver {
@@ -113,39 +104,44 @@ func (d *cellDriver) run() error {
 			d.advanceRoot()
 		}
 	})
-	// The slack belongs to the thread, which ends with this goroutine. A failure leaves that of TuneRuntime, which only adds delay.
-	runtime.LockOSThread()
-	_ = unix.Prctl(unix.PR_SET_TIMERSLACK, uintptr(pollerTimerSlack), 0, 0, 0)
-	for poller := d.newWorker(); ; {
+	// The poller waits for a tick in the runtime's poller. A goroutine that only ever waits in system calls is preempted
+	// every 10 ms, and with a thread of its own each preemption would wait for two threads to get a core.
+	timer, err := newWakeTimer()
+	if err != nil {
+		return err
+	}
+	poller := d.newWorker()
+	timerErr := timer.waitForExpiries(func() (isDone bool) {
+		var now, tickAt time.Duration
+		now, tickAt, err = d.runTicks(poller)
+		timer.markExpired()
+		timer.setExpiry(now, tickAt)
+		return err != nil
+	})
+	return errors.Join(err, timerErr, timer.close())
+}
+
+// runTicks returns after the first tick that is followed by another at tickAt. Otherwise it waits for a datagram or a timer,
+// which spares an idle relay the ticks.
+func (d *cellDriver) runTicks(poller *cellWorker) (now, tickAt time.Duration, _ error) {
+	for {
 		startedAt := d.readClock().Mono
 		receivedCount, err := d.receiveDatagrams()
 		if err != nil {
-			return err
+			return 0, 0, err
 		}
 		d.wakeWorkers()
-		now := poller.runCells(startedAt + cellTick)
+		now = poller.runCells(startedAt + cellTick)
 		d.wakeRoot(now)
-		if wakeAt := min(d.host.GetWakeTime(), d.rootDueAt); receivedCount == 0 && wakeAt > startedAt+cellTick {
-			d.waitForDatagram(wakeAt - now)
-		} else {
-			waitOn(nil, startedAt+cellTick-now)
+		wakeAt := min(d.host.GetWakeTime(), d.rootDueAt)
+		if tickAt = startedAt.Truncate(cellTick) + cellTick; receivedCount > 0 || wakeAt <= max(tickAt, now) {
+			return now, tickAt, nil
 		}
+		// An early return only costs a tick without work, and receiveDatagrams reports a closed socket.
+		_ = d.socket.useDescriptor(func(descriptor uintptr) {
+			_, _ = unix.Ppoll([]unix.PollFd{{Fd: int32(descriptor), Events: unix.POLLIN}}, new(unix.NsecToTimespec(int64(wakeAt-now))), nil)
+		})
 	}
-}
-
-// waitOn returns once one of descriptors is ready, or after timeout. An early return only costs a tick without work.
-func waitOn(descriptors []unix.PollFd, timeout time.Duration) {
-	if timeout > 0 {
-		limit := unix.NsecToTimespec(int64(timeout))
-		_, _ = unix.Ppoll(descriptors, &limit, nil)
-	}
-}
-
-// waitForDatagram spares an idle relay the ticks. receiveDatagrams reports a closed socket.
-func (d *cellDriver) waitForDatagram(timeout time.Duration) {
-	_ = d.socket.useDescriptor(func(descriptor uintptr) {
-		waitOn([]unix.PollFd{{Fd: int32(descriptor), Events: unix.POLLIN}}, timeout)
-	})
 }
 
 func (d *cellDriver) receiveDatagrams() (totalCount int, failure error) {

@@ -151,7 +151,7 @@ func (d *daemon) openComponents(ctx context.Context, logs *logQueue) error {
 		d.driver.engine.SetActionHistory(d.driver.centre)
 	}
 	if host := d.driver.engine.GetCellHost(); host != nil {
-		useAllProcessors()
+		tuneRelayRuntime()
 		d.driver.cells = newCellDriver(host, d.driver.socket, d.options.Clock, func() { _ = d.driver.callEngineAheadOfQueue(func(clock.Now) error { return nil }) })
 	}
 

@@ -160,11 +160,12 @@ func (d *driver) runReceiver(socket *udpSocket) error {
 }
 
 func (d *driver) runTimer() error {
-	return d.timer.waitForExpiries(func() {
+	return d.timer.waitForExpiries(func() (isDone bool) {
 		_ = d.callEngineAheadOfQueue(func(clock.Now) error {
 			d.timer.markExpired()
 			return nil
 		})
+		return false
 	})
 }
 

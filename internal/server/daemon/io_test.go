@@ -77,27 +77,25 @@ func TestTimerExpiresRepeatedlyAndNeverEarly(t *testing.T) {
 	require.NoError(t, timer.file.SetReadDeadline(time.Now().Add(testTimeout)))
 	var due time.Duration
 	const expectedCount = 40
-	count, done := 0, make(chan struct{})
-	go func() {
-		<-done
-		_ = timer.close()
-	}()
-	_ = timer.waitForExpiries(func() { // It returns the error of the closed file.
+	count := 0
+	defer timer.close()
+	err = timer.waitForExpiries(func() (isDone bool) {
 		now := ReadSystemClock().Mono
 		if now < due {
 			t.Errorf("expiry %d came %v early", count, due-now)
 		}
 		timer.markExpired()
 		if count++; count == expectedCount {
-			close(done)
-			return
+			return true
 		}
 		// Every fourth time is in the past.
 		due = now + time.Duration(count%4-1)*700*time.Microsecond
 		timer.setExpiry(now, clock.Never)
 		timer.setExpiry(now, now+time.Hour)
 		timer.setExpiry(now, due)
+		return false
 	})
+	require.NoError(t, err)
 	require.Equal(t, expectedCount, count, "expiry count")
 }
 

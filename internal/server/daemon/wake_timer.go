@@ -70,12 +70,9 @@ func (t *wakeTimer) setExpiry(now, at time.Duration) {
 // descriptor's expiry count, which therefore is never read.
 func (t *wakeTimer) markExpired() { t.expiresAt = -1 }
 
-// waitForExpiries calls handleExpiry once at first and then at each expiry, until the timer closes.
-func (t *wakeTimer) waitForExpiries(handleExpiry func()) error {
-	return t.raw.Read(func(uintptr) (isDone bool) {
-		handleExpiry()
-		return false
-	})
+// waitForExpiries calls handleExpiry once at first and then at each expiry, until it returns true or the timer closes.
+func (t *wakeTimer) waitForExpiries(handleExpiry func() (isDone bool)) error {
+	return t.raw.Read(func(uintptr) bool { return handleExpiry() })
 }
 
 func (t *wakeTimer) close() error { return t.file.Close() }
