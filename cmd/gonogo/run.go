@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"runtime"
 	"runtime/debug"
 	"time"
 
@@ -16,8 +17,19 @@ import (
 	"github.com/pelham-grid/gonogo/internal/testbed/runner"
 )
 
-// runGCPercent trades memory for fewer collections, each of which delays the proxy.
-const runGCPercent = 300
+const (
+	// runGCPercent trades memory for fewer collections, each of which delays the proxy.
+	runGCPercent = 600
+	// The controllers need about an eighth of the stations' CPU time. Idle processors spin, so they get one for each
+	// coresPerControllerProcessor, and minControllerProcessors if the machine has that many.
+	coresPerControllerProcessor, minControllerProcessors = 4, 4
+)
+
+func tuneRunnerRuntime() {
+	debug.SetGCPercent(runGCPercent)
+	count := runtime.GOMAXPROCS(0)
+	runtime.GOMAXPROCS(max(count/coresPerControllerProcessor, min(count, minControllerProcessors)))
+}
 
 func newRunCommand() *cobra.Command {
 	var (
@@ -67,7 +79,7 @@ If the machine is to be replaced, or stays down, first repeat it with --read-dis
 			if onlyReadDisks && (options.Hosts == nil || time.Now().Before(options.Hosts.StartAt)) {
 				return errors.New("--read-disks needs --hosts, and a --start-at that has passed")
 			}
-			debug.SetGCPercent(runGCPercent)
+			tuneRunnerRuntime()
 			return runAndReport(cmd.Context(), options, &outputs, cmd.OutOrStdout())
 		},
 	}

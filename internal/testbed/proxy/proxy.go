@@ -20,10 +20,11 @@ import (
 )
 
 const (
-	// tickInterval is the shortest time between a worker's iterations, which makes its system calls batches.
-	tickInterval     = 500 * time.Microsecond
-	maxSleepInterval = 2 * time.Millisecond
-	maxReorderDelay  = 10 * time.Millisecond
+	// A worker's iterations are a tick apart or more, which makes its system calls batches. Each wake-up interrupts a
+	// station, so the tick grows by tickIntervalPerWorker, up to the longest sleep.
+	minTickInterval, tickIntervalPerWorker = 500 * time.Microsecond, 150 * time.Microsecond
+	maxSleepInterval                       = 2 * time.Millisecond
+	maxReorderDelay                        = 10 * time.Millisecond
 	// stationsPerWorker keeps a worker near 15,000 datagrams a second in a storm, which is about a fifth of a core.
 	stationsPerWorker = 100
 	// clockOrigin keeps modelled times positive for datagrams that are older than the proxy.
@@ -52,8 +53,8 @@ type Proxy struct {
 	startedAt time.Time
 	// reorderDelay is how long CrossDown runs after its modelled time, so that a tower sees the
 	// datagrams of other workers and hosts in order. The receiver's link delay hides it.
-	reorderDelay  time.Duration
-	sleepInterval time.Duration
+	reorderDelay                time.Duration
+	tickInterval, sleepInterval time.Duration
 
 	publicPort, privatePort uint16
 	privatePortLease        *net.UDPConn
@@ -75,7 +76,8 @@ func Start(config Config) (*Proxy, error) {
 	}
 	p := &Proxy{world: config.World, network: linkmodel.New(config.World), placement: config.Placement, hostIndex: config.HostIndex, startedAt: time.Now()}
 	p.reorderDelay = min(p.network.GetLookahead()/2, maxReorderDelay)
-	p.sleepInterval = min(max(p.reorderDelay/5, tickInterval), maxSleepInterval)
+	p.sleepInterval = min(max(p.reorderDelay/5, minTickInterval), maxSleepInterval)
+	p.tickInterval = min(max(time.Duration(config.getWorkerCount())*tickIntervalPerWorker, minTickInterval), p.sleepInterval)
 
 	descriptors, publicPort, err := openWorkerSockets(config.getWorkerCount())
 	if err != nil {

@@ -95,7 +95,7 @@ func (w *worker) runIteration() time.Duration {
 	if !isSocketEmpty || !isQueueCurrent {
 		return startedAt
 	}
-	return min(max(w.queue.GetNextTime(), startedAt+tickInterval), startedAt+p.sleepInterval)
+	return min(max(w.queue.GetNextTime(), startedAt+p.tickInterval), startedAt+p.sleepInterval)
 }
 
 func (w *worker) receiveDatagrams() (isSocketEmpty bool) {

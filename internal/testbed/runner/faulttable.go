@@ -17,6 +17,8 @@ type faultSlot struct {
 	diskFullCount  atomic.Int32
 	// addedSyncTime is the mean time by which each sync is prolonged.
 	addedSyncTime atomic.Int64
+	// hasInstantSyncs marks a field station whose data is in memory, and whose syncs are not prolonged.
+	hasInstantSyncs atomic.Bool
 	// syncCount and syncTime are written by the station.
 	syncCount atomic.Uint64
 	syncTime  atomic.Int64

@@ -4,6 +4,7 @@ import (
 	"context"
 	"io/fs"
 	"math/rand/v2"
+	"net/netip"
 	"syscall"
 	"time"
 
@@ -15,8 +16,13 @@ import (
 	"github.com/pelham-grid/gonogo/internal/testbed/scenario"
 )
 
-// stallPollInterval is how often a stalled sync checks whether the fault has ended.
-const stallPollInterval = 10 * time.Millisecond
+const (
+	// stallPollInterval is how often a stalled sync checks whether the fault has ended.
+	stallPollInterval = 10 * time.Millisecond
+	// memoryTimerSlack spares a station two context switches for each sync. They are those of the runtime's monitor thread,
+	// whose job is to notice a sync that blocks, and none does in memory. See journal/decisions/member-cpu.md.
+	memoryTimerSlack = 100 * time.Millisecond
+)
 
 // RunNode is the main function of a station's process. It runs the production daemon with a clock
 // and a file system that obey the station's slot in the fault table.
@@ -32,13 +38,18 @@ func RunNode(configPath, faultTablePath string, station int) error {
 		return err
 	}
 	slot := &table.slots[station]
-	// The daemon handles SIGTERM itself, by draining.
-	return daemon.Run(context.Background(), config, daemon.Options{
+	options := daemon.Options{
 		Signals: signals,
 		Clock:   slot.readClock,
 		OnSync:  func(duration time.Duration) { slot.syncTime.Add(int64(duration)) },
 		FS:      errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(slot.injectDiskFault)),
-	})
+	}
+	if slot.hasInstantSyncs.Load() {
+		// The start has short sleeps, which the slack would prolong.
+		options.OnListening = func(_, _ netip.AddrPort) { daemon.SetTimerSlack(memoryTimerSlack) }
+	}
+	// The daemon handles SIGTERM itself, by draining.
+	return daemon.Run(context.Background(), config, options)
 }
 
 func (s *faultSlot) readClock() clock.Now {

@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"github.com/prometheus/procfs"
+	"golang.org/x/sys/unix"
 )
 
 // nodeNiceness is added to the runner's own, so that on a saturated machine the proxy and the
@@ -48,9 +49,10 @@ func startSpawnThreads(threadCount, niceness int) chan<- func() {
 	for range threadCount {
 		go func() {
 			runtime.LockOSThread()
-			// Linux keeps niceness per thread, and a child inherits it. The system call returns 20 - niceness.
-			if priority, err := syscall.Getpriority(syscall.PRIO_PROCESS, 0); err == nil {
-				_ = syscall.Setpriority(syscall.PRIO_PROCESS, 0, 20-priority+niceness)
+			// Linux keeps niceness and policy per thread, and a child inherits them. With SCHED_BATCH a station that wakes
+			// preempts no other, whose work is short and whose caches are warm.
+			if attributes, err := unix.SchedGetAttr(0, 0); err == nil && niceness > 0 {
+				_ = unix.SchedSetAttr(0, &unix.SchedAttr{Policy: unix.SCHED_BATCH, Nice: attributes.Nice + int32(niceness)}, 0)
 			}
 			for request := range requests {
 				request()

@@ -64,11 +64,13 @@ type Station struct {
 
 func newStation(t *Testbed, index int, apiAddress netip.AddrPort) (*Station, error) {
 	// The real disk stands for the default sync time.
-	t.faults.slots[index].addedSyncTime.Store(int64(t.config.World.Stations[index].Link.SyncTime - scenario.DefaultSyncTime))
+	declared, slot := &t.config.World.Stations[index], &t.faults.slots[index]
+	slot.addedSyncTime.Store(int64(declared.Link.SyncTime - scenario.DefaultSyncTime))
+	slot.hasInstantSyncs.Store(slot.addedSyncTime.Load() <= 0 && !declared.IsWired() && !declared.IsCentre && isMemoryFileSystem(t.directory.path))
 	apiClient, err := client.New(client.Config{Address: apiAddress.String(), Token: t.token})
 	return &Station{
-		Index: index, Name: t.config.World.Stations[index].Name, APIAddress: apiAddress, Client: apiClient,
-		testbed: t, outage: new(outage), faults: &t.faults.slots[index],
+		Index: index, Name: declared.Name, APIAddress: apiAddress, Client: apiClient,
+		testbed: t, outage: new(outage), faults: slot,
 	}, err
 }
 
