@@ -15,6 +15,8 @@ type Traffic struct {
 type Machine struct {
 	history.Health
 	MemoryFileSystem bool
+	// StolenSampleCount is the number of samples whose stolen time counts as a pause.
+	StolenSampleCount int
 }
 
 type counters struct {

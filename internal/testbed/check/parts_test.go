@@ -62,6 +62,12 @@ func TestParts(t *testing.T) {
 	noGo := subject.NewRun(0)
 	lateHost1 := newPart(1, 0, noGo)
 	lateHost1[len(lateHost1)-2].Time = 25 * second
+	addStolenTime := func(part []history.Entry, at, stolenTime time.Duration) []history.Entry {
+		return slices.Insert(slices.Clone(part), len(part)-1,
+			history.Entry{Kind: history.KindHealth, Time: at - 2*second, Health: &history.Health{}},
+			history.Entry{Kind: history.KindHealth, Time: at, Health: &history.Health{StolenTime: stolenTime}})
+	}
+	late := []check.Rule{check.RuleLateResult}
 
 	for name, test := range map[string]struct {
 		parts    parts
@@ -90,9 +96,13 @@ func TestParts(t *testing.T) {
 		"power loss flips a GO": {
 			parts{host0, host1[:len(host1)-1], newRestart(decision.StatusAbstained)}, newFault(check.HostPowerLoss, 1, "21s", 0), []check.Rule{check.RuleOutcomeFlipped},
 		},
-		"replaced disk":    {parts{host0, newRestart(decision.StatusUnknown)}, newFault(check.HostReplaceDisk, 1, "1s", 0), nil},
-		"undeclared pause": {parts{newPart(0, 0, noGo), lateHost1}, nil, []check.Rule{check.RuleLateResult}},
-		"pause":            {parts{newPart(0, 0, noGo), lateHost1}, newFault(check.HostPause, 1, "15s", 10*second), nil},
+		"replaced disk":                    {parts{host0, newRestart(decision.StatusUnknown)}, newFault(check.HostReplaceDisk, 1, "1s", 0), nil},
+		"undeclared pause":                 {parts{newPart(0, 0, noGo), lateHost1}, nil, []check.Rule{check.RuleLateResult}},
+		"stolen time":                      {parts{newPart(0, 0, noGo), addStolenTime(lateHost1, 22*second, second)}, nil, nil},
+		"stolen time within the tolerance": {parts{newPart(0, 0, noGo), addStolenTime(lateHost1, 22*second, check.DefaultTolerance)}, nil, late},
+		"stolen time long before":          {parts{newPart(0, 0, noGo), addStolenTime(lateHost1, 2*second, second)}, nil, late},
+		"stolen time on another host":      {parts{addStolenTime(newPart(0, 0, noGo), 22*second, second), lateHost1}, nil, late},
+		"pause":                            {parts{newPart(0, 0, noGo), lateHost1}, newFault(check.HostPause, 1, "15s", 10*second), nil},
 	} {
 		t.Run(name, func(t *testing.T) {
 			assertRules(t, checkCollector(t, collectParts(test.parts...), test.faults...), test.expected...)

@@ -264,6 +264,8 @@ type Health struct {
 	MaxLateness   time.Duration `json:"max_lateness_ns,omitempty"`
 	// CPU is the busy share of all cores, from 0 to 1.
 	CPU float64 `json:"cpu,omitempty"`
+	// StolenTime is the longest time for which the hypervisor has withheld any one core.
+	StolenTime time.Duration `json:"stolen_time_ns,omitempty"`
 	// MaxNodeRSS is the resident size of the largest station process, in bytes.
 	MaxNodeRSS uint64 `json:"max_node_rss,omitempty"`
 	// MaxNodePSS is the largest proportional set size in bytes. Unlike the RSS, it divides the

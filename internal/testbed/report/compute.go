@@ -312,6 +312,10 @@ func (r *Report) addWarnings(result *check.Result) {
 		warn("The test machine, not the modelled network, dropped %s datagrams and delayed %s by over %v (at most %.0f ms), of %s. The figures include that effect.",
 			formatCount(m.KernelDrops), formatCount(m.LateDatagrams), history.LateThreshold, m.MaxLatenessMs, formatCount(r.Datagrams))
 	}
+	if count := result.Machine.StolenSampleCount; count > 0 {
+		warn("In %s, a hypervisor withheld a core for over %v. Those count as pauses of the host, which excuse late results, executions and alarms.",
+			formatPlural(count, "one-second sample"), result.Tolerance)
+	}
 	if r.Machine != nil && r.Machine.MemoryFileSystem {
 		warn("Data directories were on a memory file system, so this run says nothing about durability or sync time.")
 	}

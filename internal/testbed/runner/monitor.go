@@ -10,6 +10,7 @@ import (
 
 	"github.com/prometheus/procfs"
 
+	"github.com/pelham-grid/gonogo/internal/base/clock"
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
 	"github.com/pelham-grid/gonogo/internal/domain/fleet"
 	"github.com/pelham-grid/gonogo/internal/testbed/history"
@@ -48,7 +49,7 @@ func (p *progress) countEntry(entry *history.Entry) {
 type monitor struct {
 	run         *run
 	previous    proxy.Counters
-	previousCPU procfs.CPUStat
+	previousCPU procfs.Stat
 	nextStation int
 	// maxPrivateBytes leaves out the program's own pages, which all stations share.
 	maxPrivateBytes uint64
@@ -59,11 +60,11 @@ func (m *monitor) sampleUntil(ctx context.Context) {
 	// Traffic before the load, such as handshakes, belongs to the first sample. Lateness does not.
 	startup, _ := m.run.proxy.ReadCounters()
 	m.previous.Late, m.previous.KernelDrops, m.previous.BundlesLost = startup.Late, startup.KernelDrops, startup.BundlesLost
-	m.readCPUShare()
 	var usages []history.Usage
 	var measuring sync.WaitGroup
 	measuring.Go(func() { usages = m.measureLoadUsage(ctx) })
 	sleepUntil(ctx, m.run.startAt)
+	m.readCPUUsage()
 	var worstLateness time.Duration
 	for count := 1; sleepUntil(ctx, m.run.startAt.Add(max(m.run.getElapsed(), 0).Truncate(sampleInterval)+sampleInterval)); count++ {
 		traffic, health := m.recordSample(processesPerSample)
@@ -127,32 +128,35 @@ func (m *monitor) recordSample(processCount int) (*history.Traffic, *history.Hea
 		// The count of lost bundles falls when a reordered one arrives.
 		KernelDrops:   current.GetMachineDrops() - min(previous.GetMachineDrops(), current.GetMachineDrops()),
 		LateDatagrams: current.Late - previous.Late, MaxLateness: current.MaxLateness,
-		CPU: m.readCPUShare(),
 	}
+	health.CPU, health.StolenTime = m.readCPUUsage()
 	health.MaxNodeRSS, health.MaxNodePSS = m.readNodeMemory(processCount)
 	m.run.record(&history.Entry{Kind: history.KindTraffic, Traffic: traffic})
 	m.run.record(&history.Entry{Kind: history.KindHealth, Health: health})
 	return traffic, health
 }
 
-// readCPUShare returns the busy share of all cores since the previous call.
-func (m *monitor) readCPUShare() float64 {
+// readCPUUsage returns history.Health.CPU and StolenTime since the previous call.
+func (m *monitor) readCPUUsage() (busyShare float64, stolenTime time.Duration) {
 	fileSystem, err := procfs.NewDefaultFS()
 	if err != nil {
-		return 0
+		return 0, 0
 	}
 	stat, err := fileSystem.Stat()
 	if err != nil {
-		return 0
+		return 0, 0
+	}
+	for index, core := range m.previousCPU.CPU {
+		stolenTime = max(stolenTime, clock.FromSeconds(stat.CPU[index].Steal-core.Steal))
 	}
 	getBusy := func(c procfs.CPUStat) float64 { return c.User + c.Nice + c.System + c.IRQ + c.SoftIRQ + c.Steal }
-	current, previous := stat.CPUTotal, m.previousCPU
-	m.previousCPU = current
+	current, previous := stat.CPUTotal, m.previousCPU.CPUTotal
+	m.previousCPU = stat
 	busy, idle := getBusy(current)-getBusy(previous), current.Idle+current.Iowait-previous.Idle-previous.Iowait
 	if busy <= 0 {
-		return 0
+		return 0, stolenTime
 	}
-	return busy / (busy + max(idle, 0))
+	return busy / (busy + max(idle, 0)), stolenTime
 }
 
 // readNodeMemory returns the highest peak RSS and current PSS among the next processCount stations.
