@@ -120,7 +120,7 @@ func runActionScript(t *testing.T, body string) {
 		Rate:  fleet.Kbit * fleet.BitRate(parseValue(t, strconv.Atoi, cmp.Or(header.options["kbit"], "1000"))),
 		Delay: parseValue(t, time.ParseDuration, cmp.Or(header.options["delay"], "5ms")),
 	}
-	runVirtualFleetOnLinks(t, parseValue(t, strconv.Atoi, header.words[1]), link, func(f *virtualFleet) {
+	runNodes(t, parseValue(t, strconv.Atoi, header.words[1]), 2, link, func(f *virtualFleet) {
 		r := &scriptRun{virtualFleet: f, calls: map[string]*scriptCall{}}
 		defer func() {
 			if f.t.Failed() {

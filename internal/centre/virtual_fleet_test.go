@@ -31,6 +31,8 @@ import (
 
 const virtualLinkDelay, virtualDiskDelay = 10 * time.Millisecond, time.Millisecond
 
+var virtualLink = fleet.Link{Rate: fleet.Mbit, Delay: virtualLinkDelay / 2}
+
 // isRaceBuild lets the sweeps run a sample of their cases, which use the same goroutines as the rest. The race detector makes
 // each ten times slower, and CI runs them all without it.
 var isRaceBuild = func() bool {
@@ -52,6 +54,8 @@ type virtualFleet struct {
 	centres         []*centre.Centre
 	// executed has each decision for which some station got execute.
 	executed map[decision.ID]execution
+	// hasGo has each decision that an event of some station has shown with GO.
+	hasGo map[decision.ID]bool
 
 	mutex  sync.Mutex
 	posted []postedInput
@@ -81,17 +85,17 @@ type operatorAPI interface {
 
 // runVirtualFleet calls test once the stations are ready.
 func runVirtualFleet(t *testing.T, stationCount int, test func(f *virtualFleet)) {
-	runVirtualFleetOnLinks(t, stationCount, fleet.Link{Rate: fleet.Mbit, Delay: virtualLinkDelay / 2}, test)
+	runNodes(t, stationCount, 2, virtualLink, test)
 }
 
-func runVirtualFleetOnLinks(t *testing.T, stationCount int, link fleet.Link, test func(f *virtualFleet)) {
+func runNodes(t *testing.T, stationCount, centreCount int, link fleet.Link, test func(f *virtualFleet)) {
 	synctest.Test(t, func(t *testing.T) {
-		f := &virtualFleet{t: t, random: rand.NewChaCha8([32]byte{}), startedAt: time.Now(), executed: map[decision.ID]execution{}, wakeUp: make(chan struct{}, 1)}
-		rows := make([]fleet.Station, stationCount+2)
+		f := &virtualFleet{t: t, random: rand.NewChaCha8([32]byte{}), startedAt: time.Now(), executed: map[decision.ID]execution{}, hasGo: map[decision.ID]bool{}, wakeUp: make(chan struct{}, 1)}
+		rows := make([]fleet.Station, stationCount+centreCount)
 		for index := range rows {
 			id := fleet.StationID(index + 1)
 			rows[index] = fleet.Station{
-				ID: id, Name: fmt.Sprint("s", id), PublicKey: makeVirtualKey(id).DerivePublicKey(), Address: netip.AddrPortFrom(netip.IPv6Loopback(), uint16(id)),
+				ID: id, Name: fmt.Sprint("s", id), PublicKey: makeVirtualKey(id).DerivePublicKey(), Address: makeVirtualAddress(uint16(id)),
 				Link: link, IsCentre: index >= stationCount, CanOperate: index >= stationCount,
 			}
 		}
@@ -99,7 +103,7 @@ func runVirtualFleetOnLinks(t *testing.T, stationCount int, link fleet.Link, tes
 		f.fleet, err = fleet.New(rows)
 		require.NoError(t, err)
 		for _, row := range rows {
-			node := &virtualNode{fleet: f, row: row, disk: newVirtualDisk()}
+			node := &virtualNode{fleet: f, row: row, disk: newVirtualDisk(), eventCounts: map[decision.EventType]int{}}
 			f.nodes = append(f.nodes, node)
 			if node.startProcess(); row.IsCentre {
 				f.startCentre(node)
@@ -109,6 +113,10 @@ func runVirtualFleetOnLinks(t *testing.T, stationCount int, link fleet.Link, tes
 		f.runFor(5 * time.Second)
 		test(f)
 	})
+}
+
+func makeVirtualAddress(port uint16) netip.AddrPort {
+	return netip.AddrPortFrom(netip.IPv6Loopback(), port)
 }
 
 func makeVirtualKey(id fleet.StationID) fleet.PrivateKey { return fleet.PrivateKey{1: byte(id), 2: 7} }
@@ -130,6 +138,16 @@ func (f *virtualFleet) startCentreOnDisk(node *virtualNode, disk vfs.FS) {
 		synctest.Wait()
 		require.NoError(f.t, db.Close())
 	})
+}
+
+// findReceiver returns the newest node with address that runs, or nil.
+func (f *virtualFleet) findReceiver(address netip.AddrPort) *virtualNode {
+	for _, node := range slices.Backward(f.nodes) {
+		if node.row.Address == address && node.engine != nil {
+			return node
+		}
+	}
+	return nil
 }
 
 func (f *virtualFleet) getNow() clock.Now {

@@ -42,6 +42,10 @@ type virtualNode struct {
 	clockOffset time.Duration
 	// extraSyncTime delays each write, which a stop of the process then loses.
 	extraSyncTime time.Duration
+	// isReadStalled leaves each read of the disk unanswered.
+	isReadStalled bool
+	// eventCounts covers all processes of the node.
+	eventCounts map[decision.EventType]int
 	// result is what the controller reports after each execute.
 	result decision.Result
 	// operateEquipment, unless nil, precedes that report.
@@ -57,8 +61,10 @@ type virtualNode struct {
 
 func (n *virtualNode) startProcess() {
 	f := n.fleet
+	now := f.getNow()
+	now.Wall = now.Wall.Add(n.clockOffset)
 	var err error
-	n.engine, err = engine.New(f.getNow(), engine.Config{
+	n.engine, err = engine.New(now, engine.Config{
 		Settings: engine.DefaultSettings(), Self: n.row.ID, Key: makeVirtualKey(n.row.ID), Fleet: f.fleet,
 		Random: f.random, ThresholdRandom: f.random, Recovered: n.disk.recoverState(), ClockID: n.clockID,
 	})
@@ -105,7 +111,7 @@ func (n *virtualNode) scheduleInput(delay time.Duration, input func(clock.Now)) 
 func (n *virtualNode) handleOutput(output engine.Output) {
 	n.fleet.timers.Set(&n.wakeTimer, output.WakeAt)
 	for _, datagram := range output.Datagrams {
-		if receiver, payload := n.fleet.nodes[datagram.Address.Port()-1], slices.Clone(datagram.Payload); !n.isCutOff() && !receiver.isCutOff() && n.partition == receiver.partition {
+		if receiver, payload := n.fleet.findReceiver(datagram.Address), slices.Clone(datagram.Payload); receiver != nil && !n.isCutOff() && !receiver.isCutOff() && n.partition == receiver.partition {
 			receiver.scheduleInput(n.row.Link.Delay+receiver.row.Link.Delay, func(now clock.Now) { receiver.engine.Receive(now, n.row.Address, payload) })
 		}
 	}
@@ -129,7 +135,7 @@ func (n *virtualNode) handleOutput(output engine.Output) {
 			n.engine.CompleteSync(now, nil)
 		})
 	}
-	if output.Read != nil {
+	if output.Read != nil && !n.isReadStalled {
 		output.Read.Run(n.disk)
 		n.scheduleInput(virtualDiskDelay, n.engine.CompleteRead)
 	}
@@ -165,6 +171,9 @@ func (n *virtualNode) writeBatch(batch *decision.Batch) {
 
 func (n *virtualNode) handleEvent(event *decision.Event) {
 	id, action := event.View.Spec.ID, event.View.Spec.Action
+	if n.eventCounts[event.Type]++; event.View.Status == decision.StatusGo {
+		n.fleet.hasGo[id] = true
+	}
 	if event.Type == decision.EventProposed {
 		n.scheduleInput(0, func(now clock.Now) {
 			n.engine.CastVote(now, id, decision.Ballot{Vote: n.vote, MaxSkew: decision.MaxSkewLimit})

@@ -1,24 +1,8 @@
 package recovery
 
 import (
-	"maps"
-
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
 )
-
-// MemoryDisk lends testDisk to the tests that run whole engines.
-type MemoryDisk = testDisk
-
-func NewEmptyDisk() *MemoryDisk {
-	disk := newTestDisk()
-	disk.isLost = true
-	return disk
-}
-
-// CopyImage returns a block-level copy, which a station cannot tell from its own disk.
-func (d *testDisk) CopyImage() *MemoryDisk {
-	return &testDisk{records: maps.Clone(d.records), actions: maps.Clone(d.actions), keys: maps.Clone(d.keys), lostBefore: d.lostBefore, isLost: d.isLost}
-}
 
 func (d *testDisk) WriteBatch(batch *decision.Batch) {
 	for _, record := range batch.Records {
@@ -55,5 +39,3 @@ func (d *testDisk) RecoverState() decision.Recovered {
 	})
 	return recovered
 }
-
-func (d *testDisk) CountSavedActions() int { return len(d.actions) }
