@@ -90,6 +90,7 @@ func (s *schedule) setEarliestTimes(plan *Plan) (startAt float64, cutoffs predic
 	start.backupDelay = s.conditions.GetBackupDelay(s.memberIDs)
 	reserve := periodReserveShare * cutoffs.Slack
 	if !s.isLossCertain() {
+		start.capacityShare = s.capacityShare
 		reserve = max(reserve, lossFreeSlack+s.backlogTime) // Periods must not use up what the guarantee needs in a surge.
 	}
 	s.setReserve(plan, reserve)

@@ -22,6 +22,8 @@ type Start struct {
 	forecast forecast
 	// backupDelay is the part of each level that the plan allows for slower backup links, in seconds.
 	backupDelay float64
+	// capacityShare is what a guaranteed plan counts on. It is zero under loss, where no tower limits moved traffic.
+	capacityShare float64
 }
 
 // forecast holds the inputs of a plan's predicted GO probability. It is zero for a plan that is not predicted again.
@@ -39,7 +41,8 @@ func (s *Start) MeetsMinGo(conditions *prediction.Conditions) bool {
 }
 
 // GetFirstCutoff returns the first cutoff of a schedule whose initiator claims level 0 at claimedAt. The step is fixed, so
-// the slack covers all that the members which have since moved to slower backup links add to the levels.
+// the slack covers all that the members which have since moved to slower backup links add to the levels, and the capacity that they lack there.
 func (s *Start) GetFirstCutoff(claimedAt time.Duration, spec *decision.Spec, conditions *prediction.Conditions) time.Duration {
-	return toDuration((claimedAt + s.Slack).Seconds() + float64(spec.Rounds)*max(conditions.GetBackupDelay(spec.Members)-s.backupDelay, 0))
+	shortage := max(s.capacityShare/conditions.GetMovedCapacityShare(spec.Members)-1, 0)
+	return toDuration((claimedAt + s.Slack).Seconds() + shortage*spec.CutoffSpan.Seconds() + float64(spec.Rounds)*max(conditions.GetBackupDelay(spec.Members)-s.backupDelay, 0))
 }

@@ -35,6 +35,17 @@ func (c *Conditions) IsTowerDown(station *fleet.Station) bool {
 	return slices.ContainsFunc(c.DownLinks, func(link wire.DownLink) bool { return link.IsTowerWide && c.Covers(link, station, fleet.Primary) })
 }
 
+// GetMovedCapacityShare returns the least capacity share among the members whose tower is dark, or 1.
+func (c *Conditions) GetMovedCapacityShare(members []fleet.StationID) float64 {
+	share := 1.0
+	for index := 0; len(c.DownLinks) > 0 && index < len(members); index++ {
+		if member := c.Placement.GetFleet().FindByID(members[index]); member != nil && c.IsTowerDown(member) {
+			share = min(share, c.GetCapacityShare(member.ID))
+		}
+	}
+	return share
+}
+
 // HasSpareLink reports whether a station has two links that work.
 func (c *Conditions) HasSpareLink(station *fleet.Station) bool {
 	return station.HasBackup() && c.findDownUplinks(station) == [fleet.UplinkCount]bool{}

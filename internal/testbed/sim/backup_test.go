@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pelham-grid/gonogo/internal/base/testutil"
+	"github.com/pelham-grid/gonogo/internal/testbed/check"
 )
 
 const everyStationBackedUp = "fleet.backup_links=[{class: cellular, share: 0.7}, {class: radio, share: 0.3}]"
@@ -131,4 +132,24 @@ faults: [{kind: tower_outage, at: 7s, for: 40s}]`
 	}{{surge, 6}, {surge, 10}, {surge, 15}, {surge, 20}, {narrowTowers, 1}, {narrowTowers, 2}} {
 		require.Empty(t, checkRun(t, Config{World: expandScenario(t, test.text, fmt.Sprint("seed=", test.seed))}).Violations, "seed %d", test.seed)
 	}
+}
+
+// The decisions that the outage has held up have no reservation on either tower.
+func TestKnownIssueBacklogOfAnOutageReachesTheTowerOfItsBackupLinks(t *testing.T) {
+	testutil.SkipIfShort(t)
+	t.Parallel()
+	const surgeInOutage = `duration: 8s
+fleet: {stations: 24, towers: 2, tower_rate: 435kbit, queue: 957ms, backup_links: [{share: 0.4, delay: 20ms, jitter: 6ms, rate: 70Mbit}],
+  links: [{class: a, share: 0.26, delay: 6ms, jitter: 3ms, rate: 20Mbit}, {class: b, share: 0.74, delay: 229ms, jitter: 46ms, rate: 387kbit}]}
+network: {loss: 0}
+load: {rate: [{at: 0s, rate: 15}, {at: 4.5s, rate: 220}, {at: 7s, rate: 15}], group_size: {min: 4, max: 4}, rounds: 10, deadline: 16.6s}
+faults: [{kind: tower_outage, at: 1s, for: 12s}]`
+	var violation error
+	for seed := 1; seed <= 30 && violation == nil; seed++ {
+		for _, found := range checkRun(t, Config{World: expandScenario(t, surgeInOutage, fmt.Sprint("seed=", seed))}).Violations {
+			require.Equal(t, check.RuleNotGoWithoutLoss, found.Rule)
+			violation = fmt.Errorf("seed %d: %v", seed, found)
+		}
+	}
+	testutil.RequireKnownIssue(t, violation)
 }

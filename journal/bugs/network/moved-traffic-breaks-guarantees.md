@@ -42,6 +42,9 @@ GO in percent, for 40 stations whose tower is dark for 14 s, with a deadline of 
 | Suspicion waits at most 0.3 s | 98.7 (6 seeds) | 100 | 96.4 |
 | Such plans take no slowdown below 1 | 99.8 | 100 | 96.4 |
 
+A guaranteed plan's slack also covers the capacity that its moved cell has lost since: `extreme-backup` 4102 went from 18% to 43% GO, against 38% without backup links. Before that change, backup links raised the GO rate
+by over 2 points in 76 of seeds 4001 to 4150, and lowered it by as much in 4. Three of those fleets broke promise 2, and three did without backup links. The three with backup links were the [backlog of an outage](outage-in-overload-gives-no-go.md).
+
 Adverts also listed each untested backup link as down for some seconds after a start, and so whole towers as dark.
 
 **Open.** A field relay with 30 members on 32 kbit/s gives 76% against 84% without backup links, over three seeds of a 15 s outage. Its own link overflows, so it takes 4 to 8 s to find the outage. Three attempts did not help:
