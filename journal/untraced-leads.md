@@ -50,7 +50,6 @@ gives the same observation; it does not prove that the run took that path.
 - From reading: `GonogoLevelRefused` rests on a counter in memory, so a crash before the next scrape loses the alert.
 - From reading: one station that stays in contact and never ends its refill makes a centre refuse its exports, with no rows.
 - Simulated: in a few percent of the runs in which a tower falls to a tenth of its rate, a `busy` took 1.1 to 2.8 s. The opening call probably waited for a delay that was a queue.
-- Simulated: seed 73003 of the `field` family breaks promise 2 in 2 to 5 of its 472 requests, with and without the changes for [cellular delay](decisions/cellular-delay.md).
 - On [starved hosts](decisions/busy-hosts.md#refusals-under-saturation), 79% to 95% of the admitted decisions reached GO, and 48% in one run, at a predicted 99% or more. The proxy was starved too, which no station can measure.
 - With only the stations stopped, for 47% of the time in slices of 60 ms, 59% of the admitted reached GO, and 25 of 32 of those opened at least 5 s after the stops began. With longer stops it was 19% to 57%.
   A guess: the mean host delay leaves out stalls, while a level waits for its slowest member.
@@ -65,7 +64,7 @@ Refusals and costs:
 - Simulated: the `loss` case of `TestTowerWithManyDecisionsThatResumesInTimeExecutesAll` has 1 to 24 absent executions of 900 in 18 of seeds 16 to 55. None was checked for its alarm.
 - On 128 kbit/s links, a retry's `busy` took up to 7.7 s. The simulated [overload](bugs/network/retries-unavailable-without-fault.md) gave `unavailable` in its place.
 - Since 6b28437, 12 real stations on 26 kbit/s links are ready after 42 to 45 s, against 24 to 25 s.
-- Simulated: a sawtooth delay of 60 s in the whole fleet gives 11 NO-GO in 60 without loss, and a wake-up of 2 s gave one in 360 runs.
+- Simulated: a wake-up of 2 s gave one in 360 runs.
 
 ## Seen while testing wired relays, backup links, publishing and SCADA
 

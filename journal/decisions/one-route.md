@@ -106,3 +106,6 @@ deadline use it, and only up to the default `vote_time`.
 | An earlier catch-up, half or twice the weight of members against relays, copies of all invitations, less slack for fast members, slower replies | Each within 0.2 points of the 98.7% without it |
 
 The relays' links are full, and a mean frame has 64 bytes, 48 of them headers and tag. What one decision gains there, the others lose.
+
+**Behind a NAT.** Seed 73003 of `field` had 7 NO-GO without loss, all in stars. A member behind a NAT contacted the hub only after a level had stalled, and with round trips of 0.75 s the stall and the handshake outlasted the slack.
+It now does so two levels before the hub's first, if the hub has not reached it (`TestStarReachesMembersBehindNATInTime`).

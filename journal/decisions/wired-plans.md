@@ -94,3 +94,11 @@ failures about four times with prompt controllers. Correcting that needs a measu
 | `degraded`, 80 stations, wired | 14 | 83.7% GO. The three fleets under 36% have a delay fault. In the one that I checked, two crossings of it for each round exceed the deadline |
 
 Of 158 `extreme` fleets, 3 had less GO with two wired relays than without. Two had lone stations, on fast links and on 12 kbit/s, and now keep their field relays. The third, seed 910018, is untraced: it admits 54% of an overload in place of 60%, with a wait of 47 s in place of 131 s.
+
+That was no lack of capacity. A free deadline lets a burst wait for as long again as itself, and a wired route's is a third as long. With earliest execution it now allows three times that, and the seed has 97% GO with wired relays,
+at a wait of 70 s, against 62% and 133 s without.
+
+## `degraded` stays under 85%
+
+24 new fleets of 80 stations with two wired relays had 76.5% GO. Of the nine under 61%, seven have a delay fault for which two crossings in each round, with the usual delays, exceed the deadline, so those requests are rightly `infeasible`.
+One more is near that limit, and the last has eight times its load on towers with a fifth of their rate at 58% loss. The other fifteen average 98%. The family's mean thus follows how many such fleets a sample has. I changed nothing.

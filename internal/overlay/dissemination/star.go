@@ -16,6 +16,8 @@ import (
 const (
 	// A hub makes contact hubLead before the levels start, and no earlier than hubLeadLevels before its first.
 	hubLead, hubLeadLevels = 3 * time.Second, 5
+	// A member that the hub has not reached natLeadLevels before its first level makes contact itself.
+	natLeadLevels = 2
 	// hubBurstLevels is how many levels a star may run ahead of its reserved rate.
 	hubBurstLevels = 3
 	// hubSlackShare of the time by which a member answers sooner than the slowest is added to its frame interval.
@@ -111,6 +113,10 @@ func (m *Member) publishToHub(now clock.Now) (isEnough bool) {
 	} else if a != nil && m.claim.Kind == wire.KindAllGo {
 		a.channel.Set(now, m.claim, p.getRelaxedDemand(now.Mono))
 	}
+	if e.attachment == nil && m.claim.Kind == wire.KindLevel && m.claim.Level+natLeadLevels >= p.HubLevel {
+		// Behind a NAT the hub's frames arrive only after one has gone out to it.
+		m.node.transport.EnsureLink(p.Hub).Probe(now)
+	}
 	stallAt := clock.Never
 	if isLevel && !e.isStalled {
 		e.stallTimer.Fire, stallAt = m.handleHubStall, now.Mono+clock.Scale(p.LevelTime, stallLevels)
@@ -121,9 +127,5 @@ func (m *Member) publishToHub(now clock.Now) (isEnough bool) {
 
 func (m *Member) handleHubStall(now clock.Now) {
 	m.hub.isStalled = true
-	if m.hub.attachment == nil {
-		// Behind a NAT the hub's frames arrive only after one has gone out to it.
-		m.node.transport.EnsureLink(m.pacer.Hub).Probe(now)
-	}
 	m.publish(now)
 }

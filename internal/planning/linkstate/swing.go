@@ -5,15 +5,21 @@ import (
 	"time"
 )
 
+// A delay that still grows by riseStepRatio after minSlowRiseTime is neither the onset of a fault nor a queue, which fills sooner.
+const riseStepRatio, minSlowRiseTime = 1.3, 15 * time.Second
+
 // delaySwing remembers the peak of a delay that rises and falls, since a plan from a trough must cover the next peak. A
 // fault ends at once and for good, and must then be forgotten. So a peak counts only for a multiple of the time that its
-// fall took, or of the time after which it has returned before.
+// rise or its fall took, or of the time after which it has returned before.
 type delaySwing struct {
 	// The peaks and lowest are in seconds above floor, the link's usual delay when the swing began. pastPeak is the
 	// highest that was followed by a fall, and so is no queue that still grows.
 	floor, peak, pastPeak, lowest float64
 	// highAt is the time of the last sample near the peak. The later ones have fallen to lowest, from fallStartAt on.
 	highAt, fallStartAt time.Duration
+	// The peak last grew by riseStepRatio, to risePeak, riseTime after startedAt.
+	risePeak            float64
+	startedAt, riseTime time.Duration
 	// noise is how far above floor the usual jitter reaches.
 	noise float64
 	// meanChange is the mean difference of consecutive round trips, as a share of the peak.
@@ -28,7 +34,7 @@ func (w *delaySwing) addSample(now time.Duration, seconds, usual, usualLimit flo
 	if w.peak == 0 || age > max(w.lifetime, maxReturnTime) {
 		*w = delaySwing{}
 		if excess := seconds - usual; excess > usualLimit {
-			*w = delaySwing{floor: usual, peak: excess, lowest: excess, highAt: now}
+			*w = delaySwing{floor: usual, peak: excess, lowest: excess, highAt: now, risePeak: excess, startedAt: now}
 		}
 		return
 	}
@@ -38,9 +44,15 @@ func (w *delaySwing) addSample(now time.Duration, seconds, usual, usualLimit flo
 		if w.lowest < lowPeakRatio*w.peak {
 			w.extendLifetime(returnLifetimeRatio * age)
 		}
+		if excess > riseStepRatio*w.risePeak {
+			w.risePeak, w.riseTime = excess, now-w.startedAt
+		}
 		w.peak, w.lowest, w.highAt, w.fallStartAt = max(w.peak, excess), excess, now, 0
 	case w.fallStartAt == 0:
 		w.lowest, w.fallStartAt = excess, now
+		if w.riseTime > minSlowRiseTime {
+			w.extendLifetime(returnLifetimeRatio * w.riseTime)
+		}
 	case excess < w.lowest-minFallRatio*w.peak:
 		// Only a sample on the way down shows that the fall is gradual.
 		if excess > max(minFallRatio*w.peak, w.noise) && excess < lowPeakRatio*w.peak {

@@ -107,6 +107,9 @@ const (
 	// minQueueTime. Free rounds give up queueShare of those above the least that the station allows.
 	minQueueTime = 10.0
 	queueShare   = 0.5
+	// A wired route has a third of the deadline of field relays, and must absorb the same burst. With earliest execution
+	// the longer deadline costs nothing unless the invitations do wait.
+	wiredQueueRatio = 3
 	// wakeupTime is what idle modems may add to a proposal: 1.5 s each at the initiator, another relay and its member.
 	wakeupTime = 4.5
 	// offerTimeShare of a decision's time goes to that wait even if it has none to spare.

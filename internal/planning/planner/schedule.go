@@ -135,6 +135,9 @@ func (s *schedule) solveFree() {
 		queueTime = float64(s.rounds-s.request.MinRounds) * max(levelTime, s.period) * queueShare
 	case s.conditions.IsQueueing:
 		queueTime = max(s.deadline, minQueueTime)
+		if s.isWired && s.request.IsEarliest {
+			queueTime *= wiredQueueRatio
+		}
 	case s.request.MayNeedWakeup && !s.request.replacesDeadline:
 		queueTime = wakeupTime
 	default:

@@ -11,6 +11,7 @@ import (
 
 	"github.com/pelham-grid/gonogo/internal/base/clock"
 	"github.com/pelham-grid/gonogo/internal/base/testutil"
+	"github.com/pelham-grid/gonogo/internal/station/engine"
 	"github.com/pelham-grid/gonogo/internal/testbed/sim"
 )
 
@@ -52,4 +53,44 @@ func TestSwingingDelayGivesNoNoGo(t *testing.T) {
 			}
 		})
 	}
+}
+
+// countNoGoUnderSawtooth opens a decision with the shortest deadline every 3 s, in one period of a delay that rises for
+// a minute on every link and then falls at once.
+func countNoGoUnderSawtooth(t *testing.T, seed, periodIndex int) (noGoCount, admittedCount int) {
+	const period, maxDelay, interval = time.Minute, 100 * time.Millisecond, 3 * time.Second
+	f, cells := startUniformFleet(t, seed, 8, 2)
+	startedAt := f.Now()
+	f.hooks.OnSend = func(now time.Duration, _ sim.Datagram) sim.Verdict {
+		return sim.Verdict{Delay: clock.Scale(2*maxDelay, float64((now-startedAt)%period)/float64(period))}
+	}
+	f.advance(time.Duration(periodIndex) * period)
+	var openings []*engine.Call
+	for range period / interval {
+		f.callEngine(cells[0][1], func(now clock.Now, e *engine.Engine) {
+			openings = append(openings, e.Open(now, f.buildShortestRequest(cells[0][1], cells[0][2], cells[1][1])))
+		})
+		f.advance(interval)
+	}
+	f.advance(2 * time.Minute)
+	return f.countNoGo(openings)
+}
+
+func TestPlansCoverASlowSawtoothAfterItsFirstPeriod(t *testing.T) {
+	testutil.SkipIfShort(t)
+	t.Parallel()
+	for periodIndex := 1; periodIndex <= 3; periodIndex++ {
+		noGoCount, admittedCount := countNoGoUnderSawtooth(t, periodIndex, periodIndex)
+		require.Equal(t, [2]int{0, 20}, [2]int{noGoCount, admittedCount}, "the NO-GO and the admitted decisions of period %d", periodIndex)
+	}
+}
+
+func TestKnownIssueDelayThatRisesAboveEveryEarlierOneGivesNoGo(t *testing.T) {
+	testutil.SkipIfShort(t)
+	t.Parallel()
+	var violation error
+	if noGoCount, admittedCount := countNoGoUnderSawtooth(t, 1, 0); noGoCount > 0 {
+		violation = fmt.Errorf("%d of %d admitted decisions are NO-GO without loss", noGoCount, admittedCount)
+	}
+	testutil.RequireKnownIssue(t, violation)
 }

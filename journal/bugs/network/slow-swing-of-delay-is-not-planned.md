@@ -12,3 +12,16 @@ Fixed: [ordinary cellular delay](../../decisions/cellular-delay.md) has the desi
 in 360 decisions, and 12 `degraded` fleets kept their GO rate. That threshold was undone, and without it the swing passes for a queue and the NO-GO return, so this went too. It needs a fix for smooth jitter first.
 
 **Test.** `TestKnownIssueSlowSwingOfDelayIsNotPlanned`.
+
+## A sawtooth of a minute
+
+Simulated: 8 stations whose delay rises by 100 ms a crossing in 60 s and then falls at once, and 20 decisions with the shortest deadline and K = R in each period. The fall looked like the end of a fault, so the peak was forgotten.
+
+| NO-GO of about 60, three seeds | First period | Second | Later |
+|---|---|---|---|
+| Before | 37 | 35 | 34 to 37 |
+| A peak that returns within 2 minutes counts, in place of 40 s | 37 | 35 | 0 |
+| A peak that rose for over 15 s counts for three times that (kept) | 37 | 0 | 0 |
+
+The second row would also keep the plans long after every repeated fault. The kept rule does that only after a slow ramp, for at most 2 minutes. The first rise stays open: no measurement says where it will end.
+`TestPlansCoverASlowSawtoothAfterItsFirstPeriod`, `TestKnownIssueDelayThatRisesAboveEveryEarlierOneGivesNoGo`.
