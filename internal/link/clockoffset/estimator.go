@@ -48,8 +48,8 @@ type Sample struct {
 	// StepMillis is the sum of the steps of the sender's wall clock since its first sample, so that
 	// UnixMillis-StepMillis follows its monotonic clock.
 	StepMillis int64
-	// PausedMillis is the sender's GetPossiblePausedTime.
-	PausedMillis int64
+	// PausedMillis is the sender's GetPossiblePausedTime, and SuspectedMillis the part of it that only wall clocks have shown.
+	PausedMillis, SuspectedMillis int64
 }
 
 // Offset is the result of comparing a clock with the peers' clocks.
@@ -84,6 +84,7 @@ type peerClock struct {
 	// undatedTime is what pausedTime has gained since the last AdoptPauses.
 	undatedTime time.Duration
 	pace        pace
+	bounds      lostTimeBounds
 	// domain is that of a wired relay's peer. unconfirmedSince, unless zero, is since when it alone has shown a pause.
 	domain           int
 	unconfirmedSince time.Duration
@@ -138,7 +139,7 @@ type Estimator struct {
 	// ackedSentAt has the send time of the newest frame that each peer has acknowledged.
 	ackedSentAt map[fleet.StationID]time.Duration
 	// firstEpoch is the origin of Sample.StepMillis.
-	firstEpoch, pausedTime            time.Duration
+	firstEpoch, pausedTime, lostTime  time.Duration
 	reportedPausedTime, suspectedTime time.Duration
 	// changedEpoch, changedPausedTime and changedReference are the own clock, paused time and reference as of changedAt.
 	changedAt, changedEpoch, changedPausedTime time.Duration
@@ -167,6 +168,9 @@ func (e *Estimator) AddSample(now clock.Now, peer fleet.StationID, sample Sample
 	defer e.mutex.Unlock()
 	peer = peer.GetProcess()
 	epoch := time.Duration(sample.UnixMillis)*time.Millisecond - now.Mono
+	if e.ackedSentAt[peer] <= e.pauseShownAt {
+		roundTrip += e.getLatestPause().Duration // The sample may have waited through the pause, which the own clock has not counted.
+	}
 	own := epochRange{epoch, epoch + roundTrip}.widen(roundingSlack)
 	next := peerClock{
 		peer: peer, domain: e.getDomain(peer), sampledAt: now.Mono, own: own, hasQuorum: sample.MinOffsetMillis < sample.MaxOffsetMillis,
@@ -179,8 +183,11 @@ func (e *Estimator) AddSample(now clock.Now, peer fleet.StationID, sample Sample
 	e.sampleCount++
 	baseline := cmp.Or(last, e.expired[peer])
 	delete(e.expired, peer)
-	e.maxPeerStep = max(e.maxPeerStep, (time.Duration(sample.StepMillis) * time.Millisecond).Abs())
-	e.compareMonotonicClocks(baseline, &next, time.Duration(sample.StepMillis)*time.Millisecond)
+	step := time.Duration(sample.StepMillis) * time.Millisecond
+	e.maxPeerStep = max(e.maxPeerStep, step.Abs())
+	lead := epochRange{own.low - step, own.high - step}
+	e.compareMonotonicClocks(baseline, &next, lead)
+	e.updateLostTime(baseline, &next, lead, time.Duration(sample.PausedMillis-sample.SuspectedMillis)*time.Millisecond)
 	e.takeReportedPause(baseline, &next, time.Duration(sample.PausedMillis)*time.Millisecond)
 	if last == nil {
 		if e.byPeer == nil {
@@ -352,7 +359,9 @@ func (e *Estimator) GetChangeTime(now clock.Now) time.Duration {
 	defer e.mutex.Unlock()
 	epoch := getEpoch(now)
 	reference, _ := e.getReference(now)
-	if (epoch-e.changedEpoch).Abs() > minChange || reference.getDistance(e.changedReference) > minChange || e.pausedTime-e.changedPausedTime > minChange {
+	// A pause widens the reference, and only the narrow one that follows lets the peers correct their timers.
+	hasReferenceChanged := reference.getDistance(e.changedReference) > minChange || reference.low-e.changedReference.low > minDatingGain
+	if (epoch-e.changedEpoch).Abs() > minChange || hasReferenceChanged || e.pausedTime-e.changedPausedTime > minChange {
 		e.changedAt, e.changedEpoch, e.changedPausedTime, e.changedReference = now.Mono, epoch, e.pausedTime, reference
 	} else if reference.getWidth() < e.changedReference.getWidth() {
 		// A wide interval would hide the next movement.
@@ -376,7 +385,10 @@ func (e *Estimator) MakeSample(now clock.Now) Sample {
 	defer e.mutex.Unlock()
 	epoch := getEpoch(now)
 	e.firstEpoch = cmp.Or(e.firstEpoch, epoch)
-	sample := Sample{UnixMillis: now.Wall.UnixMilli(), StepMillis: (epoch - e.firstEpoch).Milliseconds(), PausedMillis: (e.pausedTime + e.suspectedTime).Milliseconds()}
+	sample := Sample{
+		UnixMillis: now.Wall.UnixMilli(), StepMillis: (epoch - e.firstEpoch).Milliseconds(),
+		PausedMillis: e.pausedTime.Milliseconds() + e.suspectedTime.Milliseconds(), SuspectedMillis: e.suspectedTime.Milliseconds(),
+	}
 	if e.lastEpoch-epoch > minChange {
 		e.doubtedUntil = now.Mono + sampleLifetime
 	}

@@ -26,8 +26,8 @@ type Pause struct{ Start, Duration time.Duration }
 
 // compareMonotonicClocks adds to e.pausedTime what a peer's monotonic clock has provably gained since
 // its last sample, which may be nil.
-func (e *Estimator) compareMonotonicClocks(last, next *peerClock, step time.Duration) {
-	minLead, maxLead := next.own.low-step, next.own.high-step
+func (e *Estimator) compareMonotonicClocks(last, next *peerClock, lead epochRange) {
+	minLead, maxLead := lead.low, lead.high
 	limit := maxLead - e.pausedTime
 	next.comparedSince, next.pace = next.sampledAt, pace{next.sampledAt, maxLead}
 	if last != nil && last.hasMaxMonoLead {
@@ -101,14 +101,6 @@ func (e *Estimator) ResetPeer(peer fleet.StationID) {
 	delete(e.ackedSentAt, peer)
 }
 
-// GetPausedTime returns the sum of the times that any peer's monotonic clock has gained on the own one.
-// One peer with a fast clock can raise it, so act only on GetLag.
-func (e *Estimator) GetPausedTime() time.Duration {
-	e.mutex.Lock()
-	defer e.mutex.Unlock()
-	return e.pausedTime
-}
-
 // GetPauseStart returns the monotonic time of the last sample before the latest proven pause.
 func (e *Estimator) GetPauseStart() time.Duration {
 	e.mutex.Lock()
@@ -120,20 +112,12 @@ func (e *Estimator) getLatestPause() Pause {
 	return Pause{max(e.pauseStart, e.latestPauseStart), e.pausedTime - e.pausedTimeBefore}
 }
 
-// GetPossiblePausedTime adds to GetPausedTime what peers' wall clocks have gained across their restarts. That is either a
-// pause of this station or a step of theirs.
+// GetPossiblePausedTime returns the sum of the proven pauses, plus what peers' wall clocks have gained across their restarts.
+// That is either a pause of this station or a step of theirs.
 func (e *Estimator) GetPossiblePausedTime() time.Duration {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	return e.pausedTime + e.suspectedTime
-}
-
-// GetLag returns how far now.Wall has provably fallen behind through pauses since GetPausedTime returned
-// pausedBefore. A step of any wall clock does not raise it.
-func (e *Estimator) GetLag(now clock.Now, pausedBefore time.Duration) time.Duration {
-	e.mutex.Lock()
-	defer e.mutex.Unlock()
-	return max(min(e.pausedTime-pausedBefore, e.getWallLag(now)), 0)
 }
 
 // GetWallLag returns how far the newest samples prove now.Wall to be behind, whether by a pause or a step.

@@ -85,7 +85,9 @@ const (
 // Size bounds for filling a frame.
 const (
 	// MaxHeaderBytes covers the paths, the flags, the acknowledgement, the clock sample and the counts.
-	MaxHeaderBytes = maxPathsBytes + 1 + (8 + 4 + 4 + 3) + 5*binary.MaxVarintLen64 + 8
+	MaxHeaderBytes = maxPathsBytes + 1 + (8 + 4 + 4 + 3) + 6*maxMillisBytes + 10
+	// maxMillisBytes holds the milliseconds of any time.Duration as a signed varint.
+	maxMillisBytes = 8
 	// MaxFragmentOverhead covers a fragment's sequence number, flags and length.
 	MaxFragmentOverhead = binary.MaxVarintLen64 + 2
 	// MaxAckDelay is the largest Ack.Delay.
@@ -129,7 +131,7 @@ func (f *Frame) Append(out []byte) []byte {
 		}
 		if f.Clock.PausedMillis != 0 {
 			out[flagsIndex] |= flagPaused
-			out = binary.AppendVarint(out, f.Clock.PausedMillis)
+			out = binary.AppendVarint(binary.AppendVarint(out, f.Clock.PausedMillis), f.Clock.SuspectedMillis)
 		}
 	}
 	if len(f.Advert) > 0 {
@@ -192,7 +194,7 @@ func (f *Frame) Decode(plaintext []byte) error {
 			UnixMillis: reader.ReadVarint(), MinOffsetMillis: reader.ReadVarint(), MaxOffsetMillis: reader.ReadVarint(), StepMillis: reader.ReadVarint(),
 		}
 		if flags&flagPaused != 0 {
-			f.Clock.PausedMillis = reader.ReadVarint()
+			f.Clock.PausedMillis, f.Clock.SuspectedMillis = reader.ReadVarint(), reader.ReadVarint()
 		}
 	}
 	if flags&flagAdvert != 0 {

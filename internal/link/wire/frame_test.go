@@ -87,7 +87,11 @@ func (g generator) drawFrame() *Frame {
 		f.Paths = Paths{HeardChange: PathSet(g.IntN(1 << PathCount)), BackupOnly: g.drawNumber(maxBackupOnly)}
 	}
 	if f.HasClock {
-		f.Clock = clockoffset.Sample{UnixMillis: g.Int64(), MinOffsetMillis: -g.Int64(), MaxOffsetMillis: int64(g.drawNumber(math.MaxInt64)), StepMillis: g.Int64(), PausedMillis: g.Int64()}
+		drawMillis := func() int64 { return time.Duration(g.Int64()).Milliseconds() }
+		f.Clock = clockoffset.Sample{
+			UnixMillis: drawMillis(), MinOffsetMillis: -drawMillis(), MaxOffsetMillis: time.Duration(g.drawNumber(math.MaxInt64)).Milliseconds(),
+			StepMillis: drawMillis(), PausedMillis: drawMillis(), SuspectedMillis: drawMillis(),
+		}
 	}
 	if advert := g.drawBytes(MaxAdvertBytes); len(advert) > 0 {
 		f.Advert = advert

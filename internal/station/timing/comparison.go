@@ -161,7 +161,7 @@ func (m *Monitor) buildReply(now clock.Now, peer fleet.StationID, request *messa
 			break
 		}
 	}
-	m.steps.observeClock(now)
+	m.observeWallClock(now)
 	if state, _ := m.ClassifyClock(now); state == ClockConfirmed {
 		reply.steadyTime = now.Mono - m.steps.steadySince
 	}
@@ -208,7 +208,7 @@ func (m *Monitor) applyReply(now clock.Now, event *rpc.Event, reply *message) (m
 func (t *Timers) followMember(now clock.Now, member fleet.StationID, createdAt time.Duration) (lag time.Duration) {
 	lag = t.createdAt - createdAt
 	t.removeLag(now, lag)
-	t.source, t.margin, t.pausedTime, t.suspectedLag = member, 0, t.monitor.clocks.GetPausedTime(), 0
+	t.source, t.margin, t.lostTime, t.suspectedLag = member, 0, t.monitor.clocks.GetLostTime(), 0
 	t.audit.required, t.audit.compared = t.audit.required|t.getMember(member), t.audit.compared&^t.getMember(member)
 	if t.suspectPause(now, 0); t.state.isOpen() {
 		t.state = stateMoved

@@ -17,8 +17,8 @@
 //
 // Comparing timers in every decision would cost messages in the square of the group. But a pause belongs to the
 // machine, and the transport already compares monotonic clocks with the relay (package clockoffset). If the relay ran, it
-// proves the pause. If it was paused too, it learns so from other relays, and reports that. While such samples are
-// unbroken and show nothing, the Monitor sends nothing. Otherwise it doubts all its timers at once.
+// proves the pause. If it was paused too, it learns so from other relays, and its proof holds for each member that has
+// kept pace with it. While such samples are unbroken and show nothing, the Monitor sends nothing. Otherwise it doubts all its timers at once.
 //
 // # One comparison for each peer
 //

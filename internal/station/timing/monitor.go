@@ -38,7 +38,7 @@ type Output struct {
 	Probes []fleet.StationID
 	// Invitations were held, and have proven newer than the process.
 	Invitations []*wire.Invitation
-	// HasNewPause means that a relay should send its clock sample to its members.
+	// HasNewPause means that the station may have been paused, so a relay should exchange clock samples with its members.
 	HasNewPause bool
 }
 
@@ -105,10 +105,15 @@ func (m *Monitor) SetRoundTrip(roundTrip time.Duration) {
 
 // Advance runs what is due, and starts and cancels calls. It must follow any other call that takes a time.
 func (m *Monitor) Advance(now clock.Now) {
-	m.steps.observeClock(now)
+	m.observeWallClock(now)
 	if m.queue.FireDue(now); m.calls.isDirty {
 		m.scheduleCalls(now)
 	}
+}
+
+// observeWallClock takes a step for a possible pause or jump of the monotonic clock, which only new samples can show.
+func (m *Monitor) observeWallClock(now clock.Now) {
+	m.output.HasNewPause = m.steps.observeClock(now) || m.output.HasNewPause
 }
 
 // GetWakeTime returns the monotonic time at which to call Advance.

@@ -50,7 +50,7 @@ func (t *Timers) estimateByWallClock(now clock.Now) {
 	m, wasUndated := t.monitor, t.createdAt == t.monitor.startedAt
 	var isDated bool
 	t.createdAt, t.margin, isDated = m.dateByWallClock(now, t.id, t.estimate.settleTime)
-	if t.state, t.pausedTime = stateProvisional, m.clocks.GetPausedTime(); isDated && t.margin == 0 && m.origin.IsDated {
+	if t.state, t.lostTime = stateProvisional, m.clocks.GetLostTime(); isDated && t.margin == 0 && m.origin.IsDated {
 		t.state = stateUnconfirmed
 	}
 	if isDated && wasUndated {
@@ -73,7 +73,7 @@ func (t *Timers) adoptEstimate(now clock.Now, o *observation) {
 	case !isByTimers && (known.isByTimers || !o.hasKeptTime || !fitsWallClock):
 		return
 	case t.IsUnconfirmed() || isByTimers && !known.isByTimers || observed.latest < known.earliest:
-		known.creationRange, known.isByTimers, t.pausedTime = observed, isByTimers, m.clocks.GetPausedTime()
+		known.creationRange, known.isByTimers, t.lostTime = observed, isByTimers, m.clocks.GetLostTime()
 	case observed.earliest <= known.latest:
 		known.earliest, known.latest = max(known.earliest, observed.earliest), min(known.latest, observed.latest)
 	case observed.earliest > known.latest+m.getTolerance():

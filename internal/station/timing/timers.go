@@ -99,9 +99,9 @@ type Timers struct {
 	driftMeasuredAt   clock.Now
 	// checkedAt is the time up to which the timers are known to lack no pause.
 	checkedAt time.Duration
-	// pausedTime is the part of the station's paused time that createdAt allows for, and lagFoundAt when samples last
+	// lostTime is the part of clockoffset.Estimator.GetLostTime that createdAt allows for, and lagFoundAt when samples last
 	// moved it, or zero. possiblePauses is sumPossiblePauses when t became inactive.
-	pausedTime, lagFoundAt, possiblePauses time.Duration
+	lostTime, lagFoundAt, possiblePauses time.Duration
 	// source is the member that last moved the timers.
 	source fleet.StationID
 	// holdUntil, and suspectedLag from another decision, make execute wait in stateDoubted.
@@ -125,7 +125,7 @@ type snapshot struct {
 func (m *Monitor) newTimers(now clock.Now, spec *decision.Spec) *Timers {
 	t := &Timers{
 		monitor: m, id: spec.ID, members: spec.Members, commitAge: spec.CommitAt, isTest: spec.Test, state: stateTrusted, since: now.Mono,
-		progress: Progress{DueAge: spec.Deadline}, probedUntil: clock.Never, driftMeasuredAt: now, checkedAt: math.MinInt64, pausedTime: m.clocks.GetPausedTime(),
+		progress: Progress{DueAge: spec.Deadline}, probedUntil: clock.Never, driftMeasuredAt: now, checkedAt: math.MinInt64, lostTime: m.clocks.GetLostTime(),
 	}
 	t.timer.Fire, t.self = t.advance, t.getMember(m.towers.self.ID)
 	t.others = protocol.AllMembers(len(spec.Members)) &^ t.self
@@ -318,10 +318,10 @@ func (t *Timers) applySamples(now clock.Now) (lag time.Duration) {
 		t.advance(now)
 		return 0
 	}
-	if m.clocks.GetPausedTime() == t.pausedTime || t.isSettled(now) {
+	if m.clocks.GetLostTime() == t.lostTime || t.isSettled(now) {
 		return 0
 	}
-	if lag = m.clocks.GetLag(t.readClock(now), t.pausedTime); lag > m.maxError {
+	if lag = m.clocks.GetLag(t.readClock(now), t.lostTime); lag > m.maxError {
 		t.lagFoundAt = now.Mono
 		m.probePeers(now.Mono)
 	}
@@ -329,7 +329,7 @@ func (t *Timers) applySamples(now clock.Now) (lag time.Duration) {
 	if t.lagFoundAt == 0 {
 		return 0
 	}
-	t.pausedTime += lag
+	t.lostTime += lag
 	t.removeLag(now, lag)
 	return lag
 }

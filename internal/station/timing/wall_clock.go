@@ -66,11 +66,14 @@ type stepDetector struct {
 	reference   clock.Now
 }
 
-func (d *stepDetector) observeClock(now clock.Now) {
+func (d *stepDetector) observeClock(now clock.Now) (hasStepped bool) {
 	gain := now.ToMono(d.reference.Wall) - d.reference.Mono
 	if (gain - measureDrift(d.reference, now, maxDriftDivisor)).Abs() > minWallStep {
 		d.steadySince, d.reference = now.Mono, now
-	} else if now.Mono-d.reference.Mono > wallStepPeriod {
+		return true
+	}
+	if now.Mono-d.reference.Mono > wallStepPeriod {
 		d.reference = now
 	}
+	return false
 }
