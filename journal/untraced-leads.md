@@ -70,7 +70,6 @@ Refusals and costs:
 
 Wrong answers and late switches, with no test:
 
-- Simulated: a group that is paused together with its wired relays switches late and together, with no alarm, in 26 of 642 decisions, against 3 with field relays.
 - A relay with an older fleet file still counts the votes of a re-keyed member.
 - In a fleet mixed with 4e98aa9, one group with no GO stayed `uncertain`.
 

@@ -123,6 +123,8 @@ that agrees with it. Taking the wide one when the reported pause has grown gave 
 
 Such a pause still makes all the relay's members compare their timers, which took that run from 80 to 125 kB a decision. A member could ignore the report once its other wired relay has answered. That was not built.
 
+The next two findings have been [fixed](../bugs/clocks/group-paused-with-its-relays.md).
+
 **A paused tower raises more false alarms than with field relays.** With one tower's clocks stopped for 3 s in a storm of 48 stations, 8 seeds gave 8 false `missed` alarms against 1, all for executions in the 1.7 s before the pause.
 A field relay shares the pause and dates it from its many samples. A member of a wired relay has only its own, which are 4 s apart. Acknowledgements could date it more closely, but they show only pauses over 1.5 s, so two short ones
 would be dated too late and could hide a late switch. That was not built. The same seeds gave 2 late executions with field relays, and none with wired ones.

@@ -37,6 +37,24 @@ func (p pace) extend(sampledAt, elapsed, minLead, maxLead time.Duration) pace {
 	}
 }
 
+// RequestSample asks for a sample that dates any later pause after now. Periodic ones can be seconds apart.
+func (e *Estimator) RequestSample(now time.Duration) {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	e.sampleNeededSince, e.sampleRequestAt = now, now
+}
+
+// TakeSampleRequest reports whether the next frame asks for that sample. It does so once in each timeout.
+func (e *Estimator) TakeSampleRequest(now time.Duration, timeout time.Duration) bool {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	if e.sampleNeededSince == 0 || now < e.sampleRequestAt {
+		return false
+	}
+	e.sampleRequestAt = now + timeout
+	return true
+}
+
 func (e *Estimator) listOwnPauses() []Pause {
 	return append(slices.Clone(e.earlierPauses), e.getLatestPause())
 }

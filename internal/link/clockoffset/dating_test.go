@@ -16,6 +16,7 @@ func TestRelayDatesOnlyAPauseThatTheMemberHasShared(t *testing.T) {
 		var e Estimator
 		addSample := func(at, lead, reported time.Duration) {
 			now := clock.Now{Mono: at, Wall: time.Unix(1_800_000_000, 0).Add(at)}
+			e.RecordAck(relay, at)
 			e.AddSample(now, relay, Sample{UnixMillis: now.Wall.Add(lead).UnixMilli(), PausedMillis: reported.Milliseconds()}, roundTrip)
 		}
 		addSample(time.Second, 0, 0)

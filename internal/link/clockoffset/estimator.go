@@ -67,8 +67,9 @@ type Offset struct {
 
 // peerClock is the last sample of one peer.
 type peerClock struct {
-	peer      fleet.StationID
-	sampledAt time.Duration
+	peer fleet.StationID
+	// The sample was read at sampledAt, perhaps after it had waited through a pause. It shows every pause before sentAt.
+	sentAt, sampledAt time.Duration
 	// own is the peer's clock. reference is the median that it reported if hasQuorum, else own.
 	own, reference epochRange
 	hasQuorum      bool
@@ -138,6 +139,8 @@ type Estimator struct {
 	sharedPauses map[fleet.StationID][]Pause
 	// ackedSentAt has the send time of the newest frame that each peer has acknowledged.
 	ackedSentAt map[fleet.StationID]time.Duration
+	// sampleNeededSince is the time of an open RequestSample or zero, and sampleRequestAt when TakeSampleRequest may next be true.
+	sampleNeededSince, sampleRequestAt time.Duration
 	// firstEpoch is the origin of Sample.StepMillis.
 	firstEpoch, pausedTime, lostTime  time.Duration
 	reportedPausedTime, suspectedTime time.Duration
@@ -173,14 +176,16 @@ func (e *Estimator) AddSample(now clock.Now, peer fleet.StationID, sample Sample
 	}
 	own := epochRange{epoch, epoch + roundTrip}.widen(roundingSlack)
 	next := peerClock{
-		peer: peer, domain: e.getDomain(peer), sampledAt: now.Mono, own: own, hasQuorum: sample.MinOffsetMillis < sample.MaxOffsetMillis,
+		peer: peer, domain: e.getDomain(peer), sentAt: e.ackedSentAt[peer], sampledAt: now.Mono, own: own, hasQuorum: sample.MinOffsetMillis < sample.MaxOffsetMillis,
 		reference: epochRange{
 			own.low - time.Duration(sample.MaxOffsetMillis)*time.Millisecond,
 			own.high - time.Duration(sample.MinOffsetMillis)*time.Millisecond,
 		},
 	}
 	last := e.findPeer(peer)
-	e.sampleCount++
+	if e.sampleCount++; next.sentAt > e.sampleNeededSince {
+		e.sampleNeededSince = 0
+	}
 	baseline := cmp.Or(last, e.expired[peer])
 	delete(e.expired, peer)
 	step := time.Duration(sample.StepMillis) * time.Millisecond

@@ -43,14 +43,14 @@ func (e *Estimator) compareMonotonicClocks(last, next *peerClock, lead epochRang
 		// Queued samples prove one pause in increments.
 		if e.pauseShownAt == 0 || next.sampledAt > e.pauseShownAt+maxIncrementGap {
 			e.earlierPauses = append(e.earlierPauses[max(len(e.earlierPauses)+1-maxEarlierPauseCount, 0):], e.getLatestPause())
-			e.pauseStart, e.latestPauseStart, e.pausedTimeBefore = last.sampledAt, 0, e.pausedTime
+			e.pauseStart, e.latestPauseStart, e.pausedTimeBefore = last.sentAt, 0, e.pausedTime
 		}
-		e.pauseStart, e.pauseShownAt = min(e.pauseStart, last.sampledAt), next.sampledAt
+		e.pauseStart, e.pauseShownAt = min(e.pauseStart, last.sentAt), next.sampledAt
 		e.addPause(gain)
 	}
 	// This peer has not shared the pause, so it dates it even if another has proven it first.
 	if last != nil && last.hasMaxMonoLead && next.unconfirmedSince == 0 && last.ownPausedTime-e.pausedTimeBefore <= minDatingGain && minLead-limit-last.ownPausedTime > minDatingGain {
-		e.latestPauseStart = max(e.latestPauseStart, last.sampledAt)
+		e.latestPauseStart = max(e.latestPauseStart, last.sentAt)
 	}
 	next.ownPausedTime = e.pausedTime
 	next.maxMonoLead, next.hasMaxMonoLead = min(limit, maxLead-e.pausedTime), true

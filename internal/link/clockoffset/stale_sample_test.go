@@ -31,6 +31,7 @@ func TestPauseIsDatedByTheLatestSampleOfAPeerThatShowsIt(t *testing.T) {
 		var e Estimator
 		addSample := func(at time.Duration, peer fleet.StationID, lead time.Duration) {
 			now := clock.Now{Mono: at, Wall: time.Unix(1_800_000_000, 0).Add(at)}
+			e.RecordAck(peer, at)
 			e.AddSample(now, peer, Sample{UnixMillis: now.Wall.Add(lead).UnixMilli()}, roundTrip)
 		}
 		addSample(10*time.Second, oldPeer, 0)

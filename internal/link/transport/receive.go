@@ -43,6 +43,9 @@ func (l *Link) receiveFrame(now clock.Now, from arrival, counter uint64, frame *
 	} else if p := l.paths.recordProbe(now.Mono, from, &frame.Paths); p != nil && frame.Paths.ProbeKind == wire.PathRequest {
 		l.sendPathProbe(now.Mono, p, wire.PathAnswer)
 	}
+	if frame.NeedsClock {
+		l.clockAt = 0
+	}
 	if isFirst || !isPathProbe && now.Mono-l.liveness.heardAt > clockSilence {
 		l.clockNeededSince = now.Mono
 	}

@@ -54,9 +54,10 @@ type Frame struct {
 	// for a full one without delay.
 	AckSoon, AckNow   bool
 	HasAck, IsFullAck bool
-	HasClock          bool
-	Ack               Ack
-	Clock             clockoffset.Sample
+	// NeedsClock asks for a clock sample in the next frame. It requires HasAck, and excludes HasClock.
+	HasClock, NeedsClock bool
+	Ack                  Ack
+	Clock                clockoffset.Sample
 	// Advert is an encoded Advert, or empty.
 	Advert    []byte
 	Fragments []Fragment
@@ -76,6 +77,7 @@ const (
 	flagClock
 	flagAdvert
 	flagFragments
+	// flagPaused marks a clock sample with pauses. With an acknowledgement and no sample it is Frame.NeedsClock.
 	flagPaused
 
 	// extensionsPrefix is no valid set of flags. Frame.Extensions follow it, and then the flags.
@@ -113,7 +115,7 @@ func (f *Frame) Append(out []byte) []byte {
 	}
 	out = f.Paths.appendTo(out)
 	flagsIndex := len(out)
-	out = append(out, byte(packFlags(f.AckSoon, f.AckNow, f.HasAck, f.IsFullAck, f.HasClock, len(f.Advert) > 0, len(f.Fragments) > 0)))
+	out = append(out, byte(packFlags(f.AckSoon, f.AckNow, f.HasAck, f.IsFullAck, f.HasClock, len(f.Advert) > 0, len(f.Fragments) > 0, f.NeedsClock)))
 	switch ack := &f.Ack; {
 	case f.HasAck && f.IsFullAck:
 		out = binary.LittleEndian.AppendUint32(binary.AppendUvarint(out, ack.Largest), ack.Earlier)
@@ -156,7 +158,7 @@ func (f *Frame) Append(out []byte) []byte {
 
 // Reset empties the frame and keeps its buffers.
 func (f *Frame) Reset() {
-	f.AckSoon, f.AckNow, f.HasAck, f.IsFullAck, f.HasClock = false, false, false, false, false
+	f.AckSoon, f.AckNow, f.HasAck, f.IsFullAck, f.HasClock, f.NeedsClock = false, false, false, false, false, false
 	f.Ack, f.Clock, f.Advert, f.Paths, f.Extensions = Ack{}, clockoffset.Sample{}, nil, Paths{}, ""
 	f.Fragments, f.Entries, f.Parities.Count = f.Fragments[:0], f.Entries[:0], 0
 }
@@ -173,11 +175,11 @@ func (f *Frame) Decode(plaintext []byte) error {
 		f.Paths = readPaths(&reader)
 		flags = reader.ReadUint8()
 	}
-	if flags&(flagPaused|flagClock) == flagPaused {
+	f.AckSoon, f.AckNow, f.HasAck = flags&flagAckSoon != 0, flags&flagAckNow != 0, flags&(flagAck|flagFullAck) != 0
+	f.IsFullAck, f.HasClock, f.NeedsClock = flags&flagFullAck != 0, flags&flagClock != 0, flags&(flagPaused|flagClock) == flagPaused
+	if f.NeedsClock && !f.HasAck {
 		reader.Fail(codec.ErrOutOfRange)
 	}
-	f.AckSoon, f.AckNow, f.HasAck = flags&flagAckSoon != 0, flags&flagAckNow != 0, flags&(flagAck|flagFullAck) != 0
-	f.IsFullAck, f.HasClock = flags&flagFullAck != 0, flags&flagClock != 0
 	switch ack := &f.Ack; {
 	case f.HasAck && f.IsFullAck:
 		ack.Largest, ack.Earlier = reader.ReadUvarint(maxAckCounter), binary.LittleEndian.Uint32(reader.ReadFixed(4))

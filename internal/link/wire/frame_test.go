@@ -86,7 +86,7 @@ func (g generator) drawFrame() *Frame {
 	} else if g.drawBool() {
 		f.Paths = Paths{HeardChange: PathSet(g.IntN(1 << PathCount)), BackupOnly: g.drawNumber(maxBackupOnly)}
 	}
-	if f.HasClock {
+	if f.NeedsClock = f.HasAck && !f.HasClock && g.drawBool(); f.HasClock {
 		drawMillis := func() int64 { return time.Duration(g.Int64()).Milliseconds() }
 		f.Clock = clockoffset.Sample{
 			UnixMillis: drawMillis(), MinOffsetMillis: -drawMillis(), MaxOffsetMillis: time.Duration(g.drawNumber(math.MaxInt64)).Milliseconds(),

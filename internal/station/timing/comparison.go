@@ -88,7 +88,7 @@ func (t *Timers) mayLackPause() bool {
 // removeLaterPauses corrects timers that no sample moves any more, by the pauses that provably followed the execution.
 func (t *Timers) removeLaterPauses(now clock.Now) {
 	if t.mayLackPause() && t.state == stateVerified {
-		lag := max(t.monitor.clocks.SumPausesAfter(t.executedAt+datingSlack)-t.laterPauses, 0)
+		lag := max(t.monitor.clocks.SumPausesAfter(t.executedAt)-t.laterPauses, 0)
 		t.removeLag(now, lag)
 		t.laterPauses, t.possiblePauses = t.laterPauses+lag, t.possiblePauses+lag
 	}

@@ -84,6 +84,7 @@ func (t *Timers) isSettled(now clock.Now) bool {
 func (t *Timers) RecordExecution(now clock.Now) {
 	t.execution = execution{executedAt: now.Mono}
 	t.audit.compared, t.audit.covered = 0, 0
+	t.monitor.clocks.RequestSample(now.Mono)
 	t.startVerification(now)
 }
 
@@ -186,7 +187,7 @@ func (t *Timers) getSlack(createdAt time.Duration) time.Duration {
 func (t *Timers) checkExecution(now clock.Now) time.Duration {
 	m := t.monitor
 	if t.lag > t.laterPauses {
-		t.laterPauses = max(t.laterPauses, min(t.lag, m.clocks.SumPausesAfter(t.executedAt+datingSlack)))
+		t.laterPauses = max(t.laterPauses, min(t.lag, m.clocks.SumPausesAfter(t.executedAt)))
 	}
 	if t.getSlack(t.createdAt) < 0 {
 		return t.judgeLateExecution(now)

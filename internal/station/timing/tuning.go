@@ -56,8 +56,6 @@ const (
 	restartWindowReserve = 500 * time.Millisecond
 	// remoteResultTimeout is how long a member waits for a remote result before it asks. It covers the window and a failover.
 	remoteResultTimeout = 4 * time.Second
-	// datingSlack is how long after an execution a sample must be read to date a pause. An earlier one may have waited in the socket.
-	datingSlack = exchangeTime / 2
 	// contradictionTimeout is how long a reply that contradicts the timers, and proves nothing, waits for a better one.
 	contradictionTimeout = 20 * time.Second
 	// slowReplyTimeout is the same for a reply that was only too slow. It spans the backlog after an outage.

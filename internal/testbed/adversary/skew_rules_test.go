@@ -50,7 +50,8 @@ func (r *run) requireExecuteAt(station int, expected, tolerance time.Duration) {
 	r.requireWindowAt(station, expected, tolerance, 0)
 }
 
-// probeTime covers a round trip to the relay, which precedes an early execution after a slow last level.
+// probeTime covers the round trip of about 150 ms that precedes an early execution after a slow last level. Until its end such
+// a run looks like that of TestRule16MachinePausedInAStalledLastLevelDoesNotExecuteLate, in which an execution would be late.
 const probeTime = 200 * time.Millisecond
 
 // requireWindowAt is requireExecuteAt for an execute that may take executeDelay longer than its window.

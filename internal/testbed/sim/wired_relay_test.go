@@ -116,11 +116,11 @@ func TestJumpOfWiredRelaysMonotonicClockMistimesNoSwitch(t *testing.T) {
 	require.Greater(t, *report.New(result).GoRate, 0.7, "GO rate")
 }
 
-// A paused member cannot tell whether the pause preceded an execution that followed its last clock sample. The engine's clock
-// scripts have the pauses that leave time for a check.
+// A member that has sent no frame between its execution and a pause cannot tell which came first. One that has corrected its
+// timers knows its window only within a round trip. Nothing else may be late or raise an alarm.
 func TestPausedTowerAffectsOnlyItsOwnDecisions(t *testing.T) {
 	t.Parallel()
-	const clockSamplePeriod, maxClockError = 4 * time.Second, 400 * time.Millisecond
+	const sampleTime, maxClockError = time.Second, 400 * time.Millisecond
 	var world *scenario.World
 	result := runWiredStorm(t, func(s wiredStorm) {
 		world = s.world
@@ -130,12 +130,12 @@ func TestPausedTowerAffectsOnlyItsOwnDecisions(t *testing.T) {
 		d := result.Decisions[violation.Request-1]
 		require.True(t, slices.ContainsFunc(d.Members, func(member int) bool { return world.Stations[member].Tower == 0 }), "paused member in %v", violation)
 		if violation.Rule == check.RuleExecuteLate {
-			require.LessOrEqual(t, d.ExecuteSkew, decision.ExecuteWindow+2*maxClockError, "time between the executions in %v", violation)
+			require.LessOrEqual(t, d.ExecuteSkew, decision.ExecuteWindow+maxClockError, "time between the executions in %v", violation)
 			continue
 		}
 		require.Equal(t, check.RuleFalseAlarm, violation.Rule, "rule of %v", violation)
 		lead := wiredFaultAt - d.SubmittedAt - d.Wait
-		require.True(t, d.Go && lead >= 0 && lead <= clockSamplePeriod, "the execution is %v before the pause in %v", lead, violation)
+		require.True(t, d.Go && lead >= 0 && lead <= sampleTime, "the execution is %v before the pause in %v", lead, violation)
 	}
 	counts := report.New(result).GoCounts.Unaffected
 	require.Greater(t, counts.Eligible, 30, "unaffected decisions")
