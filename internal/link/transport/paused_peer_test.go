@@ -29,3 +29,19 @@ func TestOneFrameThatWaitedAtAPausedPeerIsOneLongRoundTrip(t *testing.T) {
 	require.True(t, sender.link.IsReachable(), "reachable")
 	require.Less(t, sender.link.GetTimeout(), time.Second, "timeout")
 }
+
+func TestFrameToASilentMemberHasAClockSample(t *testing.T) {
+	p := newPair(t, 1, cellularLink, conditions{})
+	sender := p.ends[0]
+	sender.link.Measure(p.now, 32)
+	p.advance(time.Minute)
+	sender.link.Measure(p.now, 8)
+	p.advanceUntil("the probes are sent", 2*time.Second, func() bool { return !sender.link.IsMeasuring() })
+	p.advance(clockSilence + 200*time.Millisecond)
+
+	counter := sender.countFrames()
+	sender.link.Announce(p.now)
+	p.advanceUntil("the frame is sent", time.Second, func() bool { return sender.countFrames() > counter })
+	require.Less(t, p.now.Mono, time.Minute+clockPeriod, "time of the frame")
+	require.True(t, sender.link.getSentFrame(counter).hasClock, "hasClock")
+}

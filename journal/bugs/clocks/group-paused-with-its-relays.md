@@ -46,7 +46,7 @@ that were over 0.8 s past their window from 7 to 0.
 
 **The paused tower.** It first required no violation at all. That holds again on its seed, but not on about a third of other histories, and cannot. 14 of 60 seeds have a false alarm for an execution at most 0.4 s before the
 pause, after which the member had sent no frame that arrived. For it that run equals the one in which the pause came first, where the alarm is required. Others execute up to 0.12 s after the window, since a sample proves a pause only to a round trip.
-The test now allows exactly these two, within 1 s and 0.4 s. It had allowed 4 s and 0.8 s. Two scripts without loss allow neither.
+The test now allows exactly these two, within 1 s and 0.4 s. It had allowed 4 s and 0.8 s. A script without loss allows no alarm from 0.6 s on.
 
 **The jump of a relay's clock** has had a GO rate above 70% and no violation since its first version, and was only made stricter.
 
