@@ -80,5 +80,4 @@ Refusals, delays and costs:
 - `TestControlMessagesLeaveRoomForGuaranteedDecisions` loses a guaranteed decision on some seeds that it does not run, such as 6 and 7. `TestFleetWideRestartEndsIdle` failed in 1 of 150 timings.
 - After a series of stalls of 50 to 350 ms on the path between two real stations, their relay kept a delay of 282 ms for the member while round trips were back at 1 to 10 ms. On a starved host an idle pair answered `infeasible`
   for up to two minutes, which matches `maxSwingLifetime`.
-- One peer can create 131,072 streams in `link/mux`.
 - Records of real processes still break the checker's rules on late `busy` and on repeats of keys under faults. Only samples were traced, to stated limits.

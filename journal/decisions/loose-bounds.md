@@ -8,7 +8,10 @@ A frame for an unknown cell starts it, because its sender may have a newer fleet
 did not start. Now an assigned cell always starts, and one station's frames start at most 64 between two fleet changes. A cell node's frames have only the total limit,
 since it speaks for many members. Refusing every unassigned cell would have been simpler, but a fleet file that spreads would then cut off the stations that have it first.
 
-**Removal is open.** A fleet change that replaces an anchor or moves a region leaves its old cell behind until a restart. A peer resets its links only when the
+**Removal** has since been built, with an epoch in the high bits of each stream's counter. It costs nothing until a removed cell returns, and then about 12 bytes in each of its frames.
+A station can now create one stream for each cell and 64 more, in place of 131,072. Two wired relays have a replay window of 16,384 datagrams, in place of 1,024. What follows is why removal was first left open.
+
+**Removal was open.** A fleet change that replaces an anchor or moves a region leaves its old cell behind until a restart. A peer resets its links only when the
 session shows a new process. If a removed cell returned, by a frame or by a later fleet file, its peers would continue their links against empty state, and could take
 a handle for another decision's. A tombstone does not help, since removing a wired relay again assigns the same IDs. Removal needs a generation for each cell on the wire.
 

@@ -80,7 +80,7 @@ With the first part that is about 2,300 lines. A search for repeated lines and f
 
 ## Bounds that are loose
 
-The first has a test, and [its entry](loose-bounds.md) says why it is open. The second comes from reading.
+Both have since been [fixed](loose-bounds.md).
 
 - A wired relay never removes a cell, even one that its fleet file no longer assigns.
 - All streams between two wired relays share one replay window of 1,024 datagrams, so reordering counts as loss sooner as their rate rises.

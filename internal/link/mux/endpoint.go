@@ -26,9 +26,30 @@ type Endpoint struct {
 }
 
 // NewEndpoint returns the Endpoint of a cell node of this process. There must never be a second one for node, since
-// its peers would continue their links.
+// its peers would continue their links. Call Reopen instead.
 func (m *Mux) NewEndpoint(node fleet.StationID) *Endpoint {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.endpointCount++
 	return &Endpoint{mux: m, anchor: node.GetAnchor(), streams: map[fleet.StationID]*stream{}}
+}
+
+// Reopen prepares the Endpoint for a node that has lost its links, and with them any delivery that it has not accepted.
+func (e *Endpoint) Reopen() {
+	e.mux.mutex.Lock()
+	defer e.mux.mutex.Unlock()
+	for _, s := range e.streams {
+		if s.peer != nil && s.generation < s.peer.generation {
+			s.startGeneration(s.peer.generation)
+		} else {
+			s.nextCounter += epochLength - s.nextCounter%epochLength
+		}
+	}
+}
+
+// startGeneration returns to the first epoch, in which a new process starts.
+func (s *stream) startGeneration(generation uint64) {
+	s.generation, s.nextCounter = generation, s.nextCounter%epochLength
 }
 
 func (e *Endpoint) ensureStream(node fleet.StationID) *stream {
@@ -88,7 +109,7 @@ func (e *Endpoint) GetNextCounter(node fleet.StationID) uint64 {
 	return e.ensureStream(node).nextCounter
 }
 
-// ChooseNode returns the node of station to which this one has sent the most, or station itself.
+// ChooseNode returns the node of station to which this one has lately sent the most, or station itself.
 func (e *Endpoint) ChooseNode(station fleet.StationID) fleet.StationID {
 	e.mux.mutex.Lock()
 	defer e.mux.mutex.Unlock()
@@ -99,7 +120,7 @@ func (e *Endpoint) ChooseNode(station fleet.StationID) fleet.StationID {
 }
 
 // Initiate appends a handshake initiation for the process of node to dst, or returns nil. The new session's default is the
-// stream that has sent the most, or else that to node.
+// stream that has lately sent the most, or else that to node.
 func (e *Endpoint) Initiate(now time.Duration, node fleet.StationID, dst []byte) []byte {
 	m, s := e.mux, e.ensureStream(node)
 	m.mutex.Lock()
@@ -140,10 +161,8 @@ func (e *Endpoint) Encrypt(node fleet.StationID, dst, frame []byte) []byte {
 		plaintext = m.plaintext
 	}
 	if dst = m.sessions.Encrypt(p.id, dst, plaintext); dst != nil {
-		if s.nextCounter++; p.busiest == nil || s.nextCounter > p.busiest.sentCount {
-			p.busiest = s
-		}
-		s.sentCount = s.nextCounter
+		s.nextCounter++
+		p.countFrame(s)
 	}
 	return dst
 }
@@ -157,11 +176,22 @@ func (e *Endpoint) Receive(now time.Duration, from netip.AddrPort, datagram []by
 // it sends anything. A delivery from before an earlier such reset is session.ErrReplay.
 func (e *Endpoint) Accept(d *Delivery) (session.Received, error) {
 	received := d.Received
-	if s := d.stream; s != nil {
-		if d.generation < s.generation {
-			return session.Received{}, session.ErrReplay
-		}
-		received.PeerRestarted, s.generation = d.generation > s.generation, d.generation
+	if d.Peer == 0 {
+		return received, d.Err
+	}
+	s := e.ensureStream(d.Peer)
+	if d.generation < s.generation {
+		return session.Received{}, session.ErrReplay
+	}
+	if received.PeerRestarted = d.generation > s.generation; received.PeerRestarted {
+		s.startGeneration(d.generation)
+	}
+	switch epoch, ownEpoch := d.Counter/epochLength, s.nextCounter/epochLength; {
+	case d.Err != nil || d.Kind != session.KindTransport:
+	case epoch > ownEpoch:
+		received.PeerRestarted, s.nextCounter = true, epoch*epochLength
+	case epoch < ownEpoch:
+		return received, ErrOldEpoch
 	}
 	return received, d.Err
 }

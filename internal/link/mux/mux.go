@@ -8,6 +8,9 @@
 // A stream's state belongs to one incarnation of the peer. After the peer's restart, the stream sends nothing until
 // its node has accepted the Delivery that says so. Else an entry for the earlier process could reach the new one, which
 // would take its handle for another decision's.
+//
+// A cell node can also lose its links while its process goes on. The high bits of a stream's counters are therefore an epoch,
+// which both ends share. A higher one resets the link like a restart, and a frame of a lower one is dropped.
 package mux
 
 import (
@@ -20,11 +23,22 @@ import (
 	"github.com/pelham-grid/gonogo/internal/link/session"
 )
 
-// maxStreamCount bounds the streams that one peer can create. Two wired relays with 256 cells each stay within it.
-const maxStreamCount = 1 << 17
+const (
+	// maxRelayStreamCount bounds the streams that a wired relay can create. Two with 256 cells each stay within it.
+	maxRelayStreamCount = 1 << 17
+	// Any other peer can create one stream for each local node, and spareStreamCount for the cells that only its own fleet file has.
+	spareStreamCount = 64
+	// maxBusiestLead frames to a station's new cell outweigh all those to its previous one.
+	maxBusiestLead = 16
+	// epochLength frames fit in one epoch, which is centuries of a busy link.
+	epochLength = 1 << 40
+)
 
 // ErrUnknownNode is the result of a frame from or for a cell node of a station that is no wired relay.
 var ErrUnknownNode = errors.New("frame names a cell node that its process cannot run")
+
+// ErrOldEpoch is the result of a frame for a link that Endpoint.Reopen has ended. Its sender learns that from any frame.
+var ErrOldEpoch = errors.New("frame belongs to an earlier epoch of its stream")
 
 // Delivery is one input of a node: a frame, a step of a handshake, a restart, or the error of a datagram.
 type Delivery struct {
@@ -37,8 +51,7 @@ type Delivery struct {
 	// Bytes is the part of the UDP payload that the delivery accounts for.
 	Bytes int
 
-	// stream is nil for an error, and between two nodes of this process.
-	stream     *stream
+	// generation is that of the peer, or zero between two nodes of this process.
 	generation uint64
 }
 
@@ -55,11 +68,23 @@ type peer struct {
 	// streams is in order of creation.
 	streams  []*stream
 	byAnchor map[session.Stream]*stream
-	// busiest has sent the most frames, and is nil if none has sent any. initiator asked for the last initiation.
-	busiest, initiator *stream
-	initiatedAt        time.Duration
+	// busiest has sent busiestLead frames more than the others together, and is nil if none has sent any.
+	busiest     *stream
+	busiestLead int
+	// initiator asked for the last initiation.
+	initiator   *stream
+	initiatedAt time.Duration
 	// heardAt is when its last frame arrived.
 	heardAt time.Duration
+}
+
+// countFrame takes a datagram that s has sent.
+func (p *peer) countFrame(s *stream) {
+	if s == p.busiest {
+		p.busiestLead = min(p.busiestLead+1, maxBusiestLead)
+	} else if p.busiestLead--; p.busiestLead < 0 {
+		p.busiest, p.busiestLead = s, 1
+	}
 }
 
 // stream is the sending state of one link. Its Endpoint alone writes it, except during Mux.SetFleet.
@@ -68,8 +93,6 @@ type stream struct {
 	peer        *peer
 	anchors     session.Stream
 	nextCounter uint64
-	// sentCount is nextCounter as of the last datagram of its own. Mux.mutex guards it.
-	sentCount uint64
 	// generation is that of peer which the link has been reset for.
 	generation uint64
 	// isBundled means that frames leave the Endpoint as entries, and not as datagrams.
@@ -81,11 +104,12 @@ type Mux struct {
 	self fleet.StationID
 	root *Endpoint
 
-	mutex    sync.Mutex
-	sessions *session.Manager
-	fleet    *fleet.Fleet
-	peers    map[fleet.StationID]*peer
-	hasCells bool
+	mutex         sync.Mutex
+	sessions      *session.Manager
+	fleet         *fleet.Fleet
+	peers         map[fleet.StationID]*peer
+	hasCells      bool
+	endpointCount int
 
 	deliveries []Delivery
 	plaintext  []byte
@@ -136,7 +160,7 @@ func (m *Mux) SetFleet(f *fleet.Fleet, key fleet.PrivateKey) (dropped []fleet.St
 		if p := m.peers[id]; p != nil {
 			p.generation++
 			for _, s := range p.streams {
-				s.nextCounter, s.sentCount, s.generation = 0, 0, p.generation
+				s.nextCounter, s.generation = 0, p.generation
 			}
 		}
 	}
@@ -190,7 +214,11 @@ func (m *Mux) Receive(now time.Duration, from netip.AddrPort, datagram []byte) [
 	case received.Kind == session.KindResponse && p.initiator != nil:
 		m.addDelivery(p.initiator, delivery)
 	default:
-		m.addDelivery(m.ensureStream(p, m.restrictAnchors(p, received.Stream)), delivery)
+		anchors := m.restrictAnchors(p, received.Stream)
+		if !m.hasRoomForStream(p, anchors) {
+			anchors = session.Stream{}
+		}
+		m.addDelivery(m.ensureStream(p, anchors), delivery)
 	}
 	return m.deliveries
 }
@@ -206,9 +234,13 @@ func (m *Mux) restrictAnchors(p *peer, anchors session.Stream) session.Stream {
 	return anchors
 }
 
+func (m *Mux) hasRoomForStream(p *peer, anchors session.Stream) bool {
+	return len(p.streams) < m.endpointCount+spareStreamCount || p.isWiredRelay && len(p.streams) < maxRelayStreamCount || p.byAnchor[anchors] != nil
+}
+
 func (m *Mux) addDelivery(s *stream, d Delivery) {
 	d.Node, d.Peer = fleet.NewCellID(m.self, s.anchors.Local), fleet.NewCellID(s.peer.id, s.anchors.Remote)
-	d.stream, d.generation = s, s.peer.generation
+	d.generation = s.peer.generation
 	m.deliveries = append(m.deliveries, d)
 }
 
@@ -217,7 +249,7 @@ func (m *Mux) splitPayload(p *peer, datagram Delivery) {
 	reader, overhead := newPayloadReader(&datagram.Received), session.Overhead
 	for reader.hasEntry() {
 		e, entryBytes, err := reader.readEntry()
-		if err == nil && (m.restrictAnchors(p, e.anchors) != e.anchors || len(p.streams) >= maxStreamCount && p.byAnchor[e.anchors] == nil) {
+		if err == nil && (m.restrictAnchors(p, e.anchors) != e.anchors || !m.hasRoomForStream(p, e.anchors)) {
 			err = ErrUnknownNode
 		}
 		if err != nil {

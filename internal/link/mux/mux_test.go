@@ -2,6 +2,7 @@ package mux
 
 import (
 	"encoding/json"
+	"errors"
 	"math/rand/v2"
 	"net/netip"
 	"slices"
@@ -117,6 +118,16 @@ func (c *cluster) getNode(id fleet.StationID) *node {
 	return p.nodes[id]
 }
 
+// reopen makes a cell node lose its links and its inbox.
+func (c *cluster) reopen(id fleet.StationID) {
+	n := c.getNode(id)
+	n.Reopen()
+	n.inbox = nil
+	for _, peer := range allNodes {
+		n.resetCounts[peer]++
+	}
+}
+
 func (c *cluster) getLinkID(from, to fleet.StationID) linkID {
 	return linkID{from, to, c.processes[from.GetProcess()].incarnation, c.getNode(from).resetCounts[to]}
 }
@@ -180,6 +191,8 @@ func (c *cluster) runNode(id fleet.StationID) {
 			n.resetCounts[received.Peer]++
 		}
 		switch {
+		case errors.Is(err, ErrOldEpoch):
+			c.sendFrame(id, received.Peer)
 		case err != nil:
 		case received.Kind == session.KindReply:
 			c.transmit(id, received.Peer, received.Reply)
@@ -303,6 +316,28 @@ func TestCellSendsNothingToARestartedPeerBeforeItsReset(t *testing.T) {
 	}
 }
 
+func TestPeerOfAReopenedCellStartsANewLink(t *testing.T) {
+	for _, peer := range []fleet.StationID{member, otherCell, secondaryCell} {
+		c := newCluster(t)
+		c.connect(homeCell, peer)
+		require.Equal(t, []int{1, 1}, []int{c.countAccepted(homeCell, peer), c.countAccepted(peer, homeCell)}, "frames before Reopen")
+		c.reopen(homeCell)
+		require.Equal(t, 1, c.countAccepted(peer, homeCell), "frames after one of the old epoch")
+		require.Equal(t, 1, c.getNode(peer).resetCounts[homeCell], "resets at the peer")
+		require.Equal(t, 1, c.countAccepted(peer, homeCell), "frames of the new epoch")
+	}
+}
+
+func TestStationCreatesFewStreams(t *testing.T) {
+	c := newCluster(t)
+	c.connect(member, homeCell)
+	relay := c.processes[firstRelay]
+	for anchor := range fleet.StationID(1000) {
+		relay.Receive(c.now, netip.AddrPort{}, c.getNode(member).Encrypt(fleet.NewCellID(firstRelay, 100+anchor), nil, []byte{0}))
+	}
+	require.Len(t, relay.peers[member].streams, relay.endpointCount+spareStreamCount)
+}
+
 func TestLinksNeverMixUnderLossReorderingAndRestarts(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		c, nodes := newCluster(t), rapid.SampledFrom(allNodes)
@@ -331,6 +366,9 @@ func TestLinksNeverMixUnderLossReorderingAndRestarts(t *testing.T) {
 			},
 			"lose":   func(*rapid.T) { c.inFlight = c.inFlight[len(c.inFlight)/2:] },
 			"settle": func(t *rapid.T) { c.settle(nodes.Draw(t, "stalled")) },
+			"reopen": func(t *rapid.T) {
+				c.reopen(rapid.SampledFrom([]fleet.StationID{homeCell, otherCell, secondaryCell}).Draw(t, "cell"))
+			},
 			"restart and connect": func(t *rapid.T) {
 				from, to := drawPair()
 				held := c.inFlight
@@ -360,4 +398,15 @@ func FuzzPayloadReader(f *testing.F) {
 		}
 		require.Equal(t, len(payload), totalBytes, "bytes of all entries")
 	})
+}
+
+func TestWiredRelaysTolerateLongReordering(t *testing.T) {
+	c := newCluster(t)
+	c.connect(homeCell, secondaryCell)
+	for range 5000 {
+		c.sendFrame(homeCell, secondaryCell)
+		c.flush(firstRelay, secondRelay)
+	}
+	slices.Reverse(c.inFlight)
+	require.Equal(t, 5001, c.countAccepted(homeCell, secondaryCell), "accepted frames")
 }

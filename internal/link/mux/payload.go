@@ -2,7 +2,6 @@ package mux
 
 import (
 	"encoding/binary"
-	"math"
 
 	"github.com/pelham-grid/gonogo/internal/base/codec"
 	"github.com/pelham-grid/gonogo/internal/domain/fleet"
@@ -20,8 +19,8 @@ const (
 	offsetPrefix  = 0x82
 )
 
-// MaxOverhead is the most that a frame grows by: a prefix, two anchors, a counter below 2^56 and a length.
-const MaxOverhead = 1 + 4 + 4 + 8 + 2
+// MaxOverhead is the most that a frame grows by: a prefix, two anchors, a counter of up to maxCounter and a length.
+const MaxOverhead, maxCounter = 1 + 4 + 4 + 8 + 2, 1<<56 - 1
 
 // maxBundleBytes fills an IPv4 packet of 576 bytes, like the longest frame. A tunnel that dropped longer packets would cut
 // two wired relays apart only under load.
@@ -67,7 +66,7 @@ func (r *payloadReader) readEntry() (e entry, entryBytes int, err error) {
 	case entriesPrefix:
 		e.anchors.Remote = fleet.StationID(r.ReadUvarint(uint64(fleet.MaxStationID)))
 		e.anchors.Local = fleet.StationID(r.ReadUvarint(uint64(fleet.MaxStationID)))
-		e.counter, e.frame = r.ReadUvarint(math.MaxInt64), r.ReadBytes(session.MaxDatagramBytes)
+		e.counter, e.frame = r.ReadUvarint(maxCounter), r.ReadBytes(session.MaxDatagramBytes)
 	case offsetPrefix:
 		r.counter -= r.ReadUvarint(r.counter)
 		fallthrough

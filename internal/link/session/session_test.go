@@ -314,7 +314,7 @@ func TestThresholdSeal(t *testing.T) {
 
 func TestReplayWindowMatchesSet(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 2))
-	var window replayWindow
+	window := replayWindow{bits: make([]uint64, windowBits/64)}
 	seen, next := make(map[uint64]bool), 0
 	for range 100_000 {
 		counter := max(0, next-windowBits-20+random.IntN(windowBits+30))

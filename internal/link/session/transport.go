@@ -69,6 +69,9 @@ func (m *Manager) acceptTransport(now time.Duration, from netip.AddrPort, s *ses
 	if counter >= p.window.next {
 		p.lastDecrypted, p.established.address = s, from
 	}
+	if p.window.bits == nil {
+		p.window.bits = m.newWindowBits(p)
+	}
 	p.window.add(counter)
 	return Received{Peer: p.id, Kind: KindTransport, Counter: counter, Payload: payload, Stream: s.stream, PeerRestarted: restarted}, nil
 }

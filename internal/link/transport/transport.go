@@ -235,6 +235,9 @@ func (t *Transport) acceptOn(now clock.Now, uplink fleet.UplinkID, delivery *mux
 		l.paths.recordCopy(now.Mono, l.paths.identifyArrival(uplink, from), l.largest-received.Counter, false)
 		t.uplinks[uplink].heardAt = now.Mono
 	}
+	if errors.Is(err, mux.ErrOldEpoch) {
+		t.EnsureLink(received.Peer).Announce(now)
+	}
 	if err != nil || delivery.IsRestart() {
 		return
 	}

@@ -7,6 +7,8 @@ const (
 	maxCellCount = 1 << 13
 	// maxCellsPerStation is how many cells the frames of one station can start between two fleet changes. It covers the largest group.
 	maxCellsPerStation = 64
+	// idleCellLifetime is how long a cell that the fleet file does not assign outlives its last frame. It spans several keepalives.
+	idleCellLifetime = 2 * time.Minute
 	// maxInboxCount deliveries can wait for one node, which is over a second of a full tower's frames.
 	maxInboxCount = 1 << 13
 	// maxPeerSilence is how long a process counts as reachable while some of the links to it are suspected.

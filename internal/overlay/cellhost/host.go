@@ -9,6 +9,7 @@ package cellhost
 import (
 	"math/rand/v2"
 	"net/netip"
+	"slices"
 	"sync"
 	"time"
 
@@ -49,6 +50,8 @@ type cell struct {
 	isScheduled, needsRun bool
 	// sendDelay is how long after the start of its last run the cell's datagrams were sent.
 	sendDelay time.Duration
+	// neededUntil is clock.Never while the fleet file assigns the cell, and otherwise idleCellLifetime after its last input.
+	neededUntil time.Duration
 }
 
 // Host is the cell nodes of one process. It is safe for concurrent use, except where a method says otherwise.
@@ -63,9 +66,11 @@ type Host struct {
 	mutex sync.Mutex
 	// now is the latest time of any call, so that no node sees time go back, or gets a datagram before its arrival.
 	now clock.Now
-	// cells is in order of creation. None is ever removed, since its peers' links would outlive it.
+	// cells is in order of creation, and is replaced on a removal.
 	cells []*cell
 	byID  map[fleet.StationID]*cell
+	// endpoints has those of removed cells too, since their peers' links outlive them.
+	endpoints map[fleet.StationID]*mux.Endpoint
 	// startedBy counts the cells that each node's frames have started since the last fleet change.
 	startedBy map[fleet.StationID]int
 	ready     readyQueue
@@ -86,8 +91,11 @@ type Host struct {
 func New(now clock.Now, config Config) *Host {
 	config.Sessions.EnableCells()
 	config.Clocks.CountByDomain(config.Fleet)
-	h := &Host{sessions: config.Sessions, config: config, now: now, byID: map[fleet.StationID]*cell{}, bundles: map[fleet.StationID]*bundle{}}
-	h.addCells(listAssignedCells(config.Self, config.Fleet))
+	h := &Host{
+		sessions: config.Sessions, config: config, now: now,
+		byID: map[fleet.StationID]*cell{}, endpoints: map[fleet.StationID]*mux.Endpoint{}, bundles: map[fleet.StationID]*bundle{},
+	}
+	h.assignCells(listAssignedCells(config.Self, config.Fleet))
 	return h
 }
 
@@ -95,19 +103,23 @@ func listAssignedCells(self *fleet.Station, f *fleet.Fleet) []*fleet.Station {
 	return placement.Get(f).ListCellRelays(self.ID)
 }
 
-func (h *Host) addCells(nodes []*fleet.Station) {
+// assignCells starts nodes, and lets every other cell end once it is idle.
+func (h *Host) assignCells(nodes []*fleet.Station) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	h.startedBy = map[fleet.StationID]int{}
+	for _, c := range h.cells {
+		c.neededUntil = min(c.neededUntil, h.now.Mono+idleCellLifetime)
+	}
 	for _, node := range nodes {
-		h.ensureCell(node.ID)
+		h.ensureCell(node.ID).neededUntil = clock.Never
 	}
 }
 
 // admitCell reports whether a frame of sender may start a cell, and counts it. A peer with another fleet file addresses cells that
 // the own file does not assign, and a cell node does so on behalf of all its members.
 func (h *Host) admitCell(sender fleet.StationID) bool {
-	if len(h.cells) >= maxCellCount || !sender.IsCell() && h.startedBy[sender] >= maxCellsPerStation {
+	if len(h.endpoints) >= maxCellCount || !sender.IsCell() && h.startedBy[sender] >= maxCellsPerStation {
 		return false
 	}
 	h.startedBy[sender]++
@@ -117,12 +129,22 @@ func (h *Host) admitCell(sender fleet.StationID) bool {
 func (h *Host) ensureCell(id fleet.StationID) *cell {
 	c := h.byID[id]
 	if c == nil {
-		c = &cell{id: id, endpoint: h.sessions.NewEndpoint(id)}
+		if h.endpoints[id] == nil {
+			h.endpoints[id] = h.sessions.NewEndpoint(id)
+		}
+		c = &cell{id: id, endpoint: h.endpoints[id]}
+		c.endpoint.Reopen()
 		c.timer.Fire = func(clock.Now) { h.schedule(c) }
 		h.byID[id], h.cells = c, append(h.cells, c)
 		h.schedule(c)
 	}
 	return c
+}
+
+func (h *Host) removeCell(c *cell) {
+	h.cells = slices.DeleteFunc(slices.Clone(h.cells), func(other *cell) bool { return other == c })
+	h.timers.Set(&c.timer, clock.Never)
+	delete(h.byID, c.id)
 }
 
 func (h *Host) schedule(c *cell) {
@@ -172,15 +194,18 @@ func (h *Host) post(d *mux.Delivery, hostDelay time.Duration) {
 	target := &h.rootInbox
 	if d.Node.IsCell() {
 		c := h.byID[d.Node]
-		if c == nil {
-			if !h.admitCell(d.Peer) {
-				h.counters.FramesDropped++
-				return
-			}
+		switch {
+		case c != nil:
+		case d.IsRestart():
+			return
+		case h.endpoints[d.Node] == nil && !h.admitCell(d.Peer):
+			h.counters.FramesDropped++
+			return
+		default:
 			c = h.ensureCell(d.Node)
 		}
 		h.schedule(c)
-		target = &c.inbox
+		target, c.neededUntil = &c.inbox, max(c.neededUntil, h.now.Mono+idleCellLifetime)
 	}
 	if !target.add(d, h.now.Mono, hostDelay) {
 		h.counters.FramesDropped++

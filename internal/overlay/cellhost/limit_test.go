@@ -10,7 +10,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pelham-grid/gonogo/internal/base/clock"
-	"github.com/pelham-grid/gonogo/internal/base/testutil"
 	"github.com/pelham-grid/gonogo/internal/domain/fleet"
 	"github.com/pelham-grid/gonogo/internal/link/clockoffset"
 	"github.com/pelham-grid/gonogo/internal/link/mux"
@@ -74,18 +73,19 @@ func TestAssignedCellStartsAboveTheLimit(t *testing.T) {
 	sendToCells(t, h, fleet.NewCellID(otherRelayID, 10), 1000, maxCellCount+1)
 	require.Equal(t, maxCellCount, len(h.cells))
 	assigned := listAssignedCells(h.config.Self, buildFleet(t, 11, 12))
-	h.addCells(assigned)
+	h.assignCells(assigned)
 	require.NotNil(t, h.byID[assigned[0].ID], "newly assigned cell")
 }
 
-func TestKnownIssueWiredRelayKeepsACellThatIsNoLongerAssigned(t *testing.T) {
+func TestCellThatIsNoLongerAssignedEndsOnceItIsIdle(t *testing.T) {
 	h, next := newHost(t, buildFleet(t, 10, 11)), buildFleet(t, 11, 12)
 	h.SetFleet(clock.Now{}, next.FindByID(relayID), next, makeKey(relayID))
-	for worker := h.NewWorker(); worker.RunCell(clock.Now{Mono: time.Hour}); {
+	for _, test := range []struct {
+		now           time.Duration
+		expectedCount int
+	}{{idleCellLifetime / 2, 2}, {time.Hour, 1}} {
+		for worker := h.NewWorker(); worker.RunCell(clock.Now{Mono: test.now}); {
+		}
+		require.Len(t, h.cells, test.expectedCount, "cells at %v", test.now)
 	}
-	var violation error
-	if assignedCount := len(listAssignedCells(h.config.Self, next)); len(h.cells) > assignedCount {
-		violation = fmt.Errorf("the process has %d cells, of which %d are assigned", len(h.cells), assignedCount)
-	}
-	testutil.RequireKnownIssue(t, violation)
 }

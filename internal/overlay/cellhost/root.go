@@ -58,10 +58,13 @@ func (h *Host) RouteRootOutput(now clock.Now, datagrams []transport.Datagram) []
 // visitCell requires h.exclusion for writing. With needsRun, a Worker then sends what visit has caused.
 func (h *Host) visitCell(now clock.Now, c *cell, needsRun bool, visit func(clock.Now, *network.Network)) {
 	h.mutex.Lock()
-	if now = h.advanceTime(now); needsRun {
+	now, isRemoved := h.advanceTime(now), h.byID[c.id] != c
+	if needsRun && !isRemoved {
 		h.schedule(c)
 	}
-	h.mutex.Unlock()
+	if h.mutex.Unlock(); isRemoved {
+		return
+	}
 	if c.network == nil {
 		h.startCell(now, c)
 	}
@@ -94,7 +97,7 @@ func (h *Host) SetFleet(now clock.Now, self *fleet.Station, f *fleet.Fleet, key 
 	for _, c := range h.listCells() {
 		h.visitCell(now, c, true, func(now clock.Now, n *network.Network) { n.SetFleet(now, f.FindByID(c.id), f, rekeyed) })
 	}
-	h.addCells(assigned)
+	h.assignCells(assigned)
 	return rekeyed
 }
 

@@ -77,6 +77,12 @@ func (w *Worker) releaseCell(r run, datagrams []transport.Datagram, wakeAt time.
 	if len(datagrams) > 0 {
 		w.senders = append(w.senders, r)
 	}
+	if r.startedAt < c.neededUntil {
+		wakeAt = min(wakeAt, c.neededUntil)
+	} else if !c.needsRun && !c.network.IsRelaying() {
+		h.removeCell(c)
+		return
+	}
 	// A cell that is due at once waits for the clock, so that one call of RunCell for each ready cell ends.
 	h.timers.Set(&c.timer, max(wakeAt, r.startedAt+1))
 	if c.isScheduled = false; c.needsRun {

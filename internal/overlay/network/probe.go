@@ -50,3 +50,6 @@ func (n *Network) AnnouncePause(now clock.Now) {
 		}
 	}
 }
+
+// IsRelaying reports whether any decision depends on this node as a relay.
+func (n *Network) IsRelaying() bool { return n.node.CountActive() > 0 }

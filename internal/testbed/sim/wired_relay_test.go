@@ -9,6 +9,7 @@ import (
 
 	"github.com/pelham-grid/gonogo/internal/base/clock"
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
+	"github.com/pelham-grid/gonogo/internal/domain/fleet"
 	"github.com/pelham-grid/gonogo/internal/station/engine"
 	"github.com/pelham-grid/gonogo/internal/testbed/check"
 	"github.com/pelham-grid/gonogo/internal/testbed/report"
@@ -48,10 +49,14 @@ func (s wiredStorm) moveAnchor(isSelected func(station int) bool) {
 	rows[slices.Min(s.world.Towers[0].Stations)].Tower = rows[s.world.Towers[1].Stations[0]].Tower
 	revised, err := s.GetFleet().Revise(rows)
 	require.NoError(s.t, err)
+	s.setFleet(revised, isSelected)
+}
+
+func (s wiredStorm) setFleet(f *fleet.Fleet, isSelected func(station int) bool) {
 	for station := range s.world.Stations {
 		if isSelected(station) {
 			s.Call(s.Now(), station, func(now clock.Now, e Engine) {
-				require.NoError(s.t, e.(*engine.Engine).SetFleet(now, revised, s.world.Stations[station].Key))
+				require.NoError(s.t, e.(*engine.Engine).SetFleet(now, f, s.world.Stations[station].Key))
 			})
 		}
 	}
@@ -60,11 +65,11 @@ func (s wiredStorm) moveAnchor(isSelected func(station int) bool) {
 const wiredFaultAt = 5 * time.Second
 
 // runWiredStorm calls startFault at wiredFaultAt of the load.
-func runWiredStorm(t *testing.T, startFault func(wiredStorm)) *check.Result {
+func runWiredStorm(t *testing.T, startFault func(wiredStorm), overrides ...string) *check.Result {
 	t.Helper()
 	var err error
 	var collector check.Collector
-	s := wiredStorm{t: t, world: expandScenario(t, wiredStormScenario)}
+	s := wiredStorm{t: t, world: expandScenario(t, wiredStormScenario, overrides...)}
 	s.Simulation, err = New(Config{World: s.world, Sink: collector.NewPart(t.Name()), Workers: 1})
 	require.NoError(t, err)
 	require.NoError(t, s.Start(t.Context()))
@@ -102,6 +107,31 @@ func TestWiredRelayFaultsCostNoAdmittedDecisionAndMistimeNone(t *testing.T) {
 			require.GreaterOrEqual(t, *r.GoRateUnaffected, 0.95, "GO rate of the unaffected decisions")
 		})
 	}
+}
+
+// The members keep their links to the cell meanwhile.
+func TestCellThatHasEndedServesAgain(t *testing.T) {
+	t.Parallel()
+	const returnAt = 160 * time.Second
+	result := runWiredStorm(t, func(s wiredStorm) {
+		isAny, original := func(int) bool { return true }, s.GetFleet()
+		countCells := func() (count int) {
+			for _, relay := range s.stations[s.getWiredRelay(0):] {
+				count += relay.readStatus(s.Now()).Cells.CellCount
+			}
+			return count
+		}
+		assignedCount := countCells()
+		s.moveAnchor(isAny)
+		require.NoError(t, s.RunUntil(t.Context(), s.Now()+time.Second))
+		require.Greater(t, countCells(), assignedCount, "cells after the change")
+		require.NoError(t, s.RunUntil(t.Context(), s.GetLoadStart()+returnAt+wiredFaultAt))
+		require.Equal(t, assignedCount, countCells(), "cells before the return")
+		s.setFleet(original, isAny)
+	}, "duration=180s", "load.rate=2", "fleet.wired_relays=1", "fleet.stations=24", "fleet.towers=3", "network.loss=0.02")
+	require.Empty(t, result.ViolationsByRule, "violations")
+	require.Greater(t, *report.New(result).GoRate, 0.99, "GO rate")
+	require.Equal(t, 1.0, *report.New(result).GoRateAdmitted, "GO rate of the admitted decisions")
 }
 
 // The relay's own cutoffs pass early, which costs only the decisions that it has dated before its next clock samples.
