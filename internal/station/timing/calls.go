@@ -156,7 +156,7 @@ func (t *Timers) hasNeeds() bool {
 	case t.isTest:
 		return false
 	case t.state == stateTrusted:
-		return !t.isRebooted && (t.isImprecise() || t.audit.scope == scopeAll && t.audit.agreed != t.others)
+		return !t.isRebooted && (t.isImprecise() || t.audit.scope == scopeAll && t.audit.agreed != t.group.others)
 	default:
 		return t.state.isAsking() || t.state == stateVerified && t.getPending() != 0
 	}
@@ -183,7 +183,7 @@ func (t *Timers) addNeeds(now clock.Now, needs needTable, isLinkFree bool) {
 		needs.add(peers[:min(count, len(peers))], t, t.since, u)
 	}
 	if t.state == stateVerified {
-		pending, towerCount := m.towers.interleave(t.listMembers(t.getPending()), len(t.members))
+		pending, towerCount := t.group.interleave(t.getPending())
 		if t.audit.scope == scopeAll || t.audit.scope == scopeNone {
 			towerCount = len(pending)
 		}
@@ -195,11 +195,11 @@ func (t *Timers) addNeeds(now clock.Now, needs needTable, isLinkFree bool) {
 	}
 	if t.state == stateTrusted {
 		if isLinkFree && t.audit.scope == scopeAll {
-			ask(t.listMembers(t.others&^t.audit.agreed), len(t.members), urgencyNormal)
+			ask(t.group.listMembers(t.group.others&^t.audit.agreed), len(t.group.members), urgencyNormal)
 		}
 		return
 	}
-	remote, _ := m.towers.interleave(t.listMembers(t.remote), len(t.members))
+	remote, _ := t.group.interleave(t.group.remote)
 	if t.isRelaySilent(now) {
 		m.calls.isIsolated = true
 		if t.state.isOpen() && now.Mono <= t.since+urgentTime {
@@ -214,7 +214,7 @@ func (t *Timers) addNeeds(now clock.Now, needs needTable, isLinkFree bool) {
 	ask(remote, width, u)
 	// In a tower that is cut off only a local member can show a pause, and an execution does not wait until the links are free.
 	if t.isRebooted || elapsed >= widenInterval && (isLinkFree || t.isAboutToExecute(now)) {
-		local, _ := m.towers.interleave(t.listMembers(t.others&^t.remote&^t.audit.agreed&^t.audit.compared), len(t.members))
+		local, _ := t.group.interleave(t.group.others &^ t.group.remote &^ t.audit.agreed &^ t.audit.compared)
 		ask(local, width, u)
 	}
 	// All other members may have rebooted too, or be down.

@@ -33,7 +33,7 @@ type Check struct {
 
 // GetCheck returns the current Check.
 func (t *Timers) GetCheck() Check {
-	check := Check{self: t.self, pending: t.getPending()}
+	check := Check{self: t.group.self, pending: t.getPending()}
 	check.timers = decision.SavedTimers{ClockID: t.monitor.clockID, CreatedAt: t.createdAt, ExecutedAt: t.executedAt - t.laterPauses}
 	check.cleared = (t.audit.reported | t.audit.required) &^ check.pending
 	switch {
@@ -42,7 +42,7 @@ func (t *Timers) GetCheck() Check {
 	case t.state.isOpen():
 		return Check{Verdict: VerdictOpen, timers: check.timers}
 	case t.state == stateOverdue || t.state == stateUnverifiable:
-		return Check{Verdict: VerdictUnverifiable, self: t.self}
+		return Check{Verdict: VerdictUnverifiable, self: t.group.self}
 	case t.state == stateVerified:
 		// A lag without a verdict is not saved, so that a later process finds it again.
 		check.Verdict, check.timers.CreatedAt = VerdictVerified, t.createdAt+t.lag-t.laterPauses

@@ -104,14 +104,14 @@ func (t *Timers) isTimely(member protocol.MemberSet) bool {
 func (m *Monitor) buildRequest(now clock.Now, peer fleet.StationID, n *need) (request *message, asked timersList) {
 	request, asked = newMessage(now), slices.Clone(n.timers)
 	for _, t := range m.active {
-		if t.state < stateVerified && !t.isTest && t.getMember(peer) != 0 {
+		if t.state < stateVerified && !t.isTest && t.group.getMember(peer) != 0 {
 			asked.add(t)
 		}
 	}
 	if len(asked) > 0 {
 		// The decisions between the asked ones keep a run from claiming more than is true of them.
 		for _, t := range m.all.getRange(getKey(asked[0].id), getKey(asked[len(asked)-1].id)) {
-			if member := t.getMember(peer); member != 0 {
+			if member := t.group.getMember(peer); member != 0 {
 				next := t.describe(now, request)
 				next.isNeeded = asked.find(t.id) != nil
 				next.isChallenge = next.hasClock && !t.state.isOpen() && n.timers.find(t.id) != nil && !t.isTimely(member)
@@ -122,7 +122,7 @@ func (m *Monitor) buildRequest(now clock.Now, peer fleet.StationID, n *need) (re
 	request.runs = slices.Concat(m.join.listHeldRuns(peer), slices.DeleteFunc(request.runs, func(r run) bool { return !r.isNeeded }))
 	if len(request.runs) > maxRunCount {
 		request.runs = request.runs[:maxRunCount]
-		asked = slices.DeleteFunc(asked, func(t *Timers) bool { return t.getMember(peer) != 0 && request.findRun(t.id) == nil })
+		asked = slices.DeleteFunc(asked, func(t *Timers) bool { return t.group.getMember(peer) != 0 && request.findRun(t.id) == nil })
 	}
 	request.needsPauses = n.needsPauses
 	return request, asked
@@ -133,7 +133,7 @@ func (m *Monitor) applyRequest(now clock.Now, peer fleet.StationID, request *mes
 	for _, r := range request.runs {
 		for _, t := range m.all.getRange(r.first, r.last) {
 			latest := now.Mono - request.getAge(t.id, r.lead)
-			isAffected := r.hasClock && !t.isRebooted && (r.isChallenge || !t.HasExecuted()) && t.getMember(peer) != 0
+			isAffected := r.hasClock && !t.isRebooted && (r.isChallenge || !t.HasExecuted()) && t.group.getMember(peer) != 0
 			if isAffected && t.createdAt > latest+m.getTolerance() {
 				moved.add(t, t.followMember(now, peer, latest))
 				t.advance(now)
@@ -148,7 +148,7 @@ func (m *Monitor) buildReply(now clock.Now, peer fleet.StationID, request *messa
 	for _, r := range request.runs {
 		var runs runList
 		for _, t := range m.all.getRange(r.first, r.last) {
-			if member := t.getMember(peer); member != 0 {
+			if member := t.group.getMember(peer); member != 0 {
 				t.removeLaterPauses(now)
 				next := t.describe(now, reply)
 				next.mayLackPause = next.hasClock && t.mayLackPause()
@@ -188,7 +188,7 @@ func (m *Monitor) applyReply(now clock.Now, event *rpc.Event, reply *message) (m
 		if t.state > stateVerified || r == nil && reply.isTruncated {
 			continue
 		}
-		o := observation{peer: peer, member: t.getMember(peer), sentAt: event.SentAt, byWallClock: creationRange{event.SentAt - age, now.Mono - age}}
+		o := observation{peer: peer, member: t.group.getMember(peer), sentAt: event.SentAt, byWallClock: creationRange{event.SentAt - age, now.Mono - age}}
 		if r != nil && o.member != 0 {
 			o.runTraits, o.byTimers = r.runTraits, creationRange{event.SentAt - age - r.lead - runTolerance, now.Mono - age - r.lead}
 		}
@@ -209,7 +209,7 @@ func (t *Timers) followMember(now clock.Now, member fleet.StationID, createdAt t
 	lag = t.createdAt - createdAt
 	t.removeLag(now, lag)
 	t.source, t.margin, t.lostTime, t.suspectedLag = member, 0, t.monitor.clocks.GetLostTime(), 0
-	t.audit.required, t.audit.compared = t.audit.required|t.getMember(member), t.audit.compared&^t.getMember(member)
+	t.audit.required, t.audit.compared = t.audit.required|t.group.getMember(member), t.audit.compared&^t.group.getMember(member)
 	if t.suspectPause(now, 0); t.state.isOpen() {
 		t.state = stateMoved
 	}
@@ -276,13 +276,8 @@ func (t *Timers) isConclusive(observed creationRange) bool {
 	return t.getSlack(t.createdAt) >= 0 && (observed.getWidth() <= exchangeTime || t.getSlack(observed.earliest)+t.monitor.getTolerance() >= 0)
 }
 
-// isRemote reports whether peer is unlikely to have shared a pause, or no member is.
-func (t *Timers) isRemote(peer fleet.StationID) bool {
-	return !t.spansTowers || t.monitor.towers.isRemote(peer)
-}
-
 func (t *Timers) limitQuestion(now clock.Now, peer fleet.StationID, timeout time.Duration) {
-	if t.state == stateQuestioned && t.isRemote(peer) && t.verdictAt == 0 {
+	if t.state == stateQuestioned && t.group.isRemote(peer) && t.verdictAt == 0 {
 		if t.timeoutAt == 0 {
 			t.since = now.Mono // This ends the backoff of an outage.
 		}
@@ -291,7 +286,7 @@ func (t *Timers) limitQuestion(now clock.Now, peer fleet.StationID, timeout time
 }
 
 func (t *Timers) recordAgreement(o *observation) {
-	a, towers := &t.audit, &t.monitor.towers
+	a, g := &t.audit, &t.group
 	if a.scope == scopeAll {
 		a.agreed |= o.member
 	}
@@ -299,10 +294,10 @@ func (t *Timers) recordAgreement(o *observation) {
 		a.required &^= o.member
 	} else if o.sentAt >= t.executedAt {
 		if a.compared |= o.member; o.hasClock && o.byTimers.latest <= t.createdAt+exchangeTime {
-			a.covered |= towers.selectTower(t.members, towers.self.Tower) | towers.selectTower(t.members, towers.getTower(o.peer))
+			a.covered |= g.selectTower(g.towers.self.ID) | g.selectTower(o.peer)
 		}
 	}
-	if !t.isRemote(o.peer) || t.state == stateMoved {
+	if !t.group.isRemote(o.peer) || t.state == stateMoved {
 		return
 	}
 	t.checkedAt, t.suspectedLag, t.timeoutAt = max(t.checkedAt, o.sentAt), 0, 0

@@ -24,60 +24,18 @@ type execution struct {
 	verdictAt, timeoutAt time.Duration
 }
 
-// scope is which members must agree after an execution, besides the one that verified it. They are asked once they have a result.
-type scope uint8
-
-const (
-	// scopeNone applies if the relays have compared their clocks, and so those of all members.
-	scopeNone scope = iota
-	// scopeTowers follows a cut, in which the others may have been paused. A late execution gives a late result, so it
-	// has the members with one. One of each tower suffices: a pause of the others shows at their relay.
-	scopeTowers
-	// scopeIsolated adds all late ones of the own tower, whose relay could not compare itself with this member.
-	scopeIsolated
-	// scopeAll follows a sign of a pause or a gap in the samples. Any one member may have kept running.
-	scopeAll
-)
-
-// audit is what Timers knows of each other member.
-type audit struct {
-	scope scope
-	// reported members have a result, and timely ones had it inside the window, which makes any lag of theirs harmless.
-	reported, timely protocol.MemberSet
-	// agreed members have done so since the last doubt, and compared ones since the execution. covered is the towers of those.
-	agreed, compared, covered protocol.MemberSet
-	// required members must be compared whatever the scope.
-	required protocol.MemberSet
-}
-
-// loadRecord relies on a late result being saved together with Record.UnverifiedTimerMembers.
-func (a *audit) loadRecord(record *decision.Record, others protocol.MemberSet) {
-	a.reported, a.required = (record.Switched|record.Failed)&others, record.UnverifiedTimerMembers&others
-	a.timely = a.reported &^ a.required
-}
-
-// getPending returns the members whose timers may yet show the execution, or their own, to be late.
+// getPending is audit.getPending while an execution by the member's own timers can still be judged.
 func (t *Timers) getPending() protocol.MemberSet {
-	a, towers := &t.audit, &t.monitor.towers
 	if t.isRebooted || t.state.isOpen() || t.state > stateVerified {
 		return 0
 	}
-	pending, late := a.required, a.reported&^a.timely
-	switch a.scope {
-	case scopeAll:
-		pending |= a.reported &^ a.agreed
-	case scopeIsolated:
-		pending |= late&^a.covered | late&towers.selectTower(t.members, towers.self.Tower)
-	case scopeTowers:
-		pending |= late &^ a.covered
-	}
-	return pending &^ a.compared
+	return t.audit.getPending(&t.group)
 }
 
 // isSettled reports whether a pause that shows from now on cannot concern the timers.
 func (t *Timers) isSettled(now clock.Now) bool {
 	return t.state > stateVerified || t.state == stateVerified && now.Mono >= t.quietAt && t.verdictAt == 0 &&
-		t.getPending()|t.others&^t.audit.reported&^t.audit.compared == 0
+		t.getPending()|t.group.others&^t.audit.reported&^t.audit.compared == 0
 }
 
 // RecordExecution takes a handover of execute.
@@ -112,7 +70,7 @@ func (t *Timers) startVerification(now clock.Now) {
 // RecordResults takes the members whose results have just arrived at a live decision.
 func (t *Timers) RecordResults(now clock.Now, members protocol.MemberSet) {
 	m, a := t.monitor, &t.audit
-	if members &= t.others &^ a.reported; members == 0 {
+	if members &= t.group.others &^ a.reported; members == 0 {
 		return
 	}
 	pending := t.getPending()
@@ -126,7 +84,7 @@ func (t *Timers) RecordResults(now clock.Now, members protocol.MemberSet) {
 	if !t.HasExecuted() {
 		return
 	}
-	if t.remoteResultAt == 0 && members&t.remote != 0 {
+	if t.remoteResultAt == 0 && members&t.group.remote != 0 {
 		t.remoteResultAt = now.Mono
 	}
 	if t.state == stateVerified {
@@ -158,7 +116,7 @@ func (m *Monitor) ObserveRecord(now clock.Now, record *decision.Record) {
 		}
 		t.activate(now)
 	case t != nil && !t.isLive && t.HasExecuted():
-		if added := (record.Switched | record.Failed) & t.others &^ t.audit.reported; added != 0 {
+		if added := (record.Switched | record.Failed) & t.group.others &^ t.audit.reported; added != 0 {
 			t.audit.reported, t.audit.required = t.audit.reported|added, t.audit.required|added
 			if t.state == stateVerified {
 				t.since = now.Mono
@@ -195,7 +153,7 @@ func (t *Timers) checkExecution(now clock.Now) time.Duration {
 	t.verdictAt = 0
 	switch {
 	case t.state == stateVerified && now.Mono >= t.since+retentionTime:
-		t.audit.compared = t.others // Their timers are gone by now.
+		t.audit.compared = t.group.others // Their timers are gone by now.
 		return clock.Never
 	case t.state == stateVerified && t.isSettled(now):
 		return clock.Never
@@ -244,7 +202,7 @@ func (t *Timers) verifyExecution(now clock.Now) time.Duration {
 			t.doubt(now, 0)
 		case areSamplesFresh && t.remoteResultAt != 0:
 			isVerified = now.Mono >= t.remoteResultAt+exchangeTime
-		case elapsed >= resultTimeout || t.remoteResultAt == 0 && t.remote&^t.audit.reported == 0:
+		case elapsed >= resultTimeout || t.remoteResultAt == 0 && t.group.remote&^t.audit.reported == 0:
 			t.state, t.since = stateQuestioned, now.Mono
 		}
 	}

@@ -176,7 +176,7 @@ func (m *Monitor) spreadLag(now clock.Now, source *Timers, lag time.Duration) {
 			t.advance(now)
 		}
 		// Level 1 needs the member's claim, and so a clock check of its timers.
-		if t.state == stateDoubted && t.spansTowers && !t.isRebooted && source.progress.Stage >= StageLevels {
+		if t.state == stateDoubted && t.group.spansTowers && !t.isRebooted && source.progress.Stage >= StageLevels {
 			t.suspectedLag = max(t.suspectedLag, min(lag, t.getEpoch()-source.getEpoch()))
 		}
 	}

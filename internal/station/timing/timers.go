@@ -7,7 +7,6 @@ import (
 	"github.com/pelham-grid/gonogo/internal/base/clock"
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
 	"github.com/pelham-grid/gonogo/internal/domain/fleet"
-	"github.com/pelham-grid/gonogo/internal/domain/protocol"
 )
 
 // state is what is known of one decision's timers.
@@ -74,11 +73,9 @@ type Timers struct {
 	timer   clock.Timer
 
 	id        decision.ID
-	members   []fleet.StationID
+	group     group
 	commitAge time.Duration
-	// remote is the members of other towers if spansTowers, and else others.
-	self, others, remote protocol.MemberSet
-	spansTowers, isTest  bool
+	isTest    bool
 	// isRebooted means that the timers are an estimate, which no other member may follow.
 	isRebooted bool
 	// isLive lasts until Release, and isActive while t is in Monitor.active.
@@ -124,15 +121,10 @@ type snapshot struct {
 
 func (m *Monitor) newTimers(now clock.Now, spec *decision.Spec) *Timers {
 	t := &Timers{
-		monitor: m, id: spec.ID, members: spec.Members, commitAge: spec.CommitAt, isTest: spec.Test, state: stateTrusted, since: now.Mono,
+		monitor: m, id: spec.ID, group: newGroup(&m.towers, spec.Members), commitAge: spec.CommitAt, isTest: spec.Test, state: stateTrusted, since: now.Mono,
 		progress: Progress{DueAge: spec.Deadline}, probedUntil: clock.Never, driftMeasuredAt: now, checkedAt: math.MinInt64, lostTime: m.clocks.GetLostTime(),
 	}
-	t.timer.Fire, t.self = t.advance, t.getMember(m.towers.self.ID)
-	t.others = protocol.AllMembers(len(spec.Members)) &^ t.self
-	t.remote = t.others &^ m.towers.selectTower(spec.Members, m.towers.self.Tower)
-	if t.spansTowers = t.remote != 0; !t.spansTowers {
-		t.remote = t.others
-	}
+	t.timer.Fire = t.advance
 	m.addTimers(now, t)
 	return t
 }
@@ -181,7 +173,7 @@ func (t *Timers) activate(now clock.Now) {
 
 // loadRecord takes the saved timers, without the drift since then. It returns false if they are of another boot.
 func (t *Timers) loadRecord(now clock.Now, record *decision.Record) bool {
-	t.audit.loadRecord(record, t.others)
+	t.audit.loadRecord(record, &t.group)
 	saved := record.Timers
 	if saved.ClockID != t.monitor.clockID {
 		return false
@@ -297,18 +289,6 @@ func (t *Timers) readClock(now clock.Now) clock.Now {
 }
 
 func (t *Timers) isImprecise() bool { return t.margin+t.monitor.maxError > exchangeTime }
-
-// getMember returns the empty set for a station that is no member.
-func (t *Timers) getMember(station fleet.StationID) protocol.MemberSet {
-	if index, isMember := (&decision.Spec{Members: t.members}).FindMember(station); isMember {
-		return protocol.OnlyMember(index)
-	}
-	return 0
-}
-
-func (t *Timers) listMembers(set protocol.MemberSet) []fleet.StationID {
-	return (&decision.Spec{Members: t.members}).ListMembers(set)
-}
 
 // applySamples moves the timers by the pauses that the samples prove, and returns by how much.
 func (t *Timers) applySamples(now clock.Now) (lag time.Duration) {

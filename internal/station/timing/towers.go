@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"github.com/pelham-grid/gonogo/internal/domain/fleet"
-	"github.com/pelham-grid/gonogo/internal/domain/protocol"
 )
 
 // towerMap says which stations are likely to share a fault of their clocks: those of one tower.
@@ -24,15 +23,6 @@ func (w *towerMap) getTower(id fleet.StationID) fleet.Tower {
 }
 
 func (w *towerMap) isRemote(id fleet.StationID) bool { return w.getTower(id) != w.self.Tower }
-
-func (w *towerMap) selectTower(members []fleet.StationID, tower fleet.Tower) (selected protocol.MemberSet) {
-	for index, id := range members {
-		if w.getTower(id) == tower {
-			selected |= protocol.OnlyMember(index)
-		}
-	}
-	return selected
-}
 
 // interleave returns up to limit stations of each tower, with the towers taking turns. The order starts at another
 // element for each station, which spreads the requests of a tower.
