@@ -6,19 +6,14 @@ import "github.com/pelham-grid/gonogo/internal/link/wire"
 // A channel delivers only its newest value. Every value therefore states level K+1 once the relay knows of it, and is as urgent
 // as a level until its receiver has stated it too.
 
-// learnAllGo takes what a member or a peer says.
-func (r *relay) learnAllGo(value wire.Value) {
-	r.isExecutingEarly = r.isExecutingEarly || value.ShowsAllGo() && r.pacer.schedule.MaxSkew > 0
-}
-
 // addAllGo returns what replaces value on a channel whose last value is sent.
-func (r *relay) addAllGo(value, sent wire.Value) wire.Value {
+func (k *knowledge) addAllGo(value, sent wire.Value) wire.Value {
 	switch {
-	case !r.isExecutingEarly:
+	case !k.isExecutingEarly:
 	case value.Kind.IsResult():
 		value.IsAllGo = true
 	case sent.Kind.IsResult():
-		return r.addAllGo(sent, sent)
+		return k.addAllGo(sent, sent)
 	default:
 		value = wire.Value{Kind: wire.KindAllGo}
 	}

@@ -22,10 +22,9 @@ import (
 
 // failover is the part of a relay that says whom it takes over.
 type failover struct {
+	relay *relay
 	// missing is as of the last reviewCoverage, and unreachable is the part of it that no relay forwards.
 	missing, unreachable protocol.MemberSet
-	// root is nil unless the route has one; see root.go.
-	root *peerEdge
 	// probedAt is when the relay last probed the stations that a level was waiting for.
 	probedAt time.Duration
 }
@@ -35,7 +34,7 @@ func (r *relay) getCover() protocol.MemberSet {
 	if r.node.isDraining {
 		return 0
 	}
-	return r.reachable
+	return r.members.reachable
 }
 
 // getSelfMember returns the set of this station as a member, which may be empty.
@@ -60,21 +59,22 @@ func (r *relay) getAwaited() protocol.MemberSet {
 }
 
 // reviewCoverage applies the failover rules. publishToPeers then sends the resulting requests.
-func (r *relay) reviewCoverage(now clock.Now) {
-	r.missing = 0
+func (f *failover) reviewCoverage(now clock.Now) {
+	r := f.relay
+	f.missing = 0
 	if r.getAwaited() == 0 || r.isRefusing() {
 		return
 	}
 	if r.node.isolation.isRecovering(now) {
-		r.restartAttempts(now)
+		f.restartAttempts(now)
 		return
 	}
-	r.checkSilence(now)
-	r.releaseDuplicates(now)
+	f.checkSilence(now)
+	f.releaseDuplicates(now)
 	var covered, forwarded protocol.MemberSet
 	hasLostPeer := false
-	for index := range r.peers {
-		if e := &r.peers[index]; e.isBehindRoot || r.isIdleSecondary() && !e.isPartner() {
+	for _, e := range r.peers {
+		if e.isBehindRoot || r.isIdleSecondary() && !e.isPartner() {
 			covered |= e.getAssigned()
 		} else if e.isUsable() {
 			covered, forwarded = covered|e.received.Served, forwarded|e.received.Forwarded
@@ -84,21 +84,21 @@ func (r *relay) reviewCoverage(now clock.Now) {
 			e.link.Probe(now)
 		}
 	}
-	r.missing = r.getAwaited() &^ covered &^ r.getCover()
-	for index := range r.peers {
-		owner := &r.peers[index]
-		if orphans := r.missing & owner.getAssigned() &^ forwarded; orphans != 0 {
-			r.handleOrphans(now, owner, orphans, hasLostPeer)
+	f.missing = r.getAwaited() &^ covered &^ r.getCover()
+	for _, owner := range r.peers {
+		if orphans := f.missing & owner.getAssigned() &^ forwarded; orphans != 0 {
+			f.handleOrphans(now, owner, orphans, hasLostPeer)
 		} else {
 			owner.orphanedAt = clock.Never
 		}
 	}
-	r.missing &^= r.getCover()
-	r.unreachable = r.missing &^ forwarded
+	f.missing &^= r.getCover()
+	f.unreachable = f.missing &^ forwarded
 }
 
 // handleOrphans requests and takes over orphans, which are assigned to owner, as the attempts time out.
-func (r *relay) handleOrphans(now clock.Now, owner *peerEdge, orphans protocol.MemberSet, hasLostPeer bool) {
+func (f *failover) handleOrphans(now clock.Now, owner *peerEdge, orphans protocol.MemberSet, hasLostPeer bool) {
+	r := f.relay
 	r.needsReview = true
 	if owner.orphanedAt == clock.Never {
 		owner.orphanedAt, owner.areaHeardAt = now.Mono, clock.Never
@@ -106,7 +106,7 @@ func (r *relay) handleOrphans(now clock.Now, owner *peerEdge, orphans protocol.M
 	attempt := int((now.Mono - owner.orphanedAt) / r.pacer.getAttemptTimeout())
 	// If no member of a lost relay answers anyone, its area is dark, and further helpers would not help.
 	isAreaAlive := owner.isSelf() || owner.isUsable() || r.getAwaited()&owner.getAssigned() != orphans
-	helpers := r.listHelpers(owner, isAreaAlive || r.getAssigned() == 0)
+	helpers := f.listHelpers(owner, isAreaAlive || r.getAssigned() == 0)
 	switch {
 	case r.isRoot() && owner.isUsable():
 		requestMembers(helpers, attempt, orphans)
@@ -121,27 +121,28 @@ func (r *relay) handleOrphans(now clock.Now, owner *peerEdge, orphans protocol.M
 	switch {
 	case !isOwnAttemptDue(helpers, owner, orphans, attempt):
 	case owner.isPartner() && owner.isUsable():
-		r.takeOver(now, r.probeMembers(now, orphans))
-	case owner.isUsable() || owner.isPartner() || r.confirmArea(now, owner):
-		r.takeOver(now, orphans)
+		f.takeOver(now, r.members.probeMembers(now, orphans))
+	case owner.isUsable() || owner.isPartner() || f.confirmArea(now, owner):
+		f.takeOver(now, orphans)
 	default:
-		r.takeOver(now, orphans&r.getSelfMember())
+		f.takeOver(now, orphans&r.getSelfMember())
 	}
 }
 
 // restartAttempts forgets how long the relay has waited for others, since it could not have heard them.
-func (r *relay) restartAttempts(now clock.Now) {
+func (f *failover) restartAttempts(now clock.Now) {
+	r := f.relay
 	r.needsReview = true
-	for index := range r.peers {
-		e := &r.peers[index]
+	for _, e := range r.peers {
 		e.orphanedAt, e.requested, e.silentAt = clock.Never, 0, max(e.silentAt, now.Mono+silenceAttempts*r.pacer.getAttemptTimeout())
 	}
 }
 
 // checkSilence stops relying on the relays that have not shown that they have the offer.
-func (r *relay) checkSilence(now clock.Now) {
-	for index := range r.peers {
-		switch e := &r.peers[index]; {
+func (f *failover) checkSilence(now clock.Now) {
+	r := f.relay
+	for _, e := range r.peers {
+		switch {
 		case e.isHeard || e.isSelf() || e.isBehindRoot || e.getAssigned() == 0:
 			e.silentAt = clock.Never
 		case !e.link.IsReachable() || r.node.IsCongested(now, e.link):
@@ -155,14 +156,14 @@ func (r *relay) checkSilence(now clock.Now) {
 
 // compareHelpers orders the helpers for the members of owner: the root, relays by their IDs, starting
 // after owner's, and then the standbys. Most decisions thus choose the same one, and share its links.
-func (r *relay) compareHelpers(owner, a, b *peerEdge) int {
+func (f *failover) compareHelpers(owner, a, b *peerEdge) int {
 	getPosition := func(e *peerEdge) uint64 {
 		switch {
 		case e.getAssigned() == 0:
 			return uint64(fleet.MaxNodeID) + 2 + uint64(e.index)
 		case e == owner:
 			return 0
-		case e == r.root:
+		case e == f.relay.root:
 			return 1
 		default:
 			return 1 + uint64((e.getRelay()-owner.getRelay())&fleet.MaxNodeID)
@@ -172,12 +173,13 @@ func (r *relay) compareHelpers(owner, a, b *peerEdge) int {
 }
 
 // listHelpers returns the first relays, this one included, that could serve or forward the members of owner.
-func (r *relay) listHelpers(owner *peerEdge, includesStandbys bool) (helpers []*peerEdge) {
+func (f *failover) listHelpers(owner *peerEdge, includesStandbys bool) (helpers []*peerEdge) {
+	r := f.relay
 	if e := owner.partner; e != nil && (e.isSelf() && !r.node.isDraining || e.isUsable()) {
 		return []*peerEdge{e}
 	}
-	for index := range r.peers {
-		switch e := &r.peers[index]; {
+	for _, e := range r.peers {
+		switch {
 		case e.getRelay().GetProcess() == owner.getRelay().GetProcess():
 		case e.isSecondary() && !e.isServing() && !e.isSelf():
 		case e.isSelf() && !r.node.isDraining,
@@ -186,7 +188,7 @@ func (r *relay) listHelpers(owner *peerEdge, includesStandbys bool) (helpers []*
 			helpers = append(helpers, e)
 		}
 	}
-	slices.SortFunc(helpers, func(a, b *peerEdge) int { return r.compareHelpers(owner, a, b) })
+	slices.SortFunc(helpers, func(a, b *peerEdge) int { return f.compareHelpers(owner, a, b) })
 	return helpers[:min(len(helpers), maxHelperCount)]
 }
 
@@ -211,9 +213,10 @@ func isOwnAttemptDue(helpers []*peerEdge, owner *peerEdge, orphans protocol.Memb
 }
 
 // takeOver invites the orphans that are not known to be out of reach.
-func (r *relay) takeOver(now clock.Now, orphans protocol.MemberSet) {
+func (f *failover) takeOver(now clock.Now, orphans protocol.MemberSet) {
+	r := f.relay
 	for index := range orphans.Indexes() {
-		if l := r.ensureMemberLink(index); !l.IsSteady(now.Mono) {
+		if l := r.members.ensureLink(index); !l.IsSteady(now.Mono) {
 			orphans &^= protocol.OnlyMember(index)
 			l.Probe(now)
 		}
@@ -221,25 +224,14 @@ func (r *relay) takeOver(now clock.Now, orphans protocol.MemberSet) {
 	if orphans != 0 {
 		r.engage(now)
 	}
-	r.serveMembers(now, orphans)
-}
-
-// probeMembers returns those of members that answer now, and probes the others. A member that its own relay has lost is
-// usually dark, and an idle link would not show that.
-func (r *relay) probeMembers(now clock.Now, members protocol.MemberSet) protocol.MemberSet {
-	for index := range members.Indexes() {
-		if l := r.ensureMemberLink(index); !isResponsive(now, l) {
-			members &^= protocol.OnlyMember(index)
-			l.Probe(now)
-		}
-	}
-	return members
+	r.members.serveMembers(now, orphans)
 }
 
 // confirmArea reports whether the members of a lost relay answer without it. In a dark tower,
 // invitations would cost a handshake with each member, and all arrive at once on its return.
-func (r *relay) confirmArea(now clock.Now, owner *peerEdge) bool {
-	if r.reachable&owner.getAssigned()&^r.getSelfMember() != 0 || owner.isSilent && owner.link.IsReachable() {
+func (f *failover) confirmArea(now clock.Now, owner *peerEdge) bool {
+	r := f.relay
+	if r.members.reachable&owner.getAssigned()&^r.getSelfMember() != 0 || owner.isSilent && owner.link.IsReachable() {
 		return true
 	}
 	if owner.areaHeardAt == clock.Never {
@@ -289,16 +281,17 @@ func isResponsive(now clock.Now, l *transport.Link) bool {
 
 // releaseDuplicates stops serving the members taken over that this relay waits for in vain, or that their
 // own relay or an earlier helper serves.
-func (r *relay) releaseDuplicates(now clock.Now) {
-	takenOver := r.served &^ r.getAssigned()
-	released := takenOver &^ r.reachable & r.getAwaited()
+func (f *failover) releaseDuplicates(now clock.Now) {
+	r := f.relay
+	takenOver := r.members.served &^ r.getAssigned()
+	released := takenOver &^ r.members.reachable & r.getAwaited()
 	for index := range takenOver.Indexes() {
-		owner := &r.peers[r.route.FindAssignment(index)]
-		for peerIndex := range r.peers {
-			if e := &r.peers[peerIndex]; e.isHeard && e.isUsable() && e.received.Served.Has(index) && r.compareHelpers(owner, e, &r.peers[r.selfIndex]) < 0 {
+		owner := r.peers[r.route.FindAssignment(index)]
+		for _, e := range r.peers {
+			if e.isHeard && e.isUsable() && e.received.Served.Has(index) && f.compareHelpers(owner, e, r.peers[r.selfIndex]) < 0 {
 				released |= protocol.OnlyMember(index)
 			}
 		}
 	}
-	r.releaseMembers(now, released)
+	r.members.releaseMembers(now, released)
 }

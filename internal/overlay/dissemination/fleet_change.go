@@ -18,15 +18,14 @@ func (n *Node) RefreshLinks(now clock.Now) {
 
 func (r *relay) refreshLinks(now clock.Now) {
 	hasChanged := false
-	for index := range r.peers {
-		e := &r.peers[index]
+	for _, e := range r.peers {
 		if l := r.node.transport.EnsureLink(e.getRelay()); l != e.link {
 			e.link, hasChanged = l, true
 		}
 	}
-	for index := range r.served.Indexes() {
-		if r.members[index].link != r.ensureMemberLink(index) {
-			r.serveMembers(now, protocol.OnlyMember(index))
+	for index := range r.members.served.Indexes() {
+		if r.members.edges[index].link != r.members.ensureLink(index) {
+			r.members.serveMembers(now, protocol.OnlyMember(index))
 			hasChanged = true
 		}
 	}

@@ -99,7 +99,7 @@ func (r *relay) mayRaise(now clock.Now) bool {
 
 // doClaimsShareTime checks the earlier claims again, because the reference may have moved since.
 func (r *relay) doClaimsShareTime(now clock.Now) bool {
-	for index := range (r.state.Seen & r.served).Indexes() {
+	for index := range (r.state.Seen & r.members.served).Indexes() {
 		if r.node.host.IsClockSkewed(now, r.offer.Spec.Members[index]) {
 			return false
 		}
@@ -165,8 +165,8 @@ func (r *relay) refreshPeerClocks(now clock.Now) time.Duration {
 		return clock.Never
 	}
 	refreshAt := clock.Never
-	for index := range r.peers {
-		if e := &r.peers[index]; e.getChannel() != nil && e.isUsable() {
+	for _, e := range r.peers {
+		if e.getChannel() != nil && e.isUsable() {
 			silence := e.link.GetSilence(now.Mono)
 			if silence >= maxPeerSilence {
 				e.link.Probe(now)
@@ -184,8 +184,8 @@ func (r *relay) free(now clock.Now) {
 		r.node.activeCount--
 	}
 	expiresAt := now.Mono + finishTimeout
-	for index := range r.members {
-		finishChannel(r.members[index].channel, expiresAt)
+	for index := range r.members.edges {
+		finishChannel(r.members.edges[index].channel, expiresAt)
 	}
 	for index := range r.peers {
 		finishChannel(r.peers[index].opened, expiresAt)

@@ -10,6 +10,16 @@ import (
 	"github.com/pelham-grid/gonogo/internal/link/wire"
 )
 
+// memberTable is whom a relay serves. Each served member has a channel, unless its invitation is queued, and has been told published.
+type memberTable struct {
+	relay *relay
+	// edges is indexed like the spec's members.
+	edges []memberEdge
+	// served is the assigned members plus those taken over; reachable is the part of it that answers.
+	served, reachable protocol.MemberSet
+	published         wire.Value
+}
+
 // memberEdge is a relay's side of its exchange with one member.
 type memberEdge struct {
 	relay   *relay
@@ -22,22 +32,67 @@ type memberEdge struct {
 }
 
 // serveMembers invites members, and from then on sends them each level.
-func (r *relay) serveMembers(now clock.Now, members protocol.MemberSet) {
-	r.served |= members
+func (t *memberTable) serveMembers(now clock.Now, members protocol.MemberSet) {
+	r := t.relay
+	t.served |= members
 	for index := range members.Indexes() {
-		e := &r.members[index]
-		e.relay, e.index, e.link = r, index, r.ensureMemberLink(index)
-		r.invite(now, e)
+		e := &t.edges[index]
+		e.relay, e.index, e.link = r, index, t.ensureLink(index)
+		e.invite(now)
 		e.updateReachable()
 	}
 }
 
-func (r *relay) ensureMemberLink(index int) *transport.Link {
+func (t *memberTable) ensureLink(index int) *transport.Link {
+	r := t.relay
 	return r.node.transport.EnsureLink(r.offer.Spec.Members[index])
 }
 
+// probeMembers returns those of members that answer now, and probes the others. A member that its own relay has lost is
+// usually dark, and an idle link would not show that.
+func (t *memberTable) probeMembers(now clock.Now, members protocol.MemberSet) protocol.MemberSet {
+	for index := range members.Indexes() {
+		if l := t.ensureLink(index); !isResponsive(now, l) {
+			members &^= protocol.OnlyMember(index)
+			l.Probe(now)
+		}
+	}
+	return members
+}
+
+// reinviteMembers follows the arrival of further seals.
+func (t *memberTable) reinviteMembers(now clock.Now) {
+	r := t.relay
+	for index := range (t.served & r.offer.Sealed &^ r.voted).Indexes() {
+		if e := &t.edges[index]; !e.isSealed {
+			e.invite(now)
+		}
+	}
+}
+
+// getSilentMembers returns the assigned members that an answer to the offer names as unreachable.
+func (t *memberTable) getSilentMembers(now clock.Now) protocol.MemberSet {
+	r := t.relay
+	if r.node.transport.IsCellSilent(now.Mono) {
+		return r.getAssigned()
+	}
+	return t.served &^ t.reachable
+}
+
+func (e *memberEdge) invite(now clock.Now) {
+	r := e.relay
+	switch member := r.offer.Spec.Members[e.index]; {
+	case member == r.id.Initiator():
+		// The initiator's channel carries its NO after a refusal, which saves the other invitations.
+		e.sendInvitation(now, 0)
+	case !r.isQueued:
+		e.sendInvitation(now, r.reservation.GetInvitationAt(member))
+	}
+}
+
 // sendInvitation replaces the channel of e. The invitation causes no frame before dueAt.
-func (r *relay) sendInvitation(now clock.Now, e *memberEdge, dueAt time.Duration) {
+func (e *memberEdge) sendInvitation(now clock.Now, dueAt time.Duration) {
+	r := e.relay
 	opening := wire.Opening{Role: wire.RoleRelay, ID: r.id, Invitation: wire.Invitation{Pace: r.offer.Pace, Slack: e.slack}}
 	e.isSealed = r.offer.Sealed.Has(e.index) && !r.isSpecWithheld
 	if isKnown := r.voted.Has(e.index) || r.offer.Spec.Members[e.index] == r.id.Initiator(); e.isSealed && !isKnown {
@@ -51,26 +106,26 @@ func (r *relay) sendInvitation(now clock.Now, e *memberEdge, dueAt time.Duration
 		demand.SecondCopyAssurance = demand.Assurance + invitationAssurance
 	}
 	demand.DueAt = dueAt
-	r.published = wire.Value{}
+	r.members.published = wire.Value{}
 	e.channel.Close()
 	e.channel = r.node.watchChannel(e.link.Open(now, opening.Encode(), demand), e)
 }
 
 func (e *memberEdge) updateReachable() {
 	r, member := e.relay, protocol.OnlyMember(e.index)
-	r.reachable &^= member
+	r.members.reachable &^= member
 	if e.link.IsReachable() {
-		r.reachable |= member & r.served
+		r.members.reachable |= member & r.members.served
 	}
 }
 
 // releaseMembers stops serving members that were taken over.
-func (r *relay) releaseMembers(now clock.Now, members protocol.MemberSet) {
-	r.served, r.reachable = r.served&^members, r.reachable&^members
+func (t *memberTable) releaseMembers(now clock.Now, members protocol.MemberSet) {
+	t.served, t.reachable = t.served&^members, t.reachable&^members
 	for index := range members.Indexes() {
-		e := &r.members[index]
+		e := &t.edges[index]
 		if e.link.IsReachable() {
-			e.channel.Set(now, wire.Value{Kind: wire.KindReleased}, r.pacer.getRelaxedDemand(now.Mono))
+			e.channel.Set(now, wire.Value{Kind: wire.KindReleased}, t.relay.pacer.getRelaxedDemand(now.Mono))
 			e.channel.Finish(now.Mono + lingerTime)
 		} else {
 			e.channel.Close()
@@ -88,21 +143,22 @@ func (r *relay) getLevelValue(includesSeen bool) wire.Value {
 	case r.released > 0:
 		return wire.Value{Kind: wire.KindLevel, Level: r.released}
 	}
-	return r.published
+	return r.members.published
 }
 
-func (r *relay) publishToMembers(now clock.Now, value wire.Value) (isNew bool) {
-	value, recipients := r.addAllGo(value, r.published).WithFirstCutoff(r.pacer.schedule.First), r.served
-	if value == r.published {
+func (t *memberTable) publishValue(now clock.Now, value wire.Value) (isNew bool) {
+	r := t.relay
+	value, recipients := r.addAllGo(value, t.published).WithFirstCutoff(r.pacer.schedule.First), t.served
+	if value == t.published {
 		return false
 	}
-	r.published = value
+	t.published = value
 	if value.Kind == wire.KindAllGo {
 		recipients &^= r.informed
 	}
 	var demand scheduler.Demand
 	for index := range recipients.Indexes() {
-		e := &r.members[index]
+		e := &t.edges[index]
 		switch {
 		case value.Kind == wire.KindLevel || value.Kind == wire.KindState && value.Level != e.channel.GetSent().Level || value.Kind == wire.KindAllGo && r.isSettling,
 			r.isExecutingEarly && !r.informed.Has(index):
@@ -148,12 +204,12 @@ func (e *memberEdge) receiveValue(now clock.Now, c *transport.Channel) {
 
 // needsUpdate is false while a level merely waits for more of this relay's members.
 func (r *relay) needsUpdate() bool {
-	return r.state.Level != r.released || r.state.Seen.Covers(r.reachable) || r.isSettling || r.phase != phaseLevels
+	return r.state.Level != r.released || r.state.Seen.Covers(r.members.reachable) || r.isSettling || r.phase != phaseLevels
 }
 
 func (e *memberEdge) handleReset(now clock.Now, c *transport.Channel) {
 	if r := e.relay; c == e.channel && !r.isFreed {
-		r.serveMembers(now, protocol.OnlyMember(e.index))
+		r.members.serveMembers(now, protocol.OnlyMember(e.index))
 		r.update(now)
 	}
 }

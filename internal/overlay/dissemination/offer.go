@@ -65,10 +65,12 @@ func (r *relay) setOffer(now clock.Now, offer *wire.Offer, route wire.Route) boo
 	r.pacer.setSpec(spec, createdAt)
 	r.pacer.setLevel(now.Mono, 0)
 	r.isSettling = now.Mono >= r.pacer.settleAt
-	r.members, r.peers = make([]memberEdge, len(spec.Members)), make([]peerEdge, len(route))
-	for index := range r.peers {
-		r.peers[index] = peerEdge{relay: r, index: index}
-		r.peers[index].reset()
+	r.members, r.failover = memberTable{relay: r, edges: make([]memberEdge, len(spec.Members))}, failover{relay: r}
+	edges := make([]peerEdge, len(route))
+	r.peers = make([]*peerEdge, len(route))
+	for index := range edges {
+		edges[index], r.peers[index] = peerEdge{relay: r, index: index}, &edges[index]
+		edges[index].reset()
 	}
 	r.pairSecondaries()
 	r.root = r.findRoot()
@@ -109,7 +111,7 @@ func (r *relay) takeOffer(now clock.Now, sender fleet.StationID, opening *wire.O
 			r.offer.Seals[index] = offer.Seals[index]
 		}
 		r.offer.Sealed |= offer.Sealed
-		r.reinviteMembers(now)
+		r.members.reinviteMembers(now)
 	}
 	r.isResumed = r.isResumed || opening.IsResumed
 	if opening.Role == wire.RoleInitiator {
@@ -136,13 +138,13 @@ func (r *relay) start(now clock.Now, sender fleet.StationID, opening *wire.Openi
 	r.reservation, r.isConfirmed = grant.Reservation, opening.IsConfirmed
 	r.isQueued = r.reservation.IsWaiting()
 	r.setPhase(now, phaseVotes)
-	reportDueAt := r.partialAt
+	reportDueAt := r.partial.dueAt
 	if !offer.Pace.IsLossy {
 		// A failover forces the offer on a relay, which must not happen while that may still refuse it.
 		reportDueAt = max(reportDueAt, r.pacer.commitAt)
 	}
 	for index, slack := range grant.Slacks {
-		r.members[index].slack = slack
+		r.members.edges[index].slack = slack
 	}
 	if opening.IsConfirmed { // No member has claimed a level before that.
 		r.clockPeer = sender
@@ -156,7 +158,7 @@ func (r *relay) start(now clock.Now, sender fleet.StationID, opening *wire.Openi
 	} else {
 		r.expectPeers(reportDueAt, opening.IsConfirmed || r.getAssigned() == 0)
 	}
-	r.serveMembers(now, r.getAssigned())
+	r.members.serveMembers(now, r.getAssigned())
 	return true
 }
 
@@ -172,32 +174,13 @@ func (r *relay) checkCreationTime(now clock.Now) {
 	}
 }
 
-func (r *relay) invite(now clock.Now, e *memberEdge) {
-	switch member := r.offer.Spec.Members[e.index]; {
-	case member == r.id.Initiator():
-		// The initiator's channel carries its NO after a refusal, which saves the other invitations.
-		r.sendInvitation(now, e, 0)
-	case !r.isQueued:
-		r.sendInvitation(now, e, r.reservation.GetInvitationAt(member))
-	}
-}
-
-// reinviteMembers follows the arrival of further seals.
-func (r *relay) reinviteMembers(now clock.Now) {
-	for index := range (r.served & r.offer.Sealed &^ r.voted).Indexes() {
-		if e := &r.members[index]; !e.isSealed {
-			r.invite(now, e)
-		}
-	}
-}
-
 // StartInvitations takes in that a decision's reservation has been dispatched.
 func (n *Node) StartInvitations(now clock.Now, id decision.ID) {
 	r := n.relays[id]
-	r.isQueued, r.partialAt = false, max(r.partialAt, now.Mono+r.pacer.LevelTime)
-	for index := range r.served.Indexes() {
-		if e := &r.members[index]; e.channel == nil {
-			r.invite(now, e)
+	r.isQueued, r.partial.dueAt = false, max(r.partial.dueAt, now.Mono+r.pacer.LevelTime)
+	for index := range r.members.served.Indexes() {
+		if e := &r.members.edges[index]; e.channel == nil {
+			e.invite(now)
 		}
 	}
 	if r.phase == phaseVetoed {
@@ -217,7 +200,7 @@ func (r *relay) refuse(now clock.Now, c *transport.Channel) {
 
 // isRefusing reports whether a refusal is on its way to the initiator. The relay that refused has not failed.
 func (r *relay) isRefusing() bool {
-	return !r.isConfirmed && slices.ContainsFunc(r.peers, func(e peerEdge) bool { return e.isRefused && e.getAssigned() != 0 })
+	return !r.isConfirmed && slices.ContainsFunc(r.peers, func(e *peerEdge) bool { return e.isRefused && e.getAssigned() != 0 })
 }
 
 // answerInitiator reports a refusal at once, and acceptance when every relay has answered or failed.
@@ -225,10 +208,10 @@ func (r *relay) answerInitiator(now clock.Now) {
 	if !r.initiator.IsOpen() || r.initiator.GetSent().Kind != wire.KindNone {
 		return
 	}
-	answer := wire.Value{Kind: wire.KindAccepted, Failed: r.unreachable | r.getSilentMembers(now)}
-	for index := range r.peers {
-		switch e := &r.peers[index]; {
-		case index == r.selfIndex || r.route[index].Members == 0 || r.phase == phaseVetoed:
+	answer := wire.Value{Kind: wire.KindAccepted, Failed: r.failover.unreachable | r.members.getSilentMembers(now)}
+	for _, e := range r.peers {
+		switch {
+		case e.isSelf() || e.getAssigned() == 0 || r.phase == phaseVetoed:
 		case e.isRefused && !r.isConfirmed:
 			r.initiator.Set(now, wire.Value{Kind: wire.KindRefused}, r.getAnswerDemand())
 			return
@@ -242,14 +225,6 @@ func (r *relay) answerInitiator(now clock.Now) {
 		r.isConfirmed = true
 		r.initiator.Set(now, answer, r.getAnswerDemand())
 	}
-}
-
-// getSilentMembers returns the assigned members that an answer to the offer names as unreachable.
-func (r *relay) getSilentMembers(now clock.Now) protocol.MemberSet {
-	if r.node.transport.IsCellSilent(now.Mono) {
-		return r.getAssigned()
-	}
-	return r.served &^ r.reachable
 }
 
 func (r *relay) getAnswerDemand() scheduler.Demand {

@@ -236,7 +236,7 @@ func (o *origin) takeOver(now clock.Now) {
 		r.takeOffer(now, o.node.self, &wire.Opening{Role: wire.RoleInitiator, IsConfirmed: true, IsResumed: o.isDelivered, Offer: o.offer}, nil)
 		if r.phase == phaseVotes && now.Mono > o.pacer.voteBy {
 			// Only this station's own claim can show that the decision got past the votes.
-			r.serveMembers(now, r.getSelfMember()&^r.served)
+			r.members.serveMembers(now, r.getSelfMember()&^r.members.served)
 			r.update(now)
 		}
 	}

@@ -11,25 +11,27 @@ import (
 
 // getProbeAt returns when the relay next probes the stations that the level waits for, or clock.Never.
 // The delay doubles, since a member with a stalled disk answers every probe.
-func (r *relay) getProbeAt() time.Duration {
+func (f *failover) getProbeAt() time.Duration {
+	r := f.relay
 	if r.phase > phaseLevels || r.voted != r.all || r.isSettling || r.areLevelsAtHub() {
 		return clock.Never
 	}
 	startedAt := max(r.progressAt, r.pacer.commitAt, r.releaseAt)
-	return startedAt + max(clock.Scale(r.pacer.getPeriod(), overdueLevels), 2*(r.probedAt-startedAt))
+	return startedAt + max(clock.Scale(r.pacer.getPeriod(), overdueLevels), 2*(f.probedAt-startedAt))
 }
 
 // probeOverdue tests the links to the members and relays that have not reported the current level in time.
-func (r *relay) probeOverdue(now clock.Now) {
-	if now.Mono < r.getProbeAt() {
+func (f *failover) probeOverdue(now clock.Now) {
+	r := f.relay
+	if now.Mono < f.getProbeAt() {
 		return
 	}
-	r.probedAt = now.Mono
-	for index := range (r.reachable &^ r.state.Seen).Indexes() {
-		r.members[index].link.Probe(now)
+	f.probedAt = now.Mono
+	for index := range (r.members.reachable &^ r.state.Seen).Indexes() {
+		r.members.edges[index].link.Probe(now)
 	}
-	for index := range r.peers {
-		if e := &r.peers[index]; e.isUsable() && !e.isBehindRoot && !r.state.Seen.Covers(getScope(e.received)) {
+	for _, e := range r.peers {
+		if e.isUsable() && !e.isBehindRoot && !r.state.Seen.Covers(getScope(e.received)) {
 			e.link.Probe(now)
 		}
 	}

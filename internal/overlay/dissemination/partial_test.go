@@ -18,7 +18,7 @@ func TestQueueingRelayReportsMissingVotesOnlyOnceTheInvitationsAreDue(t *testing
 		c.advance(hopTime)
 		r := c.stations[1].node.relays[trial.offer.Spec.ID]
 		r.pacer.OfferTime = 4 * time.Second
-		isReported := func() bool { return r.members[1].channel.GetSent().Members != 0 }
+		isReported := func() bool { return r.members.edges[1].channel.GetSent().Members != 0 }
 		c.advance(3 * time.Second)
 		require.Equal(t, !isQueueing, isReported(), "the votes are reported within OfferTime")
 		c.advance(maxPartialInterval + 2*time.Second)

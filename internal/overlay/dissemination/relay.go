@@ -28,8 +28,6 @@ type relay struct {
 	pacer     pacer
 
 	knowledge
-	// served is the assigned members plus those taken over; reachable is the part of it that answers.
-	served, reachable protocol.MemberSet
 	// released is the level that the members were told at releasedAt, and releaseAt when the next one is due.
 	released              protocol.Level
 	releasedAt, releaseAt time.Duration
@@ -44,19 +42,18 @@ type relay struct {
 	isEnded, isFreed bool
 	// needsReview means that something waits for an attempt timeout or for a link, neither of which causes an event.
 	needsReview bool
-	// published is the last value that the served members were told.
-	published wire.Value
 
-	// members is indexed like the spec's members, and peers like route.
-	members []memberEdge
-	peers   []peerEdge
+	members memberTable
+	// peers is indexed like route. root is nil unless the route has one; see root.go.
+	root  *peerEdge
+	peers []*peerEdge
 	// early holds the channels that peers opened before the offer came.
 	early []incoming
 
 	endAt time.Duration
 	timer clock.Timer
 
-	failover
+	failover    failover
 	reservation *admission.Reservation
 	// isQueued means that the invitations wait for the reservation's dispatch.
 	isQueued bool
@@ -73,13 +70,9 @@ type relay struct {
 	initiator *transport.Channel
 	// isVotingOver means that every YES has had time to arrive.
 	isVotingOver bool
-	// partialAt is when incomplete votes or results, or the group's result, are passed on.
-	partialAt time.Duration
-	// partial is the copy of knowledge that incomplete reports use. It is renewed from renewPartialAt on,
-	// since a report to every member for each late member would grow with the square of the group.
-	partial                         knowledge
-	renewPartialAt, partialInterval time.Duration
-	publishedUnreachable            protocol.MemberSet
+	partial      partialReport
+	// publishedUnreachable is the failover.unreachable of the members' last value.
+	publishedUnreachable protocol.MemberSet
 	// meanLevelTime is a moving average over timedCount levels.
 	meanLevelTime time.Duration
 	timedCount    int
@@ -106,11 +99,11 @@ func (r *relay) setPhase(now clock.Now, next phase) {
 	}
 	switch next {
 	case phaseVotes, phaseResults:
-		r.renewPartialAt, r.partialInterval = 0, 0
-		r.partialAt = now.Mono + max(partialReportDelay, r.pacer.LevelTime+min(r.pacer.OfferTime, maxPartialInterval))
+		r.partial.renewAt, r.partial.interval = 0, 0
+		r.partial.dueAt = now.Mono + max(partialReportDelay, r.pacer.LevelTime+min(r.pacer.OfferTime, maxPartialInterval))
 	case phaseAllGo:
 		// By then nearly every member has seen level K+1 for itself.
-		r.partialAt = now.Mono + r.pacer.getPeriod()
+		r.partial.dueAt = now.Mono + r.pacer.getPeriod()
 	}
 	// The members of a vetoed decision are still told of it at its dispatch, unless it was never admitted.
 	if next >= phaseAllGo && (!r.isQueued || next != phaseVetoed || r.veto.Veto.GetReason() == decision.ReasonRefused) {
@@ -132,7 +125,7 @@ func (r *relay) releaseReservation() {
 func (r *relay) takeValue(now clock.Now, value wire.Value, scope protocol.MemberSet) (isNew bool) {
 	before, beforePhase := r.knowledge, r.phase
 	r.pacer.learnFirstCutoff(value.FirstCutoff)
-	r.learnAllGo(value)
+	r.isExecutingEarly = r.isExecutingEarly || value.ShowsAllGo() && r.pacer.schedule.MaxSkew > 0
 	switch value.Kind {
 	case wire.KindLevel, wire.KindState:
 		if r.mergeLevel(now, value, scope) && r.state.Level != before.state.Level {
@@ -171,7 +164,7 @@ func (r *relay) update(now clock.Now) {
 	}
 	if r.clockCheckAt != 0 {
 		if r.checkCreationTime(now); !r.isSpecWithheld {
-			r.reinviteMembers(now)
+			r.members.reinviteMembers(now)
 		}
 	}
 	if isFirst := r.releaseLevel(now); isFirst {
@@ -179,24 +172,20 @@ func (r *relay) update(now clock.Now) {
 			r.node.host.Relax(r.reservation, factor)
 		}
 	}
-	if now.Mono >= max(r.partialAt, r.renewPartialAt) && (r.partial.voted != r.voted || r.partial.switched != r.switched) {
-		r.partialInterval = min(max(2*r.partialInterval, minPartialInterval), maxPartialInterval)
-		r.renewPartialAt = now.Mono + r.partialInterval
-		if !r.mayAwaitInvitations(now) {
-			r.partial = r.knowledge
-		}
+	if r.partial.takeRenewal(now.Mono, &r.knowledge) && !r.mayAwaitInvitations(now) {
+		r.partial.knowledge = r.knowledge
 	}
 	r.isVotingOver = now.Mono > r.pacer.voteBy+silenceAttempts*r.pacer.getAttemptTimeout()
 	r.reviewRoot(now)
-	r.probeOverdue(now)
-	r.reviewCoverage(now)
+	r.failover.probeOverdue(now)
+	r.failover.reviewCoverage(now)
 	r.answerInitiator(now)
-	if r.publishToMembers(now, r.getMemberValue(now)) {
-		r.publishedUnreachable = r.unreachable
+	if r.members.publishValue(now, r.getMemberValue(now)) {
+		r.publishedUnreachable = r.failover.unreachable
 	}
 	r.releaseSecondary(now)
 	r.publishToPeers(now)
-	r.finishUpdate(now, r.isComplete(now), r.partialAt, r.renewPartialAt, r.getStallAt(), r.getProbeAt(), r.getCloseAt(), r.clockCheckAt)
+	r.finishUpdate(now, r.isComplete(now), r.partial.dueAt, r.partial.renewAt, r.getStallAt(), r.failover.getProbeAt(), r.getCloseAt(), r.clockCheckAt)
 }
 
 // mayAwaitInvitations reports whether a queue of invitations explains the missing votes. Reports of them to
@@ -207,7 +196,7 @@ func (r *relay) mayAwaitInvitations(now clock.Now) bool {
 
 // getMemberValue returns what the members are told now.
 func (r *relay) getMemberValue(now clock.Now) wire.Value {
-	isOverdue, includesSeen := now.Mono >= r.partialAt, r.isSettling && r.phase < phaseAllGo && !r.areLevelsAtHub()
+	isOverdue, includesSeen := now.Mono >= r.partial.dueAt, r.isSettling && r.phase < phaseAllGo && !r.areLevelsAtHub()
 	switch {
 	case r.phase == phaseVetoed:
 		return r.veto
@@ -220,21 +209,21 @@ func (r *relay) getMemberValue(now clock.Now) wire.Value {
 	case r.phase == phaseAllGo && (isOverdue || r.isSettling):
 		return wire.Value{Kind: wire.KindAllGo}
 	case r.phase == phaseResults:
-		return r.published
+		return r.members.published
 	case includesSeen || r.released > 0:
 		return r.getLevelValue(includesSeen)
-	case r.phase == phaseVotes && r.voted == r.all && r.unreachable == 0:
+	case r.phase == phaseVotes && r.voted == r.all && r.failover.unreachable == 0:
 		return wire.Value{Kind: wire.KindVoted}
 	case r.phase == phaseVotes && r.voted == r.all:
-		return wire.Value{Kind: wire.KindVotes, Members: r.all, Failed: r.unreachable}
-	case r.phase == phaseVotes && (r.unreachable != r.publishedUnreachable || r.unreachable != 0 && isOverdue):
-		return wire.Value{Kind: wire.KindVotes, Members: r.partial.voted, Failed: r.unreachable}
-	case r.unreachable != 0:
-		return r.published
+		return wire.Value{Kind: wire.KindVotes, Members: r.all, Failed: r.failover.unreachable}
+	case r.phase == phaseVotes && (r.failover.unreachable != r.publishedUnreachable || r.failover.unreachable != 0 && isOverdue):
+		return wire.Value{Kind: wire.KindVotes, Members: r.partial.voted, Failed: r.failover.unreachable}
+	case r.failover.unreachable != 0:
+		return r.members.published
 	case isOverdue && r.partial.voted != 0 && r.phase == phaseVotes:
 		return wire.Value{Kind: wire.KindVotes, Members: r.partial.voted}
 	default:
-		return r.published
+		return r.members.published
 	}
 }
 
@@ -261,7 +250,7 @@ func (r *relay) isComplete(now clock.Now) bool {
 	case r.phase == phaseVetoed:
 		return r.reservation == nil
 	case r.offer.Spec.Test:
-		return r.phase == phaseAllGo && now.Mono >= r.partialAt
+		return r.phase == phaseAllGo && now.Mono >= r.partial.dueAt
 	default:
 		return r.switched|r.failed == r.all
 	}

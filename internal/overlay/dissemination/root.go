@@ -17,7 +17,7 @@ func (r *relay) findRoot() *peerEdge {
 	if !r.offer.Pace.HasRoot {
 		return nil
 	}
-	return &r.peers[r.offer.FindRelayIndex(r.id.Initiator())]
+	return r.peers[r.offer.FindRelayIndex(r.id.Initiator())]
 }
 
 func (r *relay) isRoot() bool { return r.root != nil && r.root.isSelf() }
@@ -28,8 +28,7 @@ func (r *relay) reviewRoot(now clock.Now) {
 		return
 	}
 	isRootUsable := r.root.isHeard && r.root.isUsable()
-	for index := range r.peers {
-		e := &r.peers[index]
+	for _, e := range r.peers {
 		wasBehindRoot := e.isBehindRoot
 		e.isBehindRoot = isRootUsable && e != r.root && !e.isSelf() && r.root.received.Requested&e.getAssigned() == 0
 		if wasBehindRoot && !e.isBehindRoot {
@@ -41,8 +40,9 @@ func (r *relay) reviewRoot(now clock.Now) {
 
 // getRootCoverage returns what the root declares to a leaf: every member but those that the leaf serves or
 // is asked for. Who serves them does not matter to a leaf that is asked for none, so that causes no message.
-func (r *relay) getRootCoverage(e *peerEdge) wire.Coverage {
-	served, requested := r.getCover(), e.requested&r.missing
+func (e *peerEdge) getRootCoverage() wire.Coverage {
+	r := e.relay
+	served, requested := r.getCover(), e.requested&r.failover.missing
 	leafMembers := e.received.Served & e.getAssigned()
 	coverage := wire.Coverage{Served: served, Forwarded: r.all &^ served &^ leafMembers &^ requested, Requested: requested}
 	if requested|e.sent.Requested == 0 && getScope(coverage) == getScope(e.sent) {

@@ -34,7 +34,7 @@ func (n *Node) extendRoute(offer *wire.Offer) wire.Route {
 func (r *relay) pairSecondaries() {
 	for index, assignment := range r.offer.Route {
 		if secondary := r.route.FindRelay(r.node.host.FindSecondaryRelay(assignment.Relay)); secondary >= 0 && assignment.Members != 0 && r.route[secondary].Members == 0 {
-			r.peers[index].partner, r.peers[secondary].partner = &r.peers[secondary], &r.peers[index]
+			r.peers[index].partner, r.peers[secondary].partner = r.peers[secondary], r.peers[index]
 		}
 	}
 }
@@ -49,7 +49,7 @@ func (r *relay) isIdleSecondary() bool { return r.peers[r.selfIndex].isSecondary
 
 // isIdlePartner reports whether the peer is this relay's secondary relay, and does nothing for it.
 func (e *peerEdge) isIdlePartner() bool {
-	return e.isSecondary() && e.isPartner() && e.received == wire.Coverage{} && e.sent.Requested&e.relay.missing == 0
+	return e.isSecondary() && e.isPartner() && e.received == wire.Coverage{} && e.sent.Requested&e.relay.failover.missing == 0
 }
 
 // needsStandbyOffer reports whether the peer is this relay's secondary relay, and can take the offer now.
@@ -110,7 +110,7 @@ func (r *relay) takeRelease(now clock.Now) {
 		return
 	}
 	r.isResumed = false
-	if !slices.ContainsFunc(r.peers, func(e peerEdge) bool { return !e.isPartner() && e.getChannel() != nil }) {
+	if !slices.ContainsFunc(r.peers, func(e *peerEdge) bool { return !e.isPartner() && e.getChannel() != nil }) {
 		r.endAt = now.Mono
 	}
 }

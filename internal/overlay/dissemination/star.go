@@ -50,15 +50,15 @@ func (m *Member) startHub(now clock.Now) {
 func (r *relay) updateHub(now clock.Now) {
 	r.releaseLevel(now)
 	connectAt := r.pacer.commitAt - hubLead
-	if r.served == 0 && now.Mono >= connectAt {
+	if r.members.served == 0 && now.Mono >= connectAt {
 		r.prepareHubLinks(now)
-		r.serveMembers(now, r.all)
+		r.members.serveMembers(now, r.all)
 	}
 	value := r.getLevelValue(r.isSettling && r.state.Level > 0)
 	if r.phase >= phaseAllGo {
 		value = wire.Value{Kind: wire.KindAllGo}
 	}
-	r.publishToMembers(now, value)
+	r.members.publishValue(now, value)
 	r.finishUpdate(now, r.phase >= phaseAllGo, connectAt)
 }
 
@@ -66,12 +66,12 @@ func (r *relay) updateHub(now clock.Now) {
 // which a mean round trip says nothing, and has the time for a handshake but not for the timeout of a stale session.
 func (r *relay) prepareHubLinks(now clock.Now) {
 	var slowest time.Duration
-	for index := range r.members {
-		slowest = max(slowest, r.ensureMemberLink(index).GetRoundTrip())
+	for index := range r.members.edges {
+		slowest = max(slowest, r.members.ensureLink(index).GetRoundTrip())
 	}
-	for index := range r.members {
-		if l := r.ensureMemberLink(index); r.pacer.IsLossy {
-			r.members[index].slack = clock.Scale(slowest-l.GetRoundTrip(), hubSlackShare)
+	for index := range r.members.edges {
+		if l := r.members.ensureLink(index); r.pacer.IsLossy {
+			r.members.edges[index].slack = clock.Scale(slowest-l.GetRoundTrip(), hubSlackShare)
 		} else {
 			l.VerifySession(now.Mono)
 		}
