@@ -118,6 +118,9 @@ func (f *failover) handleOrphans(now clock.Now, owner *peerEdge, orphans protoco
 	default:
 		requestMembers(helpers, 1, orphans)
 	}
+	if owner.isSelf() && attempt > 0 && owner.getRelay().IsCell() {
+		f.requestFromFieldRelays(now, orphans)
+	}
 	switch {
 	case !isOwnAttemptDue(helpers, owner, orphans, attempt):
 	case owner.isPartner() && owner.isUsable():

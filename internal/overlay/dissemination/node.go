@@ -52,6 +52,8 @@ type Host interface {
 	ListHelpers(spec *decision.Spec) []fleet.StationID
 	// FindSecondaryRelay returns the cell node that replaces the cell node relay, or zero.
 	FindSecondaryRelay(relay fleet.StationID) fleet.StationID
+	// ListFieldRelays returns the other stations that would serve member without the wired relays of its tower, in order.
+	ListFieldRelays(member fleet.StationID) []fleet.StationID
 	// HasWiredTower reports whether this is a field station whose tower has a wired relay, lost or not.
 	HasWiredTower() bool
 	// IsLost reports whether the wired relay of a cell node has been replaced.

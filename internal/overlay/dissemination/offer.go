@@ -123,8 +123,16 @@ func (r *relay) takeOffer(now clock.Now, sender fleet.StationID, opening *wire.O
 
 func (r *relay) start(now clock.Now, sender fleet.StationID, opening *wire.Opening) (isStarted bool) {
 	offer, route := opening.Offer, r.node.extendRoute(opening.Offer)
+	owner := offer.Route.FindRelay(sender)
+	isFieldHelper := owner >= 0 && sender.IsCell() && offer.Route.FindRelay(r.node.self) < 0 && r.node.isFieldRelay(offer, r.node.self)
+	if isFieldHelper && route.FindRelay(r.node.self) < 0 {
+		route = append(route, wire.Assignment{Relay: r.node.self})
+	}
 	if route.FindRelay(sender) < 0 || !r.setOffer(now, offer, route) {
 		return false
+	}
+	if isFieldHelper {
+		r.peers[owner].partner, r.peers[r.selfIndex].partner = r.peers[r.selfIndex], r.peers[owner]
 	}
 	var grant admission.Grant
 	// An offer that a fault has held up runs on spare capacity, so that it causes no refusal of a new one.

@@ -102,11 +102,10 @@ func (e *peerEdge) open(now clock.Now, opening wire.Opening, coverage wire.Cover
 // attachPeer takes a channel that another relay has opened.
 func (r *relay) attachPeer(now clock.Now, in incoming) (isAccepted bool) {
 	c := in.channel
-	index := r.route.FindRelay(c.Link().Peer().ID)
-	if index < 0 || index == r.selfIndex || r.peers[index].accepted.IsNewerThan(c) {
+	e := r.ensurePeer(c.Link().Peer().ID)
+	if e == nil || e.isSelf() || e.accepted.IsNewerThan(c) {
 		return false
 	}
-	e := r.peers[index]
 	if !e.isUsable() && !e.isHeard {
 		// The peer has got the offer late, and may have dropped the channel that waited for it.
 		e.opened.Close()

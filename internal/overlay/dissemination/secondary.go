@@ -8,8 +8,8 @@ import (
 	"github.com/pelham-grid/gonogo/internal/link/wire"
 )
 
-// A wired relay has a secondary relay in another process, which is its only helper while that works. Any other would send
-// to the tower without pacing it, and begin with a handshake for each member.
+// A wired relay has a secondary relay in another process, which is the only relay that helps it while that works. Any other would
+// send to the tower without pacing it, and begin with a handshake for each member.
 //
 // One process often holds all relays of a route, so each relay hands the offer to its secondary relay at once. That one
 // stays idle: it is told only that all members have voted and how the decision has ended, and watches only its own relay. Once

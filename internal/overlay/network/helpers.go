@@ -20,6 +20,17 @@ func (h *host) FindSecondaryRelay(relay fleet.StationID) fleet.StationID {
 	return 0
 }
 
+func (h *host) ListFieldRelays(member fleet.StationID) (relays []fleet.StationID) {
+	if cell := h.placement.FindFieldCell(member); cell != nil && len(h.placement.ListWiredCells(member)) > 0 {
+		for _, relay := range [...]*fleet.Station{cell.Relay, cell.SecondaryRelay} {
+			if relay != nil && relay.ID != member {
+				relays = append(relays, relay.ID)
+			}
+		}
+	}
+	return relays
+}
+
 func (h *host) HasWiredTower() bool {
 	return !h.config.Self.RelayOnly && len(h.placement.ListWiredCells(h.config.Self.ID)) > 0
 }
