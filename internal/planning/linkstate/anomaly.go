@@ -2,7 +2,6 @@ package linkstate
 
 import (
 	"slices"
-	"time"
 
 	"github.com/pelham-grid/gonogo/internal/base/clock"
 	"github.com/pelham-grid/gonogo/internal/domain/fleet"
@@ -11,36 +10,33 @@ import (
 	"github.com/pelham-grid/gonogo/internal/planning/placement"
 )
 
-// isCongested reports whether the relay's cell lacks capacity. Its delays are then queues, and say nothing of any link.
-func (s *Monitor) isCongested() bool { return s.lostCapacity > loadStep }
-
 // listOwnAnomalies returns how the relay's cell and its members differ from what is usual.
 func (s *Monitor) listOwnAnomalies() (anomalies []wire.Anomaly) {
-	s.lostCapacity += (1 - s.config.Scheduler.GetCapacityShare() - s.lostCapacity) * capacityGain
+	s.delays.lostCapacity += (1 - s.config.Scheduler.GetCapacityShare() - s.delays.lostCapacity) * capacityGain
 	if s.isTowerDark() {
-		s.probeUntil = max(s.probeUntil, s.updatedAt+lossConfirmationTime) // Keepalives would show its return late.
+		s.delays.probeUntil = max(s.delays.probeUntil, s.updatedAt+lossConfirmationTime) // Keepalives would show its return late.
 		return []wire.Anomaly{{Station: s.self.ID, IsCellWide: true, IsUnreachable: true}}
 	}
-	cellExcess := s.getCellExcess()
+	cellExcess := s.delays.getCellExcess()
 	// A round trip has four crossings, two at each end.
-	cell := wire.Anomaly{Station: s.self.ID, IsCellWide: true, Delay: clock.FromSeconds(cellExcess / 4), LostCapacity: s.lostCapacity}
+	cell := wire.Anomaly{Station: s.self.ID, IsCellWide: true, Delay: clock.FromSeconds(cellExcess / 4), LostCapacity: s.delays.lostCapacity}
 	cell.Delay = max(cell.Delay, s.poolingError)
-	cell.Sync = s.hostDelay.getExcess()
-	if cell.Delay+cell.Sync > 0 || s.isCongested() {
+	cell.Sync = s.delays.hostDelay.getExcess()
+	if cell.Delay+cell.Sync > 0 || s.delays.isCongested() {
 		anomalies = append(anomalies, cell)
 	}
 	for _, member := range s.cell.Members {
 		anomaly := wire.Anomaly{IsUnreachable: !s.config.Transport.EnsureLink(member.ID).IsReachable() || s.hasDiskFault(member)}
 		// A queue explains a difference between members only if their histories do not show it.
-		history, class := &s.ensurePeer(member.ID).delay.history, s.getClassMoments(member)
-		steadyExcess := max(history.getBaseExcess(class, s.getTolerance(member).Seconds()), history.getJitterExcess(class))
-		if excess := s.getExcess(member); excess > 2*cellExcess && !s.isCongested() {
+		history, class := &s.ensurePeer(member.ID).delay.history, s.delays.getClassMoments(member)
+		steadyExcess := max(history.getBaseExcess(class, s.delays.getTolerance(member).Seconds()), history.getJitterExcess(class))
+		if excess := s.delays.getExcess(member); excess > 2*cellExcess && !s.delays.isCongested() {
 			anomaly.Delay = clock.FromSeconds((excess - cellExcess) / 2)
 		} else if steadyExcess > cellExcess+minQueueDelay.Seconds() {
 			anomaly.Delay = clock.FromSeconds((steadyExcess - cellExcess) / 2)
 		}
 		if member.ID == s.self.ID {
-			anomaly.Delay = s.getOwnLinkExcess(cell.Delay)
+			anomaly.Delay = s.delays.getOwnLinkExcess(cell.Delay)
 		}
 		if sync, usual := s.getSync(member), clock.FromSeconds(s.conditions.GetUsualCrossing(member).Sync); sync > usual+minSlowSync {
 			anomaly.Sync = sync - usual
@@ -67,35 +63,6 @@ func (s *Monitor) isTowerDark() bool {
 		}
 	}
 	return lostCount == len(s.cell.Members) || lostCount >= darkMemberCount && reachableSilence >= lostSilence
-}
-
-// getCellExcess returns the part of the members' excess that is the tower's or the relay's own. That is their
-// median, unless some link has been as fast as usual since they became slow.
-func (s *Monitor) getCellExcess() float64 {
-	excesses := make([]float64, 0, len(s.cell.Members))
-	var slowSince time.Duration
-	for _, member := range s.cell.Members {
-		if member.ID != s.self.ID {
-			excesses, slowSince = append(excesses, s.getExcess(member)), max(slowSince, s.ensurePeer(member.ID).delay.firstOutlierAt)
-		}
-	}
-	if len(excesses) == 0 {
-		return 0
-	}
-	median := findMedian(excesses)
-	if median > minQueueDelay.Seconds() && !s.isCongested() && slices.ContainsFunc(s.config.Transport.ListLinks(), func(l *transport.Link) bool {
-		delay, class := &s.ensurePeer(l.Peer().ID).delay, s.getClassMoments(l.Peer())
-		return delay.outlierCount == 0 && delay.usualAt > slowSince && len(delay.history.samples) >= minHistorySamples &&
-			max(delay.history.upper-class.mean, delay.swing.getExcess(s.updatedAt, class.mean)) < median/4
-	}) {
-		return 0
-	}
-	return median
-}
-
-// isUsed reports whether the peer of l is a relay that this one's next decisions are likely to pass.
-func (s *Monitor) isUsed(now time.Duration, l *transport.Link) bool {
-	return now < s.ensurePeer(l.Peer().ID).usedUntil || slices.Contains(s.measuredPeers, l.Peer())
 }
 
 // appendPeerAnomalies adds those of other cells to the relay's own, as far as an advert has room. It also returns
@@ -136,10 +103,10 @@ func (s *Monitor) appendPeerAnomalies(now clock.Now, anomalies []wire.Anomaly, p
 			continue
 		}
 		reported, _ = s.reviewRelay(now, cell, reported)
-		anomalies, deputies = append(append(anomalies, reported...), secondaryRelayReported...), s.appendSlowSecondaryRelay(deputies, cell, reported)
+		anomalies, deputies = append(append(anomalies, reported...), secondaryRelayReported...), s.delays.appendSlowSecondaryRelay(deputies, cell, reported)
 	}
-	ownPaths = s.listPathAnomalies(now.Mono, slices.Concat(anomalies, unused))
-	anomalies = append(s.limitAnomalies(slices.Concat(anomalies, deputies, ownPaths, s.listRemotePaths(now.Mono, ownPaths))), unused...)
+	ownPaths = s.paths.listPathAnomalies(now.Mono, slices.Concat(anomalies, unused))
+	anomalies = append(s.limitAnomalies(slices.Concat(anomalies, deputies, ownPaths, s.paths.listRemotePaths(now.Mono, ownPaths))), unused...)
 	return anomalies[:min(len(anomalies), wire.MaxAnomalies)], ownPaths
 }
 
@@ -163,7 +130,7 @@ func (s *Monitor) reviewRelay(now clock.Now, cell *placement.Cell, reported []wi
 	anomaly.IsUnreachable = !relay.IsReachable()
 	lostCapacity := anomaly.LostCapacity
 	// A relay that doubles the time of a level is worth replacing.
-	isFaulty := anomaly.IsUnreachable || anomaly.Delay.Seconds() > s.conditions.GetUsualCrossing(cell.Relay).Delay+s.getTolerance(cell.Relay).Seconds()
+	isFaulty := anomaly.IsUnreachable || anomaly.Delay.Seconds() > s.conditions.GetUsualCrossing(cell.Relay).Delay+s.delays.getTolerance(cell.Relay).Seconds()
 	witness := s.watchWitness(now, cell, isFaulty)
 	switch {
 	case !isFaulty:
@@ -176,7 +143,7 @@ func (s *Monitor) reviewRelay(now clock.Now, cell *placement.Cell, reported []wi
 		relay.Probe(now)
 		// One usual round trip may be chance. A delay of the whole cell would show in the witness's history at least twice,
 		// also in one that is too short to give its jitter, or in the newest round trips of a link that is too busy to have one.
-		delay, class := &s.ensurePeer(witness.Peer().ID).delay, s.getClassMoments(witness.Peer())
+		delay, class := &s.ensurePeer(witness.Peer().ID).delay, s.delays.getClassMoments(witness.Peer())
 		isWitnessFast := max(delay.history.getJitterExcess(class), delay.history.median-class.mean, findMedian(slices.Clone(delay.recentExcesses[:]))) < anomaly.Delay.Seconds()
 		if witness.IsSteady(now.Mono) && (anomaly.IsUnreachable || isWitnessFast && s.ensurePeer(cell.Relay.ID).delay.isSlow()) {
 			anomaly = wire.Anomaly{Station: cell.Relay.ID, IsReplaced: true, IsUnreachable: anomaly.IsUnreachable, Delay: 2 * anomaly.Delay}

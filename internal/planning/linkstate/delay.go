@@ -102,10 +102,27 @@ func (d *linkDelay) addOutlier(now time.Duration, excess float64) {
 	d.outlierCount, d.lastOutlierAt, d.excess = d.outlierCount+1, now, min((d.excess+excess)/2, excess)
 }
 
+// delayMeter turns round trips into the delays of classes and of single links. It alone adds samples to peer.delay.
+type delayMeter struct {
+	*view
+	hostDelay hostDelayEstimator
+	// lostCapacity is the mean share of its nominal capacity that the relay lacks.
+	lostCapacity float64
+	// sharedReorderExcess is the excess that reordering explains on two links of the cell, which may be the tower's or the relay's.
+	sharedReorderExcess float64
+	// queueFreeAt is when the last round trip to a member that met no queue began.
+	queueFreeAt time.Duration
+	// probeUntil is until when a relay probes its members at its fastest.
+	probeUntil time.Duration
+}
+
+// isCongested reports whether the relay's cell lacks capacity. Its delays are then queues, and say nothing of any link.
+func (m *delayMeter) isCongested() bool { return m.lostCapacity > loadStep }
+
 // getClassMoments returns what a round trip to peer usually adds to its nominal time. Its weight is zero if that is unknown.
-func (s *Monitor) getClassMoments(peer *fleet.Station) moments {
-	c := &s.conditions
-	ownClass, peerClass := c.Placement.GetClass(s.self), c.Placement.GetClass(peer)
+func (m *delayMeter) getClassMoments(peer *fleet.Station) moments {
+	c := &m.conditions
+	ownClass, peerClass := c.Placement.GetClass(m.self), c.Placement.GetClass(peer)
 	if !c.IsMeasured || max(ownClass, peerClass) >= len(c.Classes) {
 		return moments{}
 	}
@@ -115,55 +132,55 @@ func (s *Monitor) getClassMoments(peer *fleet.Station) moments {
 }
 
 // getTolerance returns how much longer than usual a round trip to peer may be without a standing queue.
-func (s *Monitor) getTolerance(peer *fleet.Station) time.Duration {
-	slowest := fleet.Link{Rate: min(s.self.Link.Rate, peer.Link.Rate, cmp.Or(s.self.Tower.Rate, peer.Link.Rate))}
-	if s.self.RelayOnly && peer.Tower.Rate > 0 {
+func (m *delayMeter) getTolerance(peer *fleet.Station) time.Duration {
+	slowest := fleet.Link{Rate: min(m.self.Link.Rate, peer.Link.Rate, cmp.Or(m.self.Tower.Rate, peer.Link.Rate))}
+	if m.self.RelayOnly && peer.Tower.Rate > 0 {
 		slowest.Rate = min(slowest.Rate, peer.Tower.Rate)
 	}
 	return minQueueDelay + slowest.GetSendTime(queueFrameCount*scheduler.FrameBytes)
 }
 
-// RecordRoundTrip implements transport.Host.
-func (s *Monitor) RecordRoundTrip(now clock.Now, l *transport.Link, sample transport.RoundTrip) (hasQueued bool) {
-	delay, class, tolerance := &s.ensurePeer(l.Peer().ID).delay, s.getClassMoments(l.Peer()), s.getTolerance(l.Peer())
-	s.hostDelay.addSample(now.Mono, sample.HostDelay)
-	seconds, deviation := (sample.Elapsed - sample.Nominal - sample.HostDelay + s.hostDelay.getUsualPart()).Seconds(), math.Sqrt(class.variance)
+// recordRoundTrip reports whether the round trip has met a queue.
+func (m *delayMeter) recordRoundTrip(now clock.Now, l *transport.Link, sample transport.RoundTrip) (hasQueued bool) {
+	delay, class, tolerance := &m.ensurePeer(l.Peer().ID).delay, m.getClassMoments(l.Peer()), m.getTolerance(l.Peer())
+	m.hostDelay.addSample(now.Mono, sample.HostDelay)
+	seconds, deviation := (sample.Elapsed - sample.Nominal - sample.HostDelay + m.hostDelay.getUsualPart()).Seconds(), math.Sqrt(class.variance)
 	if class.weight < minFirstSamples {
 		deviation = max(deviation, sample.Nominal.Seconds()) // A few samples can lie close together by chance.
 	}
 	excess, limit := seconds-class.mean, tolerance.Seconds()+outlierDeviations*deviation
-	if s.conditions.IsMeasured && excess > limit+minSlowTime.Seconds() && !delay.isSlow() {
+	if m.conditions.IsMeasured && excess > limit+minSlowTime.Seconds() && !delay.isSlow() {
 		// Frames that an outage has held arrive like this. Only their persistence shows a slow link.
 		delay.addOutlier(now.Mono, excess)
-		s.reactToOutlier(now, l, delay.outlierCount)
+		m.reactToOutlier(now, l, delay.outlierCount)
 		if l.GetRole().IsInCell {
-			s.config.Scheduler.RecordDelay(sample.Elapsed, clock.FromSeconds(excess), tolerance)
+			m.config.Scheduler.RecordDelay(sample.Elapsed, clock.FromSeconds(excess), tolerance)
 		}
 		return true
 	}
 	baseExcess := delay.history.getBaseExcess(class, tolerance.Seconds())
-	delay.reviewHistory(seconds, tolerance.Seconds(), math.Sqrt(class.variance), sample.IsUndisturbed && !s.isCongested())
+	delay.reviewHistory(seconds, tolerance.Seconds(), math.Sqrt(class.variance), sample.IsUndisturbed && !m.isCongested())
 	if count := len(delay.history.samples); l.GetRole().IsInCell && (count < minHistorySamples || count < historyLength && delay.isUnusual(class)) {
 		delay.probeCount = max(delay.probeCount, 1)
 	}
-	if !s.conditions.IsMeasured {
+	if !m.conditions.IsMeasured {
 		excess, baseExcess = 0, 0
 	} else if l.GetRole().IsInCell {
 		if excess < tolerance.Seconds()/2 {
-			s.queueFreeAt = now.Mono - sample.Elapsed
+			m.queueFreeAt = now.Mono - sample.Elapsed
 		}
-		delay.updateOwnExcess(excess, s.queueFreeAt)
-		baseExcess = max(baseExcess, delay.ownExcess, delay.history.getJitterExcess(class), s.sharedReorderExcess, delay.swing.getExcess(now.Mono, class.mean))
+		delay.updateOwnExcess(excess, m.queueFreeAt)
+		baseExcess = max(baseExcess, delay.ownExcess, delay.history.getJitterExcess(class), m.sharedReorderExcess, delay.swing.getExcess(now.Mono, class.mean))
 		// Only an area relay has enough samples of one bottleneck to notice its recovery at once. The others follow it.
-		s.config.Scheduler.RecordDelay(sample.Elapsed, clock.FromSeconds(excess-baseExcess-deviation/2)-s.hostDelay.getUsualPart(), tolerance)
+		m.config.Scheduler.RecordDelay(sample.Elapsed, clock.FromSeconds(excess-baseExcess-deviation/2)-m.hostDelay.getUsualPart(), tolerance)
 	}
 	copy(delay.recentExcesses[1:], delay.recentExcesses[:])
 	delay.recentExcesses[0] = excess
-	if !s.isCongested() && sample.IsQuiet {
+	if !m.isCongested() && sample.IsQuiet {
 		if isNew := delay.updateSwing(now.Mono, class, deviation, tolerance.Seconds()); isNew && l.GetRole().IsInCell {
-			s.probeUntil = now.Mono + probingTime // Keepalives are too rare to show its fall.
+			m.probeUntil = now.Mono + probingTime // Keepalives are too rare to show its fall.
 		}
-	} else if s.isCongested() && delay.swing.lifetime == 0 {
+	} else if m.isCongested() && delay.swing.lifetime == 0 {
 		delay.swing = delaySwing{} // That peak was the start of the queue.
 	}
 	if delay.quietSlowCount > 0 {
@@ -172,16 +189,16 @@ func (s *Monitor) RecordRoundTrip(now clock.Now, l *transport.Link, sample trans
 	}
 	if excess > limit {
 		delay.addOutlier(now.Mono, excess)
-		if sample.IsQuiet && l.GetRole().IsInCell && delay.isSlow() && s.config.Scheduler.HasGuarantee() && !s.isCongested() {
+		if sample.IsQuiet && l.GetRole().IsInCell && delay.isSlow() && m.config.Scheduler.HasGuarantee() && !m.isCongested() {
 			delay.quietSlowCount = recentSampleCount
 		}
-		s.reactToOutlier(now, l, delay.outlierCount)
+		m.reactToOutlier(now, l, delay.outlierCount)
 		return excess-max(baseExcess, delay.history.getJitterExcess(class)) > tolerance.Seconds()+deviation
 	}
-	if s.conditions.IsMeasured && delay.usual.mean > seconds+limit {
+	if m.conditions.IsMeasured && delay.usual.mean > seconds+limit {
 		delay.usual = moments{} // The link was slow before its class was known.
 	}
-	if sample.IsUndisturbed && !s.isCongested() {
+	if sample.IsUndisturbed && !m.isCongested() {
 		if delay.outlierCount == 1 {
 			delay.usual.addSample(class.mean + outlierDeviations*deviation)
 		}
@@ -192,21 +209,21 @@ func (s *Monitor) RecordRoundTrip(now clock.Now, l *transport.Link, sample trans
 }
 
 // reactToOutlier has a relay confirm a member's first outlier at once, and then check the whole cell.
-func (s *Monitor) reactToOutlier(now clock.Now, l *transport.Link, outlierCount int) {
+func (m *delayMeter) reactToOutlier(now clock.Now, l *transport.Link, outlierCount int) {
 	switch {
 	case !l.GetRole().IsInCell:
 	case outlierCount == 1:
 		l.Announce(now)
 	case outlierCount == 2:
-		s.probeUntil = now.Mono + probingTime
+		m.probeUntil = now.Mono + probingTime
 	}
 }
 
 // getExcess returns the seconds by which a round trip to peer is known to be longer than usual for its class.
-func (s *Monitor) getExcess(peer *fleet.Station) float64 {
-	delay, class := &s.ensurePeer(peer.ID).delay, s.getClassMoments(peer)
+func (m *delayMeter) getExcess(peer *fleet.Station) float64 {
+	delay, class := &m.ensurePeer(peer.ID).delay, m.getClassMoments(peer)
 	excess := delay.usual.mean - class.mean
-	switch jitterExcess := max(delay.history.getJitterExcess(class), delay.getRecentExcess(), delay.swing.getExcess(s.updatedAt, class.mean)); {
+	switch jitterExcess := max(delay.history.getJitterExcess(class), delay.getRecentExcess(), delay.swing.getExcess(m.updatedAt, class.mean)); {
 	case delay.isSlow():
 		return max(delay.excess, jitterExcess)
 	case jitterExcess > 0:
@@ -219,16 +236,16 @@ func (s *Monitor) getExcess(peer *fleet.Station) float64 {
 }
 
 // measureClasses splits the relay's round trips into one crossing of each class of link.
-func (s *Monitor) measureClasses() []wire.ClassDelay {
-	p := s.conditions.Placement
+func (m *delayMeter) measureClasses() []wire.ClassDelay {
+	p := m.conditions.Placement
 	var links, remoteLinks [wire.MaxClasses][]moments
 	var nominals [wire.MaxClasses]float64
-	for _, l := range s.config.Transport.ListLinks() {
-		if usual := s.ensurePeer(l.Peer().ID).delay.usual; usual.weight > 1 && !l.Peer().IsCentre && l.Peer().ID.GetProcess() != s.self.ID.GetProcess() {
+	for _, l := range m.config.Transport.ListLinks() {
+		if usual := m.ensurePeer(l.Peer().ID).delay.usual; usual.weight > 1 && !l.Peer().IsCentre && l.Peer().ID.GetProcess() != m.self.ID.GetProcess() {
 			class := p.GetClass(l.Peer())
 			usual.weight--
 			nominals[class] = l.Peer().Link.Delay.Seconds()
-			if s.home != nil && p.FindAreaCell(l.Peer().ID) != nil && !s.conditions.HaveSameTower(s.self, l.Peer()) {
+			if m.home != nil && p.FindAreaCell(l.Peer().ID) != nil && !m.conditions.HaveSameTower(m.self, l.Peer()) {
 				remoteLinks[class] = append(remoteLinks[class], usual)
 			} else {
 				links[class] = append(links[class], usual)
@@ -239,31 +256,31 @@ func (s *Monitor) measureClasses() []wire.ClassDelay {
 	for class := range roundTrips {
 		roundTrips[class] = poolMoments(appendRemoteLinks(links[class], remoteLinks[class]))
 	}
-	own, classes := s.getOwnCrossing(roundTrips, nominals[:]), make([]wire.ClassDelay, len(roundTrips))
+	own, classes := m.getOwnCrossing(roundTrips, nominals[:]), make([]wire.ClassDelay, len(roundTrips))
 	for class, roundTrip := range roundTrips {
-		// A few samples can overstate the own variance by enough to hide all of another class's.
+		// A few samples can overstate the own variance by enough to hide all of another class'm.
 		ownVariance := own.variance
 		if own.weight < delayMemory {
 			ownVariance *= max(1-2*math.Sqrt(2/own.weight), 0)
 		}
 		crossing := moments{roundTrip.mean/2 - own.mean, roundTrip.variance/2 - ownVariance, roundTrip.weight}
-		if class == p.GetClass(s.self) {
+		if class == p.GetClass(m.self) {
 			crossing = own
 		}
-		classes[class] = crossing.toClassDelay(s.measureSync(class))
+		classes[class] = crossing.toClassDelay(m.measureSync(class))
 	}
 	return classes
 }
 
 // getOwnCrossing returns the relay's part of the round trips, each of which crosses both links twice.
 // Without a peer of its own class, the relay takes its part in proportion to the nominal delays.
-func (s *Monitor) getOwnCrossing(roundTrips []moments, nominals []float64) moments {
-	if same := roundTrips[s.conditions.Placement.GetClass(s.self)]; same.weight > 0 {
+func (m *delayMeter) getOwnCrossing(roundTrips []moments, nominals []float64) moments {
+	if same := roundTrips[m.conditions.Placement.GetClass(m.self)]; same.weight > 0 {
 		return moments{same.mean / 4, same.variance / 4, same.weight}
 	}
 	var parts []moments
 	for class, roundTrip := range roundTrips {
-		if nominal := s.self.Link.Delay.Seconds(); roundTrip.weight > 0 {
+		if nominal := m.self.Link.Delay.Seconds(); roundTrip.weight > 0 {
 			share := (nominal + 1e-6) / (nominal + nominals[class] + 2e-6)
 			parts = append(parts, moments{share * roundTrip.mean / 2, share * roundTrip.variance / 2, roundTrip.weight})
 		}

@@ -26,7 +26,7 @@ func TestFewSamplesOfTheOwnClassDoNotHideTheJitterOfAnother(t *testing.T) {
 	require.NoError(t, err)
 	relay.config.Transport.SetFleet(relay.self, f, nil)
 	relay.conditions.Placement = placement.Get(f)
-	if deviation := relay.measureClasses()[1].Deviation.Seconds(); deviation < 0.066 {
+	if deviation := relay.delays.measureClasses()[1].Deviation.Seconds(); deviation < 0.066 {
 		t.Errorf("the deviation of the other class is %g s, expected at least the true 0.066 s", deviation)
 	}
 }

@@ -27,21 +27,21 @@ func (s *Monitor) HandleUplinks(now clock.Now, l *transport.Link) {
 
 // listOwnDownLinks returns the links of the cell's members that are down while their other link works. One entry stands
 // for a tower that has lost most of those links, which also covers the links that no keepalive has tested yet.
-func (s *Monitor) listOwnDownLinks(now time.Duration) []wire.DownLink {
+func (b *backupLinks) listOwnDownLinks(now time.Duration) []wire.DownLink {
 	type towerCount struct{ up, down int }
 	var links []wire.DownLink
 	var towers []string
 	var counts map[string]towerCount
-	for _, member := range s.cell.Members {
+	for _, member := range b.cell.Members {
 		if !member.HasBackup() {
 			continue
 		}
 		if counts == nil {
 			counts = map[string]towerCount{}
 		}
-		statuses := s.config.Transport.GetUplinkStatuses(member, now-downLinkFades*s.conditions.Fade)
+		statuses := b.config.Transport.GetUplinkStatuses(member, now-downLinkFades*b.conditions.Fade)
 		// Without fades the path in use is enough. It takes several round trips on each of the others to show which end has failed.
-		if s.conditions.Fade == 0 && s.usesBackup(member) {
+		if b.conditions.Fade == 0 && b.usesBackup(member) {
 			statuses[fleet.Primary] = transport.UplinkDown
 		}
 		for id, status := range statuses {
@@ -70,29 +70,29 @@ func (s *Monitor) listOwnDownLinks(now time.Duration) []wire.DownLink {
 }
 
 // usesBackup reports whether a member's frames cross its backup link. Of the relay's own, most must.
-func (s *Monitor) usesBackup(member *fleet.Station) bool {
-	if member.ID != s.self.ID {
-		l := s.config.Transport.FindLink(member.ID)
+func (b *backupLinks) usesBackup(member *fleet.Station) bool {
+	if member.ID != b.self.ID {
+		l := b.config.Transport.FindLink(member.ID)
 		_, remote := l.GetUplinks()
 		return remote == fleet.Backup && l.IsReachable()
 	}
 	count := 0
-	for _, other := range s.cell.Members {
-		if local, _ := s.config.Transport.FindLink(other.ID).GetUplinks(); local == fleet.Backup {
+	for _, other := range b.cell.Members {
+		if local, _ := b.config.Transport.FindLink(other.ID).GetUplinks(); local == fleet.Backup {
 			count++
 		}
 	}
-	return 2*count >= len(s.cell.Members)
+	return 2*count >= len(b.cell.Members)
 }
 
 // appendPeerDownLinks adds those of other cells, as far as an advert has room. Whole towers, and then used cells, go first.
-func (s *Monitor) appendPeerDownLinks(now time.Duration, own []wire.DownLink) []wire.DownLink {
+func (b *backupLinks) appendPeerDownLinks(now time.Duration, own []wire.DownLink) []wire.DownLink {
 	var used, unused []wire.DownLink
-	for _, l := range s.config.Transport.ListLinks() {
-		p := s.peers[l.Peer().ID]
+	for _, l := range b.config.Transport.ListLinks() {
+		p := b.peers[l.Peer().ID]
 		switch {
-		case p == nil || len(p.advert.DownLinks) == 0 || now-p.heardAt >= advertLifetime || s.conditions.Placement.FindServedCell(l.Peer().ID) == nil:
-		case s.isUsed(now, l):
+		case p == nil || len(p.advert.DownLinks) == 0 || now-p.heardAt >= advertLifetime || b.conditions.Placement.FindServedCell(l.Peer().ID) == nil:
+		case b.isUsed(now, l):
 			used = append(used, p.advert.DownLinks...)
 		default:
 			unused = append(unused, p.advert.DownLinks...)
@@ -102,9 +102,9 @@ func (s *Monitor) appendPeerDownLinks(now time.Duration, own []wire.DownLink) []
 	candidates := slices.Concat(own, used, unused)
 	for _, isTowerWide := range [...]bool{true, false} {
 		for _, link := range candidates {
-			station := s.conditions.Placement.GetFleet().FindByID(link.Station)
+			station := b.conditions.Placement.GetFleet().FindByID(link.Station)
 			if link.IsTowerWide == isTowerWide && station != nil && len(links) < wire.MaxDownLinks &&
-				!slices.ContainsFunc(links, func(listed wire.DownLink) bool { return s.conditions.Covers(listed, station, link.Uplink) }) {
+				!slices.ContainsFunc(links, func(listed wire.DownLink) bool { return b.conditions.Covers(listed, station, link.Uplink) }) {
 				links = append(links, link)
 			}
 		}

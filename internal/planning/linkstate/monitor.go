@@ -29,85 +29,58 @@ type Config struct {
 	AddLoad func(now time.Duration, advert *wire.Advert)
 }
 
-// Monitor is what one station knows of its links' and its neighbours' conditions.
+// Monitor is what one station knows of its links' and its neighbours' conditions. It combines the results of its parts into adverts.
 type Monitor struct {
-	config Config
-	self   *fleet.Station
-	// home is the node's cell, and cell is the same if the node serves it. Either may be nil.
-	home, cell *placement.Cell
-	// wiredCells and fieldCell are the cells that home may be, in order of rank. A cell node has no fieldCell.
-	wiredCells    []*placement.Cell
-	fieldCell     *placement.Cell
-	nextPlacement *placement.Placement
-	conditions    prediction.Conditions
-	peers         map[fleet.StationID]*peer
-	// measuredPeers are the relays that the first measurement includes.
-	measuredPeers []*fleet.Station
-
-	forMembers, forPeers publication
-	sync                 syncEstimator
-	slowdown             slowdown
-	hostDelay            hostDelayEstimator
-	lostCapacity         float64
-	// isMoved means that the relay, or most of its members, use backup links.
-	isMoved      bool
+	*view
+	delays    delayMeter
+	paths     pathTable
+	backups   backupLinks
+	ranking   ranking
+	publisher publisher
+	slowdown  slowdown
+	// takeover is nil unless the station is a secondary relay whose relay is unreachable.
+	takeover     *takeover
 	poolingError time.Duration
 	ownLoss      lossExcess
-	omittedPaths []omittedPath
-	// takeover is nil unless the station is a secondary relay whose relay is unreachable. secondaryRelayReport is its advert for other relays, or nil.
-	takeover             *takeover
-	secondaryRelayReport *wire.Advert
-	// sharedReorderExcess is the excess that reordering explains on two links of the cell, which may be the tower's or the relay's.
-	sharedReorderExcess float64
 
-	// updatedAt is the time of the current conditions.
-	startedAt, updatedAt time.Duration
-	// queueFreeAt is when the last round trip to a member that met no queue began.
-	queueFreeAt time.Duration
+	startedAt time.Duration
 	// Until inheritsLossUntil, a relay that has replaced another keeps that one's loss for want of samples.
 	inheritsLossUntil time.Duration
 	// inheritedClasses is that relay's classes. Each stands until the pool has enough samples of its own.
 	inheritedClasses []wire.ClassDelay
-	hasReportBacklog bool
 	// routeRate is that of the relay's new decisions.
 	routeRate clock.Rate
-	// probeUntil is until when a relay probes its members at its fastest.
-	probeUntil time.Duration
-	timer      clock.Timer
-}
-
-// peer is what the station knows of another.
-type peer struct {
-	advert  wire.Advert
-	heardAt time.Duration
-	// isSuperseded means that the peer is a relay whose secondary relay has reported in its place since heardAt.
-	isSuperseded bool
-	// usedUntil is until when the peer counts as a relay that this one's decisions pass.
-	usedUntil time.Duration
-	service   service
-	// doubtedAt is since when the peer has been unreachable while others answer, or zero.
-	doubtedAt time.Duration
-	delay     linkDelay
-	loss      lossExcess
+	timer     clock.Timer
 }
 
 // New returns a monitor that starts with the first call of SetFleet.
 func New(now clock.Now, config Config) *Monitor {
-	s := &Monitor{config: config, peers: map[fleet.StationID]*peer{}, startedAt: now.Mono, routeRate: clock.Rate{Window: routeRateWindow}}
-	s.timer.Fire = s.update
+	v := &view{config: config, peers: map[fleet.StationID]*peer{}}
+	s := &Monitor{
+		view: v, delays: delayMeter{view: v}, backups: backupLinks{view: v}, ranking: ranking{view: v}, publisher: publisher{view: v},
+		startedAt: now.Mono, routeRate: clock.Rate{Window: routeRateWindow},
+	}
+	s.paths, s.timer.Fire = pathTable{view: v, delays: &s.delays}, s.update
 	return s
 }
 
 // GetConditions returns what plans rest on. The result stays current, and must not be modified.
 func (s *Monitor) GetConditions() *prediction.Conditions { return &s.conditions }
 
-func (s *Monitor) ensurePeer(id fleet.StationID) *peer {
-	p := s.peers[id]
-	if p == nil {
-		p = &peer{}
-		s.peers[id] = p
-	}
-	return p
+// TakePlacement returns the placement that should replace that of SetFleet, or nil.
+func (s *Monitor) TakePlacement() (next *placement.Placement) {
+	next, s.ranking.nextPlacement = s.ranking.nextPlacement, nil
+	return next
+}
+
+// RecordRoundTrip implements transport.Host.
+func (s *Monitor) RecordRoundTrip(now clock.Now, l *transport.Link, sample transport.RoundTrip) (hasQueued bool) {
+	return s.delays.recordRoundTrip(now, l, sample)
+}
+
+// RequestOmittedPaths is pathTable.requestOmittedPaths.
+func (s *Monitor) RequestOmittedPaths(now time.Duration, route wire.Route) (isOmitted bool) {
+	return s.paths.requestOmittedPaths(now, route)
 }
 
 // RecordRoute takes in that the station relays a decision with route.
@@ -143,7 +116,7 @@ func (s *Monitor) ReceiveAdvert(now clock.Now, l *transport.Link, encoded []byte
 	if advert.Decode(encoded) != nil {
 		return false
 	}
-	s.recordService(now, l, &advert)
+	s.ranking.recordService(now, l, &advert)
 	if s.cell != nil && !slices.Equal(advert.DownLinks, s.ensurePeer(l.Peer().ID).advert.DownLinks) {
 		s.config.Timers.Set(&s.timer, now.Mono) // As in HandleUplinks.
 	}
@@ -169,7 +142,7 @@ func (s *Monitor) update(now clock.Now) {
 	switch {
 	case s.cell != nil:
 		s.updateRelay(now)
-		s.reviewLostRelays(now)
+		s.ranking.reviewLostRelays(now)
 	case s.home != nil:
 		s.config.Scheduler.SetShareLimit(1)
 		s.updateMember(now)
@@ -180,7 +153,7 @@ func (s *Monitor) updateMember(now clock.Now) {
 	if s.findSecondaryRelayCell(s.self.ID) != nil {
 		s.updateTakeover(now)
 	}
-	s.publishMemberAdvert()
+	s.publisher.publishMemberAdvert()
 	advert := s.ensurePeer(s.home.Relay.ID).advert
 	var secondaryRelayAnomalies []wire.Anomaly
 	switch secondaryRelay := s.findSecondaryRelayReport(s.home); {
@@ -200,14 +173,14 @@ func (s *Monitor) updateMember(now clock.Now) {
 	if s.home.IsWired() && !s.self.RelayOnly {
 		s.updateWiredRoles(now)
 	}
-	if s.reviewLostRelays(now) || isWatching {
+	if s.ranking.reviewLostRelays(now) || isWatching {
 		s.config.Timers.Set(&s.timer, now.Mono+monitorPeriod)
 	}
 }
 
 func (s *Monitor) updateRelay(now clock.Now) {
 	loss := s.config.Transport.MeasureLoss(now.Mono)
-	own := wire.Advert{Sync: s.sync.mean, Loss: loss.Probability, Fade: loss.Fade, Classes: s.measureClasses(), Slowdown: s.slowdown.getRatio(now.Mono)}
+	own := wire.Advert{Sync: s.sync.mean, Loss: loss.Probability, Fade: loss.Fade, Classes: s.delays.measureClasses(), Slowdown: s.slowdown.getRatio(now.Mono)}
 	if s.self.RelayOnly {
 		own.Loss = loss.Probability * (2 - loss.Probability) // A frame to a member crosses only one of two lossy links.
 	}
@@ -215,7 +188,7 @@ func (s *Monitor) updateRelay(now clock.Now) {
 		own.Loss, own.Fade = s.conditions.Loss, s.conditions.Fade
 	}
 	own.LostRelays, own.IsIdle = s.conditions.Placement.ListLostRelays(), s.isIdle(now.Mono)
-	own.WasHostBusy = s.hostDelay.wasBusy(now.Mono)
+	own.WasHostBusy = s.delays.hostDelay.wasBusy(now.Mono)
 	own.IsMeasured = s.conditions.IsMeasured || s.hasMeasured(now.Mono, own.Classes)
 	own.IntervalScale = s.conditions.IntervalScale + capacityGain*(s.config.Scheduler.GetIntervalScale()-s.conditions.IntervalScale)
 	s.config.AddLoad(now.Mono, &own)
@@ -226,10 +199,12 @@ func (s *Monitor) updateRelay(now clock.Now) {
 		s.setConditions(pooled)
 	}
 	if s.conditions.IsMeasured {
-		s.updateReorderExcess(now.Mono)
-		s.limitMovedTraffic(now)
-		own.DownLinks, own.ReservedShare = s.listOwnDownLinks(now.Mono), s.getReservedShare()
-		pooled.DownLinks = s.appendPeerDownLinks(now.Mono, own.DownLinks)
+		s.delays.updateReorderExcess(now.Mono)
+		if hasReturned := s.backups.limitMovedTraffic(now); hasReturned {
+			s.delays.lostCapacity = 0
+		}
+		own.DownLinks, own.ReservedShare = s.backups.listOwnDownLinks(now.Mono), s.backups.getReservedShare()
+		pooled.DownLinks = s.backups.appendPeerDownLinks(now.Mono, own.DownLinks)
 		own.Anomalies = s.listOwnAnomalies()
 		var ownPaths []wire.Anomaly
 		pooled.Anomalies, ownPaths = s.appendPeerAnomalies(now, slices.Clone(own.Anomalies), &pooled)
@@ -237,11 +212,11 @@ func (s *Monitor) updateRelay(now clock.Now) {
 		own.Anomalies = s.limitAnomalies(append(own.Anomalies, listReportedPaths(ownPaths)...))
 		s.updateMemberRoles(now)
 		// A plan for so little loss hardly differs from one for none, and the probes would be a fifth of a quiet day's traffic.
-		s.probeIdleLinks(now, loss.MayHaveEnded && (!own.IsIdle || own.Loss >= maxIdleLoss))
+		s.delays.probeIdleLinks(now, loss.MayHaveEnded && (!own.IsIdle || own.Loss >= maxIdleLoss))
 	}
 	s.setConditions(pooled)
-	s.publish(now, &s.forMembers, &pooled)
-	s.publish(now, &s.forPeers, &own)
+	s.publisher.publish(now, &s.publisher.forMembers, &pooled)
+	s.publisher.publish(now, &s.publisher.forPeers, &own)
 	if pooled.IsMeasured {
 		s.config.Timers.Set(&s.timer, now.Mono+monitorPeriod)
 	} else {

@@ -25,65 +25,72 @@ const (
 	reservationLifetime = time.Second
 )
 
+// backupLinks is what a relay knows of the backup links in its cell.
+type backupLinks struct {
+	*view
+	// isMoved means that the relay, or most of its members, use them.
+	isMoved bool
+}
+
 // getNeededShare returns the share of its nominal capacity that the relay may use before others hear of a change.
-func (s *Monitor) getNeededShare() float64 {
-	return trafficGrowth * s.config.Scheduler.GetUtilization() * s.config.Scheduler.GetCapacityShare()
+func (b *backupLinks) getNeededShare() float64 {
+	return trafficGrowth * b.config.Scheduler.GetUtilization() * b.config.Scheduler.GetCapacityShare()
 }
 
 // getReservedShare returns wire.Advert.ReservedShare.
-func (s *Monitor) getReservedShare() float64 {
-	if !s.config.Scheduler.HasGuarantee() || len(s.conditions.Placement.ListGuests(s.cell.Members[0].Tower.Name)) == 0 {
+func (b *backupLinks) getReservedShare() float64 {
+	if !b.config.Scheduler.HasGuarantee() || len(b.conditions.Placement.ListGuests(b.cell.Members[0].Tower.Name)) == 0 {
 		return 0
 	}
-	return min(s.getNeededShare(), maxReservedShare)
+	return min(b.getNeededShare(), maxReservedShare)
 }
 
 // limitMovedTraffic fits the relay's capacity to the backup links, once the relay or most of its members use them. With fewer
 // members a limit would take more from the guarantees of the others than the moved traffic takes from any tower.
-func (s *Monitor) limitMovedTraffic(now clock.Now) {
+func (b *backupLinks) limitMovedTraffic(now clock.Now) (hasReturned bool) {
 	// sharesByTower is the part of the cell's traffic that has moved to each tower.
-	sharesByTower, memberShare, movedCount := map[fleet.Tower]float64{}, 1/float64(len(s.cell.Members)), 0
-	if !s.cell.IsWired() {
+	sharesByTower, memberShare, movedCount := map[fleet.Tower]float64{}, 1/float64(len(b.cell.Members)), 0
+	if !b.cell.IsWired() {
 		memberShare /= 2 // Each frame also crosses the relay's link.
 	}
 	isRelayMoved := false
-	for _, member := range s.cell.Members {
-		local, remote := s.config.Transport.FindLink(member.ID).GetUplinks()
+	for _, member := range b.cell.Members {
+		local, remote := b.config.Transport.FindLink(member.ID).GetUplinks()
 		if isRelayMoved = isRelayMoved || local == fleet.Backup; remote == fleet.Backup {
 			sharesByTower[member.Backup.Tower] += memberShare
 			movedCount++
 		}
 		if local == fleet.Backup {
-			sharesByTower[s.self.Backup.Tower] += memberShare
+			sharesByTower[b.self.Backup.Tower] += memberShare
 		}
 	}
-	limit, wasMoved := 1.0, s.isMoved
-	if s.isMoved = isRelayMoved || 2*movedCount > len(s.cell.Members); wasMoved && !s.isMoved {
-		s.config.Scheduler.ResetCapacityShare()
-		s.lostCapacity = 0
+	limit, wasMoved := 1.0, b.isMoved
+	if b.isMoved = isRelayMoved || 2*movedCount > len(b.cell.Members); wasMoved && !b.isMoved {
+		b.config.Scheduler.ResetCapacityShare()
 	}
-	if s.isMoved {
+	if b.isMoved {
 		for _, tower := range slices.SortedFunc(maps.Keys(sharesByTower), func(a, b fleet.Tower) int { return cmp.Compare(a.Name, b.Name) }) {
-			if tower.Name != "" && s.cell.Capacity.TowerRate > 0 {
-				limit = min(limit, s.getSpareRate(now, tower)/(sharesByTower[tower]*s.cell.Capacity.TowerRate))
+			if tower.Name != "" && b.cell.Capacity.TowerRate > 0 {
+				limit = min(limit, b.getSpareRate(now, tower)/(sharesByTower[tower]*b.cell.Capacity.TowerRate))
 			}
 		}
 	}
-	if s.getNeededShare() < limit {
+	if b.getNeededShare() < limit {
 		limit = 1 // A limit also lengthens plans, so it waits until it may matter.
 	}
-	s.config.Scheduler.SetShareLimit(limit)
+	b.config.Scheduler.SetShareLimit(limit)
+	return wasMoved && !b.isMoved
 }
 
 // getSpareRate returns the bytes per second of tower that the stations of the relay's tower may use.
-func (s *Monitor) getSpareRate(now clock.Now, tower fleet.Tower) float64 {
-	p, spareRate := s.conditions.Placement, scheduler.GetUsableRate(tower.Rate)
-	if tower.Name == s.cell.Members[0].Tower.Name {
+func (b *backupLinks) getSpareRate(now clock.Now, tower fleet.Tower) float64 {
+	p, spareRate := b.conditions.Placement, scheduler.GetUsableRate(tower.Rate)
+	if tower.Name == b.cell.Members[0].Tower.Name {
 		return spareRate
 	}
 	for _, cell := range p.ListTowerCells(tower.Name) {
-		l, reservedShare := s.config.Transport.EnsureLink(cell.Relay.ID), s.ensurePeer(cell.Relay.ID).advert.ReservedShare
-		if s.conditions.Loss < lossWithoutGuarantees {
+		l, reservedShare := b.config.Transport.EnsureLink(cell.Relay.ID), b.ensurePeer(cell.Relay.ID).advert.ReservedShare
+		if b.conditions.Loss < lossWithoutGuarantees {
 			if l.GetSilence(now.Mono) > reservationLifetime+l.GetTimeout() {
 				reservedShare = maxReservedShare
 			}
@@ -93,7 +100,7 @@ func (s *Monitor) getSpareRate(now clock.Now, tower fleet.Tower) float64 {
 	}
 	movedTowerCount := 1
 	for _, guest := range p.ListGuests(tower.Name) {
-		if guest.Tower.Name != s.cell.Members[0].Tower.Name && s.conditions.IsTowerDown(guest) {
+		if guest.Tower.Name != b.cell.Members[0].Tower.Name && b.conditions.IsTowerDown(guest) {
 			movedTowerCount++
 		}
 	}

@@ -12,23 +12,30 @@ import (
 	"github.com/pelham-grid/gonogo/internal/planning/prediction"
 )
 
+// pathTable selects the slow paths between towers that an advert lists, and remembers those for which it had no room.
+type pathTable struct {
+	*view
+	delays       *delayMeter
+	omittedPaths []omittedPath
+}
+
 // listPathAnomalies returns what the paths to other towers add to a hop, beyond the anomalies of the relays at
 // both ends. The classes rest on round trips within cells, which cross no such path.
-func (s *Monitor) listPathAnomalies(now time.Duration, anomalies []wire.Anomaly) (paths []wire.Anomaly) {
-	known := prediction.Conditions{Advert: wire.Advert{Anomalies: anomalies}, Placement: s.conditions.Placement}
-	ownDelay := known.GetAnomaly(s.self.ID).Delay
+func (t *pathTable) listPathAnomalies(now time.Duration, anomalies []wire.Anomaly) (paths []wire.Anomaly) {
+	known := prediction.Conditions{Advert: wire.Advert{Anomalies: anomalies}, Placement: t.conditions.Placement}
+	ownDelay := known.GetAnomaly(t.self.ID).Delay
 	var delays []time.Duration
-	for _, l := range s.config.Transport.ListLinks() {
+	for _, l := range t.config.Transport.ListLinks() {
 		relay := l.Peer()
 		cell := known.Placement.FindServedCell(relay.ID)
-		if cell == nil || known.HaveSameTower(s.self, relay) {
+		if cell == nil || known.HaveSameTower(t.self, relay) {
 			continue
 		}
 		// The history of a lost relay stands for the path until the link to its secondary relay has one.
 		remote := relay
-		excess, isKnown := s.measurePathExcess(relay)
-		if !l.IsReachable() && cell.SecondaryRelay != nil && s.config.Transport.FindLink(cell.SecondaryRelay.ID).IsReachable() {
-			if secondaryRelayExcess, isSecondaryRelayKnown := s.measurePathExcess(cell.SecondaryRelay); isSecondaryRelayKnown {
+		excess, isKnown := t.delays.measurePathExcess(relay)
+		if !l.IsReachable() && cell.SecondaryRelay != nil && t.config.Transport.FindLink(cell.SecondaryRelay.ID).IsReachable() {
+			if secondaryRelayExcess, isSecondaryRelayKnown := t.delays.measurePathExcess(cell.SecondaryRelay); isSecondaryRelayKnown {
 				remote, excess, isKnown = cell.SecondaryRelay, secondaryRelayExcess, true
 			}
 		}
@@ -53,7 +60,7 @@ func (s *Monitor) listPathAnomalies(now time.Duration, anomalies []wire.Anomaly)
 	paths = slices.DeleteFunc(paths, func(path wire.Anomaly) bool {
 		return !differs(path.Delay, others.Delay, 0) || path.Delay < others.Delay
 	})
-	paths, unlistedDelay := s.limitPaths(now, paths)
+	paths, unlistedDelay := t.limitPaths(now, paths)
 	others.Delay = max(others.Delay, unlistedDelay)
 	if others.Delay > 0 {
 		paths = append(paths, others)
@@ -63,8 +70,8 @@ func (s *Monitor) listPathAnomalies(now time.Duration, anomalies []wire.Anomaly)
 
 // measurePathExcess returns the seconds by which round trips to a station of another tower exceed their class. It uses
 // only the history, which is free of both ends' queues, and requests a probe if that is too short and has a slow sample.
-func (s *Monitor) measurePathExcess(remote *fleet.Station) (excess float64, isKnown bool) {
-	delay, class := &s.ensurePeer(remote.ID).delay, s.getClassMoments(remote)
+func (m *delayMeter) measurePathExcess(remote *fleet.Station) (excess float64, isKnown bool) {
+	delay, class := &m.ensurePeer(remote.ID).delay, m.getClassMoments(remote)
 	history := &delay.history
 	if len(history.samples) < minHistorySamples {
 		if len(history.samples) > 0 && history.upper > class.mean+outlierDeviations*math.Sqrt(class.variance)+minSlowSync.Seconds() {
@@ -72,23 +79,23 @@ func (s *Monitor) measurePathExcess(remote *fleet.Station) (excess float64, isKn
 		}
 		// Until then the fastest round trip counts, if it is an outlier.
 		excess = history.lowest - class.mean
-		return excess, len(history.samples) > 0 && excess > s.getTolerance(remote).Seconds()+outlierDeviations*math.Sqrt(class.variance)
+		return excess, len(history.samples) > 0 && excess > m.getTolerance(remote).Seconds()+outlierDeviations*math.Sqrt(class.variance)
 	}
-	return max(history.getBaseExcess(class, s.getTolerance(remote).Seconds()), history.getJitterExcess(class), history.getMedianExcess(class)), true
+	return max(history.getBaseExcess(class, m.getTolerance(remote).Seconds()), history.getJitterExcess(class), history.getMedianExcess(class)), true
 }
 
 // appendSlowSecondaryRelay adds an anomaly for the secondary relay of a lost relay at another tower, if its round trips are longer than those
 // to that relay were. Either the path or the secondary relay's own link has slowed down, and plans must cover both.
-func (s *Monitor) appendSlowSecondaryRelay(deputies []wire.Anomaly, cell *placement.Cell, reported []wire.Anomaly) []wire.Anomaly {
+func (m *delayMeter) appendSlowSecondaryRelay(deputies []wire.Anomaly, cell *placement.Cell, reported []wire.Anomaly) []wire.Anomaly {
 	if cell.SecondaryRelay == nil || !slices.ContainsFunc(reported, func(a wire.Anomaly) bool { return a.Station == cell.Relay.ID && a.IsReplaced && a.IsUnreachable }) {
 		return deputies
 	}
-	delay := &s.ensurePeer(cell.SecondaryRelay.ID).delay
-	pathExcess, isKnown := s.measurePathExcess(cell.Relay)
-	if delay.outlierCount == 0 || isKnown && delay.excess <= pathExcess+s.getTolerance(cell.SecondaryRelay).Seconds() {
+	delay := &m.ensurePeer(cell.SecondaryRelay.ID).delay
+	pathExcess, isKnown := m.measurePathExcess(cell.Relay)
+	if delay.outlierCount == 0 || isKnown && delay.excess <= pathExcess+m.getTolerance(cell.SecondaryRelay).Seconds() {
 		return deputies
 	}
-	return append(deputies, wire.Anomaly{Station: cell.SecondaryRelay.ID, Delay: clock.FromSeconds(max(delay.excess, s.getExcess(cell.SecondaryRelay)) / 2)})
+	return append(deputies, wire.Anomaly{Station: cell.SecondaryRelay.ID, Delay: clock.FromSeconds(max(delay.excess, m.getExcess(cell.SecondaryRelay)) / 2)})
 }
 
 // appendRemoteLinks adds the links to other towers to those of the same class at the relay's own. It leaves out

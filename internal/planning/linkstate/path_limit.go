@@ -17,10 +17,10 @@ type omittedPath struct {
 
 // limitPaths reduces paths, which it reorders, to maxListedPaths, with those in use first. It returns the highest
 // delay of the further ones in use, and records the rest as omitted.
-func (s *Monitor) limitPaths(now time.Duration, paths []wire.Anomaly) (listed []wire.Anomaly, unlistedDelay time.Duration) {
+func (t *pathTable) limitPaths(now time.Duration, paths []wire.Anomaly) (listed []wire.Anomaly, unlistedDelay time.Duration) {
 	getDelay := func(path wire.Anomaly) time.Duration { return max(path.Delay, path.RemoteDelay) }
 	getUseRank := func(path wire.Anomaly) int {
-		if s.isUsed(now, s.config.Transport.EnsureLink(path.Station)) {
+		if t.isUsed(now, t.config.Transport.EnsureLink(path.Station)) {
 			return 0
 		}
 		return 1
@@ -34,24 +34,24 @@ func (s *Monitor) limitPaths(now time.Duration, paths []wire.Anomaly) (listed []
 			unlistedDelay = max(unlistedDelay, getDelay(path))
 			continue
 		}
-		relay := s.conditions.Placement.FindAreaCell(path.Station).Relay
-		s.omittedPaths = slices.DeleteFunc(s.omittedPaths, func(omitted omittedPath) bool { return omitted.expiresAt <= now || omitted.relay.ID == relay.ID })
-		s.omittedPaths = append(s.omittedPaths, omittedPath{relay, now + omittedPathLifetime + 2*getProbeInterval(s.home)})
+		relay := t.conditions.Placement.FindAreaCell(path.Station).Relay
+		t.omittedPaths = slices.DeleteFunc(t.omittedPaths, func(omitted omittedPath) bool { return omitted.expiresAt <= now || omitted.relay.ID == relay.ID })
+		t.omittedPaths = append(t.omittedPaths, omittedPath{relay, now + omittedPathLifetime + 2*getProbeInterval(t.home)})
 	}
 	// An order that followed the delays would be announced as a change after every sample.
 	slices.SortFunc(listed, func(a, b wire.Anomaly) int { return cmp.Compare(a.Station, b.Station) })
 	return listed, unlistedDelay
 }
 
-// RequestOmittedPaths reports whether route reaches a tower with a slow path for which the members' advert has had no
+// requestOmittedPaths reports whether route reaches a tower with a slow path for which the members' advert has had no
 // room. The next advert then covers that path.
-func (s *Monitor) RequestOmittedPaths(now time.Duration, route wire.Route) (isOmitted bool) {
-	for _, omitted := range s.omittedPaths {
+func (t *pathTable) requestOmittedPaths(now time.Duration, route wire.Route) (isOmitted bool) {
+	for _, omitted := range t.omittedPaths {
 		if now < omitted.expiresAt && slices.ContainsFunc(route, func(assignment wire.Assignment) bool {
-			cell := s.conditions.Placement.FindAreaCell(assignment.Relay)
-			return assignment.Members != 0 && cell != nil && s.conditions.HaveSameTower(cell.Relay, omitted.relay)
+			cell := t.conditions.Placement.FindAreaCell(assignment.Relay)
+			return assignment.Members != 0 && cell != nil && t.conditions.HaveSameTower(cell.Relay, omitted.relay)
 		}) {
-			isOmitted, s.ensurePeer(omitted.relay.ID).usedUntil = true, now+advertLifetime
+			isOmitted, t.ensurePeer(omitted.relay.ID).usedUntil = true, now+advertLifetime
 		}
 	}
 	return isOmitted

@@ -7,18 +7,18 @@ import (
 
 // probeIdleLinks sends the probes that a relay's estimates have requested, within keepaliveShare. With mayLossHaveEnded,
 // it probes every link on which it measures the loss.
-func (s *Monitor) probeIdleLinks(now clock.Now, mayLossHaveEnded bool) {
+func (m *delayMeter) probeIdleLinks(now clock.Now, mayLossHaveEnded bool) {
 	var links []*transport.Link
-	for _, l := range s.config.Transport.ListLinks() {
+	for _, l := range m.config.Transport.ListLinks() {
 		role := l.GetRole()
-		if role.Keepalive > 0 && l.HasSession() && l.IsReachable() && (mayLossHaveEnded && role.MeasuresLoss || s.ensurePeer(l.Peer().ID).delay.probeCount > 0) {
+		if role.Keepalive > 0 && l.HasSession() && l.IsReachable() && (mayLossHaveEnded && role.MeasuresLoss || m.ensurePeer(l.Peer().ID).delay.probeCount > 0) {
 			links = append(links, l)
 		}
 	}
-	interval := clock.Scale(getPollTime(s.home, keepaliveShare), float64(len(links))/float64(len(s.home.Members)))
+	interval := clock.Scale(getPollTime(m.home, keepaliveShare), float64(len(links))/float64(len(m.home.Members)))
 	for _, l := range links {
 		if l.GetIdleTime(now.Mono) >= max(interval, minProbeInterval/2, l.GetRoundTrip()) {
-			delay := &s.ensurePeer(l.Peer().ID).delay
+			delay := &m.ensurePeer(l.Peer().ID).delay
 			delay.probeCount = max(delay.probeCount-1, 0)
 			l.Announce(now)
 		}

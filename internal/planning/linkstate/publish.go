@@ -22,22 +22,31 @@ type publication struct {
 	announcedAt          time.Duration
 }
 
+// publisher holds the node's current adverts, and decides when a peer must get one.
+type publisher struct {
+	*view
+	forMembers, forPeers publication
+	// secondaryRelayReport is the advert of an acting secondary relay for other relays, or nil.
+	secondaryRelayReport *wire.Advert
+	hasReportBacklog     bool
+}
+
 // GetAdvert implements transport.Host.
 func (s *Monitor) GetAdvert(l *transport.Link) (advert []byte, version uint32) {
-	if p := s.findPublication(l); p != nil {
+	if p := s.publisher.findPublication(l); p != nil {
 		return p.encoded, p.version
 	}
 	return nil, 0
 }
 
-func (s *Monitor) findPublication(l *transport.Link) *publication {
+func (u *publisher) findPublication(l *transport.Link) *publication {
 	switch role := l.GetRole(); {
-	case s.self.RelayOnly && s.cell == nil:
-		return &s.forPeers
-	case role.IsInCell, s.self.RelayOnly && s.cell.SecondaryRelay == l.Peer(), role.HasAdvert && s.isActingSecondaryRelay() && l.Peer().ID != s.home.Relay.ID && s.conditions.Placement.FindAreaCell(l.Peer().ID) == s.home:
-		return &s.forMembers
+	case u.self.RelayOnly && u.cell == nil:
+		return &u.forPeers
+	case role.IsInCell, u.self.RelayOnly && u.cell.SecondaryRelay == l.Peer(), role.HasAdvert && u.isActingSecondary && l.Peer().ID != u.home.Relay.ID && u.conditions.Placement.FindAreaCell(l.Peer().ID) == u.home:
+		return &u.forMembers
 	case role.HasAdvert:
-		return &s.forPeers
+		return &u.forPeers
 	default:
 		return nil
 	}
@@ -45,10 +54,10 @@ func (s *Monitor) findPublication(l *transport.Link) *publication {
 
 // SetReportBacklog takes in whether a centre lacks reports of this station. Its wired relay then leaves it out of its live members.
 func (s *Monitor) SetReportBacklog(now clock.Now, hasBacklog bool) {
-	if hasBacklog = hasBacklog && s.home != nil && s.home.IsWired(); hasBacklog != s.hasReportBacklog && s.cell == nil {
-		s.hasReportBacklog = hasBacklog
-		s.publishMemberAdvert()
-		if s.forPeers.version++; s.conditions.ReportsLiveness && s.home != nil {
+	if hasBacklog = hasBacklog && s.home != nil && s.home.IsWired(); hasBacklog != s.publisher.hasReportBacklog && s.cell == nil {
+		s.publisher.hasReportBacklog = hasBacklog
+		s.publisher.publishMemberAdvert()
+		if s.publisher.forPeers.version++; s.conditions.ReportsLiveness && s.home != nil {
 			s.config.Transport.EnsureLink(s.home.Relay.ID).Announce(now)
 		}
 	}
@@ -59,21 +68,21 @@ func (s *Monitor) HasReportBacklog(member fleet.StationID) bool {
 	return s.ensurePeer(member).advert.IsQueueing
 }
 
-func (s *Monitor) publishMemberAdvert() {
-	if s.secondaryRelayReport != nil {
+func (u *publisher) publishMemberAdvert() {
+	if u.secondaryRelayReport != nil {
 		return
 	}
-	advert := wire.Advert{Sync: s.sync.mean, HasDiskFault: s.sync.isFaulty, IsQueueing: s.hasReportBacklog}
-	s.forPeers.encoded = advert.Append(s.forPeers.encoded[:0])
+	advert := wire.Advert{Sync: u.sync.mean, HasDiskFault: u.sync.isFaulty, IsQueueing: u.hasReportBacklog}
+	u.forPeers.encoded = advert.Append(u.forPeers.encoded[:0])
 }
 
 // publish replaces a relay's advert, and tells the idle peers that would otherwise plan with a wrong one.
-func (s *Monitor) publish(now clock.Now, p *publication, advert *wire.Advert) {
+func (u *publisher) publish(now clock.Now, p *publication, advert *wire.Advert) {
 	p.encoded = advert.Append(p.encoded[:0])
 	if hasLoadChanged(advert, &p.versioned) {
 		p.version, p.versioned = p.version+1, *advert
 	}
-	isTooSoon := p.announced.IsMeasured && now.Mono < p.announcedAt+2*getProbeInterval(s.getMeasuredCell())
+	isTooSoon := p.announced.IsMeasured && now.Mono < p.announcedAt+2*getProbeInterval(u.home)
 	if !slices.Equal(advert.LostRelays, p.announced.LostRelays) {
 		isTooSoon = false
 	}
@@ -81,8 +90,8 @@ func (s *Monitor) publish(now clock.Now, p *publication, advert *wire.Advert) {
 		return
 	}
 	p.version, p.announced, p.announcedAt = p.version+1, *advert, now.Mono
-	for _, l := range s.config.Transport.ListLinks() {
-		if s.findPublication(l) == p && l.HasSession() && l.IsReachable() && (p == &s.forMembers || s.isUsed(now.Mono, l)) {
+	for _, l := range u.config.Transport.ListLinks() {
+		if u.findPublication(l) == p && l.HasSession() && l.IsReachable() && (p == &u.forMembers || u.isUsed(now.Mono, l)) {
 			l.Announce(now)
 		}
 	}

@@ -23,8 +23,8 @@ func listReportedPaths(ownPaths []wire.Anomaly) (paths []wire.Anomaly) {
 }
 
 // listPathEnds returns the ends of the reported paths that are slower than ownPaths to both their ends.
-func (s *Monitor) listPathEnds(now time.Duration, ownPaths []wire.Anomaly) (ends []wire.Anomaly) {
-	known := prediction.Conditions{Advert: wire.Advert{Anomalies: ownPaths}, Placement: s.conditions.Placement}
+func (t *pathTable) listPathEnds(now time.Duration, ownPaths []wire.Anomaly) (ends []wire.Anomaly) {
+	known := prediction.Conditions{Advert: wire.Advert{Anomalies: ownPaths}, Placement: t.conditions.Placement}
 	addEnd := func(relay *fleet.Station, delay, remoteDelay time.Duration) {
 		index := slices.IndexFunc(ends, func(end wire.Anomaly) bool {
 			return known.HaveSameTower(known.Placement.FindAreaCell(end.Station).Relay, relay)
@@ -35,29 +35,29 @@ func (s *Monitor) listPathEnds(now time.Duration, ownPaths []wire.Anomaly) (ends
 		end := &ends[index]
 		end.Delay, end.RemoteDelay = max(end.Delay, delay), max(end.RemoteDelay, remoteDelay)
 	}
-	for _, l := range s.config.Transport.ListLinks() {
-		sender, p := l.Peer(), s.ensurePeer(l.Peer().ID)
+	for _, l := range t.config.Transport.ListLinks() {
+		sender, p := l.Peer(), t.ensurePeer(l.Peer().ID)
 		// The last report of a lost relay stands until its secondary relay sends one.
 		if now-p.heardAt >= advertLifetime && l.IsReachable() || !slices.ContainsFunc(p.advert.Anomalies, isPath) ||
-			known.Placement.FindAreaCell(sender.ID) == nil || known.HaveSameTower(s.self, sender) {
+			known.Placement.FindAreaCell(sender.ID) == nil || known.HaveSameTower(t.self, sender) {
 			continue
 		}
 		senderCell := known.Placement.FindAreaCell(sender.ID)
-		if secondaryRelay := s.findSecondaryRelayReport(senderCell); p != secondaryRelay && (secondaryRelay != nil || s.findSecondaryRelayCell(sender.ID) != nil) {
+		if secondaryRelay := t.findSecondaryRelayReport(senderCell); p != secondaryRelay && (secondaryRelay != nil || t.findSecondaryRelayCell(sender.ID) != nil) {
 			continue
 		}
 		sender = senderCell.Relay
 		for _, path := range p.advert.Anomalies {
 			isUnplanned := func(end *fleet.Station) bool {
-				planned := known.GetPathDelay(s.self, sender, end)
+				planned := known.GetPathDelay(t.self, sender, end)
 				return path.RemoteDelay > planned && differs(path.RemoteDelay, planned, minQueueDelay/2)
 			}
 			switch cell := known.Placement.FindAreaCell(path.Station); {
 			case !path.IsPath:
-			case path.Station == 0 && isUnplanned(s.self):
+			case path.Station == 0 && isUnplanned(t.self):
 				// Most paths of that tower are slow, so the delay counts for every hop to it.
 				addEnd(sender, path.RemoteDelay, 0)
-			case cell != nil && !known.HaveSameTower(s.self, cell.Relay) && isUnplanned(cell.Relay):
+			case cell != nil && !known.HaveSameTower(t.self, cell.Relay) && isUnplanned(cell.Relay):
 				addEnd(sender, 0, path.RemoteDelay)
 				addEnd(cell.Relay, 0, path.RemoteDelay)
 			}
@@ -68,8 +68,8 @@ func (s *Monitor) listPathEnds(now time.Duration, ownPaths []wire.Anomaly) (ends
 
 // listRemotePaths returns the entries of the pooled advert for the paths between other towers. Beyond maxListedPaths
 // towers, one entry bounds the slow paths that are in use.
-func (s *Monitor) listRemotePaths(now time.Duration, ownPaths []wire.Anomaly) []wire.Anomaly {
-	paths, unlistedDelay := s.limitPaths(now, s.listPathEnds(now, ownPaths))
+func (t *pathTable) listRemotePaths(now time.Duration, ownPaths []wire.Anomaly) []wire.Anomaly {
+	paths, unlistedDelay := t.limitPaths(now, t.listPathEnds(now, ownPaths))
 	if unlistedDelay > 0 {
 		paths = append(paths, wire.Anomaly{IsPath: true, RemoteDelay: unlistedDelay})
 	}

@@ -8,14 +8,14 @@ import (
 
 // updateReorderExcess renews the jitter that overtaken frames prove. A busy link has no undisturbed samples, so
 // its history cannot tell jitter from a queue.
-func (s *Monitor) updateReorderExcess(now time.Duration) {
+func (m *delayMeter) updateReorderExcess(now time.Duration) {
 	var highest, secondHighest float64
-	for _, member := range s.cell.Members {
-		if member.ID == s.self.ID {
+	for _, member := range m.cell.Members {
+		if member.ID == m.self.ID {
 			continue
 		}
-		class, delay := s.getClassMoments(member), &s.ensurePeer(member.ID).delay
-		reorderDelay, deviation := s.config.Transport.EnsureLink(member.ID).GetReorderDelay(now).Seconds(), math.Sqrt(class.variance)
+		class, delay := m.getClassMoments(member), &m.ensurePeer(member.ID).delay
+		reorderDelay, deviation := m.config.Transport.EnsureLink(member.ID).GetReorderDelay(now).Seconds(), math.Sqrt(class.variance)
 		// The difference of two one-way delays varies as much as a round trip.
 		usualLimit := outlierDeviations*deviation + minQueueDelay.Seconds()
 		delay.history.reorderExcess = 0
@@ -29,5 +29,5 @@ func (s *Monitor) updateReorderExcess(now time.Duration) {
 			delay.history.reorderExcess, delay.probeCount = min(excess, peakRatio*peak), max(delay.probeCount, 1)
 		}
 	}
-	s.sharedReorderExcess = secondHighest
+	m.sharedReorderExcess = secondHighest
 }

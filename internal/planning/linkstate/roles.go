@@ -100,7 +100,7 @@ func (s *Monitor) getMemberRole(now time.Duration) transport.Role {
 	}
 	role.MinKeepalive = getMinKeepalive(s.cell)
 	role.IsInCell, role.MeasuresLoss, role.KeepsBackupOpen, role.Keepalive = true, true, true, getPassiveKeepalive(role)
-	if now < s.probeUntil {
+	if now < s.delays.probeUntil {
 		role.Keepalive = min(role.Keepalive, getProbeInterval(s.cell)+getProbeInterval(s.cell)/8)
 	}
 	return role
@@ -116,31 +116,22 @@ func (s *Monitor) updateMemberRoles(now clock.Now) {
 	}
 }
 
-// keepOpen gives the link to peer a role with a keepalive. Its first handshake waits for at least delay.
-func (s *Monitor) keepOpen(now clock.Now, peer *fleet.Station, role transport.Role, delay time.Duration) {
-	l := s.config.Transport.EnsureLink(peer.ID)
-	if !l.HasSession() {
-		l.DelayStart(now.Mono + delay + clock.Scale(getStartWindow(role), s.config.Random.Float64()))
-	}
-	l.SetRole(now, role)
-}
-
 // SetFleet gives each link that every decision may need its role, which keeps it open. Measurements stay.
 func (s *Monitor) SetFleet(now clock.Now, self *fleet.Station, p *placement.Placement) {
 	t := s.config.Transport
 	wasRelay := s.cell != nil
-	s.wiredCells, s.fieldCell, s.nextPlacement = p.ListWiredCells(self.ID), p.FindFieldCell(self.ID), nil
+	s.ranking.wiredCells, s.ranking.fieldCell, s.ranking.nextPlacement = p.ListWiredCells(self.ID), p.FindFieldCell(self.ID), nil
 	s.self, s.conditions.Placement, s.home, s.cell, s.measuredPeers = self, p, p.FindAreaCell(self.ID), p.FindServedCell(self.ID), nil
 	if wasRelay && s.cell == nil {
 		// The peers learn that the node has stopped serving, and a later start is announced again.
-		s.forMembers, s.forPeers = publication{version: s.forMembers.version}, publication{version: max(s.forMembers.version, s.forPeers.version) + 1}
+		s.publisher.forMembers, s.publisher.forPeers = publication{version: s.publisher.forMembers.version}, publication{version: max(s.publisher.forMembers.version, s.publisher.forPeers.version) + 1}
 	}
 	if !wasRelay && s.cell != nil && s.conditions.IsMeasured {
 		s.inheritsLossUntil, s.inheritedClasses = now.Mono+inheritedLossLifetime, slices.Clone(s.conditions.Classes)
 	}
-	s.takeover = nil
+	s.takeover, s.isActingSecondary = nil, false
 	if s.findSecondaryRelayCell(self.ID) == nil {
-		s.secondaryRelayReport = nil
+		s.publisher.secondaryRelayReport = nil
 	}
 	s.config.Timers.Set(&s.timer, now.Mono)
 	for _, l := range t.ListLinks() {
@@ -194,7 +185,7 @@ func (s *Monitor) openWiredLinks(now clock.Now) {
 		role, delay = transport.Role{HasAdvert: true, Keepalive: wiredKeepaliveInterval}, 0
 	}
 	for index := 0; s.cell != nil && index < len(p.ListWiredRelays()); index++ {
-		if relay := p.ListWiredRelays()[index]; p.IsLost(relay) || !s.home.IsWired() && len(s.wiredCells) > 0 {
+		if relay := p.ListWiredRelays()[index]; p.IsLost(relay) || !s.home.IsWired() && len(s.ranking.wiredCells) > 0 {
 			s.keepOpen(now, p.FindNearestCellRelay(s.self, relay), role, delay)
 		}
 	}
@@ -203,7 +194,7 @@ func (s *Monitor) openWiredLinks(now clock.Now) {
 	} else if !s.self.RelayOnly {
 		role = s.getSecondaryRole()
 	}
-	for _, cell := range s.wiredCells {
+	for _, cell := range s.ranking.wiredCells {
 		if cell.Relay.ID != s.self.ID && (cell != s.home || s.self.RelayOnly) {
 			s.keepOpen(now, cell.Relay, role, delay)
 		}

@@ -1,7 +1,6 @@
 package linkstate
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
@@ -20,17 +19,11 @@ type takeover struct {
 	lostAt time.Duration
 	// startAt is when the secondary relay opens its links. It is clock.Never until a peer has answered since lostAt, which rules out a dark tower.
 	startAt time.Duration
-	// isStarted means that the links are open, and measuredAt is when their first measurement ends.
-	isStarted  bool
+	// measuredAt is when the first measurement of those links ends.
 	measuredAt time.Duration
 	// inherited holds the anomalies that the secondary relay knew at lostAt, and has yet to replace.
 	inherited []wire.Anomaly
 }
-
-func (s *Monitor) isActingSecondaryRelay() bool { return s.takeover != nil && s.takeover.isStarted }
-
-// getMeasuredCell returns the cell of a relay or of an acting secondary relay.
-func (s *Monitor) getMeasuredCell() *placement.Cell { return cmp.Or(s.cell, s.home) }
 
 // hasFieldSecondaryRelay is false for a wired cell, whose secondary relay takes over by the rules of lost_relays.go.
 func hasFieldSecondaryRelay(cell *placement.Cell) bool {
@@ -38,8 +31,8 @@ func hasFieldSecondaryRelay(cell *placement.Cell) bool {
 }
 
 // findSecondaryRelayCell returns the field cell whose secondary relay is station, or nil.
-func (s *Monitor) findSecondaryRelayCell(station fleet.StationID) *placement.Cell {
-	if cell := s.conditions.Placement.FindAreaCell(station); cell != nil && hasFieldSecondaryRelay(cell) && cell.SecondaryRelay.ID == station {
+func (v *view) findSecondaryRelayCell(station fleet.StationID) *placement.Cell {
+	if cell := v.conditions.Placement.FindAreaCell(station); cell != nil && hasFieldSecondaryRelay(cell) && cell.SecondaryRelay.ID == station {
 		return cell
 	}
 	return nil
@@ -47,15 +40,15 @@ func (s *Monitor) findSecondaryRelayCell(station fleet.StationID) *placement.Cel
 
 // findSecondaryRelayReport returns the secondary relay of cell if its advert supersedes that of the relay, or nil. That lasts until the
 // relay's next measured advert.
-func (s *Monitor) findSecondaryRelayReport(cell *placement.Cell) *peer {
+func (v *view) findSecondaryRelayReport(cell *placement.Cell) *peer {
 	if !hasFieldSecondaryRelay(cell) {
 		return nil
 	}
-	relay, secondaryRelay := s.ensurePeer(cell.Relay.ID), s.peers[cell.SecondaryRelay.ID]
+	relay, secondaryRelay := v.ensurePeer(cell.Relay.ID), v.peers[cell.SecondaryRelay.ID]
 	if secondaryRelay == nil || len(secondaryRelay.advert.Classes) == 0 {
 		return nil
 	}
-	relay.isSuperseded = relay.isSuperseded || secondaryRelay.heardAt > relay.heardAt && !s.config.Transport.FindLink(cell.Relay.ID).IsReachable()
+	relay.isSuperseded = relay.isSuperseded || secondaryRelay.heardAt > relay.heardAt && !v.config.Transport.FindLink(cell.Relay.ID).IsReachable()
 	if !relay.isSuperseded {
 		return nil
 	}
@@ -69,16 +62,16 @@ func (s *Monitor) needsSecondaryRelayLink(now time.Duration, cell *placement.Cel
 	}
 	// Two acting secondary relays first contact each other's relay, so neither hears the other.
 	secondaryRelay := s.peers[cell.SecondaryRelay.ID]
-	return s.isActingSecondaryRelay() || secondaryRelay != nil && secondaryRelay.heardAt > 0 && now-secondaryRelay.heardAt < advertLifetime
+	return s.isActingSecondary || secondaryRelay != nil && secondaryRelay.heardAt > 0 && now-secondaryRelay.heardAt < advertLifetime
 }
 
 // updateTakeover starts, continues and ends the monitor of a secondary relay.
 func (s *Monitor) updateTakeover(now clock.Now) {
 	if s.config.Transport.EnsureLink(s.home.Relay.ID).IsReachable() {
-		if s.isActingSecondaryRelay() {
+		if s.isActingSecondary {
 			s.SetFleet(now, s.self, s.conditions.Placement) // This closes the links of the takeover.
 		}
-		s.takeover, s.secondaryRelayReport, s.forMembers.encoded = nil, nil, nil
+		s.takeover, s.publisher.secondaryRelayReport, s.publisher.forMembers.encoded = nil, nil, nil
 		return
 	}
 	if s.takeover == nil {
@@ -91,8 +84,8 @@ func (s *Monitor) updateTakeover(now clock.Now) {
 	if now.Mono < t.startAt {
 		return
 	}
-	if !t.isStarted {
-		t.isStarted, t.measuredAt = true, now.Mono+s.openSecondaryRelayLinks(now)+s.getMeasurementTimeout()
+	if !s.isActingSecondary {
+		s.isActingSecondary, t.measuredAt = true, now.Mono+s.openSecondaryRelayLinks(now)+s.getMeasurementTimeout()
 	}
 	s.updateActingSecondaryRelay(now)
 }
@@ -120,10 +113,10 @@ func (s *Monitor) updateActingSecondaryRelay(now clock.Now) {
 	if !advert.IsMeasured {
 		advert = s.borrowAdvert()
 	}
-	own := s.listSlowMembers()
+	own := s.delays.listSlowMembers()
 	all, ownPaths := s.appendPeerAnomalies(now, slices.Clone(own), &advert)
 	s.reviewInherited()
-	s.probeIdleLinks(now, false)
+	s.delays.probeIdleLinks(now, false)
 	if now.Mono < s.takeover.measuredAt || !advert.IsMeasured {
 		return
 	}
@@ -132,13 +125,13 @@ func (s *Monitor) updateActingSecondaryRelay(now clock.Now) {
 	ownPaths = mergeAnomalies(ownPaths, slices.DeleteFunc(slices.Clone(s.takeover.inherited), func(a wire.Anomaly) bool { return !a.IsPath || a.Delay == 0 }))
 	self := s.ensurePeer(s.self.ID)
 	self.advert, self.heardAt = advert, now.Mono
-	s.publish(now, &s.forMembers, &advert)
+	s.publisher.publish(now, &s.publisher.forMembers, &advert)
 	// Classes without samples take no part in the receivers' pools.
-	s.secondaryRelayReport = &wire.Advert{
+	s.publisher.secondaryRelayReport = &wire.Advert{
 		IsMeasured: true, Sync: s.sync.mean, HasDiskFault: s.sync.isFaulty, Loss: advert.Loss, Fade: advert.Fade, Classes: make([]wire.ClassDelay, len(advert.Classes)),
 		Anomalies: s.limitAnomalies(append(own, listReportedPaths(ownPaths)...)),
 	}
-	s.publish(now, &s.forPeers, s.secondaryRelayReport)
+	s.publisher.publish(now, &s.publisher.forPeers, s.publisher.secondaryRelayReport)
 }
 
 // borrowAdvert returns the classes and loss of the nearest relay that has measured them, for a secondary relay that has never heard
@@ -153,12 +146,12 @@ func (s *Monitor) borrowAdvert() wire.Advert {
 }
 
 // listSlowMembers uses only the links' histories, since a secondary relay does not estimate its cell's queue.
-func (s *Monitor) listSlowMembers() (anomalies []wire.Anomaly) {
-	for _, member := range s.home.Members {
-		if member.ID == s.self.ID || member.ID == s.home.Relay.ID {
+func (m *delayMeter) listSlowMembers() (anomalies []wire.Anomaly) {
+	for _, member := range m.home.Members {
+		if member.ID == m.self.ID || member.ID == m.home.Relay.ID {
 			continue
 		}
-		if excess, isKnown := s.measurePathExcess(member); isKnown && clock.FromSeconds(excess/2) > minSlowSync {
+		if excess, isKnown := m.measurePathExcess(member); isKnown && clock.FromSeconds(excess/2) > minSlowSync {
 			anomalies = append(anomalies, wire.Anomaly{Station: member.ID, Delay: clock.FromSeconds(excess / 2)})
 		}
 	}

@@ -10,7 +10,7 @@ import (
 )
 
 func TestSlowdownFollowsManySlowLevelsAndForgetsThem(t *testing.T) {
-	var s Monitor
+	s := Monitor{view: &view{}}
 	const predicted, decisionCount = 200 * time.Millisecond, 100
 	predict := func() prediction.LevelTime {
 		return prediction.LevelTime{Mean: predicted.Seconds(), Deviation: predicted.Seconds()}
@@ -35,7 +35,7 @@ func recordLevels(s *Monitor, start, end time.Duration, batch ...time.Duration) 
 }
 
 func TestSlowdownFollowsAStepWithinASecond(t *testing.T) {
-	var s Monitor
+	s := Monitor{view: &view{}}
 	recordLevels(&s, 0, 20*time.Second, 200*time.Millisecond)
 	recordLevels(&s, 20*time.Second, 21*time.Second, 400*time.Millisecond)
 	require.InDelta(t, 2, s.slowdown.getRatio(21*time.Second), 0.35, "the ratio 1 s after a step from 1 to 2")
@@ -45,7 +45,7 @@ func TestSlowdownFollowsAStepWithinASecond(t *testing.T) {
 }
 
 func TestSlowdownIsNotBiasedByTheFirstLevelOfABatch(t *testing.T) {
-	var s Monitor
+	s := Monitor{view: &view{}}
 	const unit = 100 * time.Millisecond
 	recordLevels(&s, 0, 20*time.Second, unit, 2*unit, 2*unit, 2*unit, 2*unit, 2*unit, 3*unit)
 	require.InDelta(t, 1, s.slowdown.getRatio(20*time.Second), 0.1, "the ratio")

@@ -61,9 +61,9 @@ func (s *Monitor) RecordSync(elapsed time.Duration) {
 	previous := s.sync.mean
 	s.sync.addSample(elapsed)
 	if s.cell == nil {
-		s.publishMemberAdvert()
+		s.publisher.publishMemberAdvert()
 		if s.sync.mean > 2*previous+time.Millisecond || isSlowSync(previous, s.sync.mean) {
-			s.forPeers.version++
+			s.publisher.forPeers.version++
 		}
 	}
 }
@@ -75,35 +75,35 @@ func (s *Monitor) SetDiskFault(isFaulty bool) {
 	}
 	s.sync.isFaulty = isFaulty
 	if s.cell == nil {
-		s.publishMemberAdvert()
-		s.forPeers.version++
+		s.publisher.publishMemberAdvert()
+		s.publisher.forPeers.version++
 	}
 }
 
 // hasDiskFault reports whether a member of the relay's cell can save nothing now.
-func (s *Monitor) hasDiskFault(member *fleet.Station) bool {
-	if member.ID == s.self.ID {
-		return s.sync.isFaulty
+func (v *view) hasDiskFault(member *fleet.Station) bool {
+	if member.ID == v.self.ID {
+		return v.sync.isFaulty
 	}
-	return s.ensurePeer(member.ID).advert.HasDiskFault
+	return v.ensurePeer(member.ID).advert.HasDiskFault
 }
 
 // getSync returns the mean sync time of a member of the relay's cell, or zero if that is unknown.
-func (s *Monitor) getSync(member *fleet.Station) time.Duration {
-	if member.ID == s.self.ID {
-		return s.sync.mean
+func (v *view) getSync(member *fleet.Station) time.Duration {
+	if member.ID == v.self.ID {
+		return v.sync.mean
 	}
-	return s.ensurePeer(member.ID).advert.Sync
+	return v.ensurePeer(member.ID).advert.Sync
 }
 
 func isSlowSync(sync, usual time.Duration) bool { return sync > slowSyncRatio*usual+minSlowSync }
 
 // measureSync returns the longest sync time of the cell's members of a class, without the slow disks.
-func (s *Monitor) measureSync(class int) time.Duration {
+func (v *view) measureSync(class int) time.Duration {
 	var syncs []time.Duration
-	for index := 0; s.cell != nil && index < len(s.cell.Members); index++ {
-		if member := s.cell.Members[index]; s.getSync(member) > 0 && s.conditions.Placement.GetClass(member) == class {
-			syncs = append(syncs, s.getSync(member))
+	for index := 0; v.cell != nil && index < len(v.cell.Members); index++ {
+		if member := v.cell.Members[index]; v.getSync(member) > 0 && v.conditions.Placement.GetClass(member) == class {
+			syncs = append(syncs, v.getSync(member))
 		}
 	}
 	if len(syncs) == 0 {
