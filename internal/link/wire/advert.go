@@ -15,9 +15,11 @@ const (
 	MaxClasses     = 8
 	MaxSampleCount = 255
 	// MaxAnomalies and MaxLostRelays keep an advert within half of a frame.
-	MaxLostRelays  = 8
-	MaxAnomalies   = 12
-	MaxAdvertBytes = 12 + 4*MaxClasses + 4*MaxLostRelays + 13*MaxAnomalies + maxDownLinksBytes
+	MaxLostRelays = 8
+	MaxAnomalies  = 12
+	// MaxDownLinks is several times the number of dark towers that one area has in a hurricane.
+	MaxDownLinks   = 12
+	MaxAdvertBytes = 25 + 4*MaxClasses + 4*MaxLostRelays + 13*MaxAnomalies + 4*MaxDownLinks
 )
 
 // ClassDelay is what has been measured of the stations of one link class, outliers excluded.
@@ -58,11 +60,15 @@ type Anomaly struct {
 
 // Anomaly.IsPath is encoded as an unreachable summary, and IsQuiet as a replaced one, which have no other meaning.
 // A path has its RemoteDelay in the byte of Sync.
-// An entry of LostRelays has the flags of both, and no further bytes.
-const pathFlags, quietFlags, lostRelayFlags = 4 | 8, 2 | 8, 2 | 4 | 8
+const pathFlags, quietFlags = 4 | 8, 2 | 8
 
-// relayFlagsKey, which would be the lost relay zero, precedes a byte of flags that a field relay rarely sets.
-const relayFlagsKey = lostRelayFlags
+// DownLink says that one link of a station with a backup link does not work.
+type DownLink struct {
+	Station fleet.StationID
+	Uplink  fleet.UplinkID
+	// IsTowerWide means that it stands for every link on the same tower.
+	IsTowerWide bool
+}
 
 // slowdownSteps is the resolution of Advert.Slowdown. It multiplies the time of all rounds, so a scalar is too coarse.
 const slowdownSteps = 64
@@ -87,6 +93,10 @@ type Advert struct {
 	IsIdle bool
 	// WasHostBusy means that the relay or its members have lately waited for processors, so that load may explain any measured delay.
 	WasHostBusy bool
+	// StalledShare is the share of time in which a wired relay has lately had work due and no processor. HasResigned means
+	// that the sender has left its tower to the secondary relay for that reason.
+	StalledShare float64
+	HasResigned  bool
 	// Loss leaves out outages and full queues.
 	Loss float64
 	// Fade is the mean length of a loss burst, or zero for independent loss.
@@ -116,8 +126,8 @@ type Advert struct {
 	Extensions codec.Fields
 }
 
-// advertExtensions is the flag, in the second byte, that Advert.Extensions follow.
-const advertExtensions = 0x80
+// advertHasFields is the flag, in the second byte, that the optional parts follow.
+const advertHasFields = 0x80
 
 // sharingUnit scales Advert.Sharing into the range of a scalar.
 const sharingUnit = 16
@@ -125,9 +135,9 @@ const sharingUnit = 16
 // Append encodes the advert.
 func (a *Advert) Append(out []byte) []byte {
 	out = append(out, compressDuration(a.Sync), byte(len(a.Classes)<<3)|byte(packFlags(a.IsMeasured, a.IsQueueing, a.HasDiskFault)))
-	if a.Extensions != "" {
-		out[len(out)-1] |= advertExtensions
-		out = a.Extensions.Append(out)
+	if fields := a.encodeFields(); fields != "" {
+		out[len(out)-1] |= advertHasFields
+		out = fields.Append(out)
 	}
 	if len(a.Classes) == 0 {
 		return out
@@ -137,13 +147,6 @@ func (a *Advert) Append(out []byte) []byte {
 	for _, class := range a.Classes {
 		out = append(out, compressDuration(class.Mean), compressDuration(class.Deviation), compressDuration(class.Sync), byte(min(class.SampleCount, MaxSampleCount)))
 	}
-	if flags := packFlags(a.IsDroppingControl, a.ReportsLiveness, a.IsIdle, a.WasHostBusy); flags != 0 {
-		out = append(out, relayFlagsKey, byte(flags))
-	}
-	for _, relay := range a.LostRelays[:min(len(a.LostRelays), MaxLostRelays)] {
-		out = binary.AppendUvarint(out, uint64(relay)<<4|lostRelayFlags)
-	}
-	out = a.appendBackupState(out)
 	for _, anomaly := range a.Anomalies[:min(len(a.Anomalies), MaxAnomalies)] {
 		flags := packFlags(anomaly.IsCellWide, anomaly.IsReplaced, anomaly.IsUnreachable, anomaly.IsSummary)
 		if anomaly.IsPath {
@@ -166,11 +169,15 @@ func (a *Advert) Decode(encoded []byte) error {
 	readDuration := func() time.Duration { return expandDuration(reader.ReadUint8()) }
 	*a = Advert{Sync: readDuration()}
 	header := reader.ReadUint8()
-	if header&advertExtensions != 0 {
-		a.Extensions = reader.ReadFields(len(encoded))
+	if header&advertHasFields != 0 {
+		for tag, value := range reader.ReadFields(len(encoded)).All() {
+			if err := a.decodeField(tag, value); err != nil {
+				return err
+			}
+		}
 	}
 	a.IsMeasured, a.IsQueueing, a.HasDiskFault = header&1 != 0, header&2 != 0, header&4 != 0
-	if classCount := header &^ advertExtensions >> 3; classCount > MaxClasses {
+	if classCount := header &^ advertHasFields >> 3; classCount > MaxClasses {
 		reader.Fail(codec.ErrOutOfRange)
 	} else if classCount > 0 {
 		a.Loss, a.Fade = min(expandScalar(reader.ReadUint8()), 1), readDuration()
@@ -183,21 +190,6 @@ func (a *Advert) Decode(encoded []byte) error {
 	}
 	for reader.Len() > 0 && len(a.Classes) > 0 && len(a.Anomalies) < MaxAnomalies {
 		key := reader.ReadUvarint(uint64(fleet.MaxNodeID)<<4 | 15)
-		if key == relayFlagsKey {
-			flags := reader.ReadUint8()
-			a.IsDroppingControl, a.ReportsLiveness, a.IsIdle, a.WasHostBusy = flags&1 != 0, flags&2 != 0, flags&4 != 0, flags&8 != 0
-			continue
-		}
-		if key&15 == lostRelayFlags {
-			if a.LostRelays = append(a.LostRelays, fleet.StationID(key>>4)); len(a.LostRelays) > MaxLostRelays || fleet.StationID(key>>4).IsCell() {
-				reader.Fail(codec.ErrOutOfRange)
-			}
-			continue
-		}
-		if key == downLinksKey {
-			a.readBackupState(&reader)
-			continue
-		}
 		anomaly := Anomaly{
 			Station: fleet.StationID(key >> 4), IsCellWide: key&1 != 0, IsReplaced: key&2 != 0, IsUnreachable: key&4 != 0, IsSummary: key&8 != 0,
 			Delay: readDuration(), Sync: readDuration(), LostCapacity: min(expandShare(reader.ReadUint8()), 1),

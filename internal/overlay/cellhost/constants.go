@@ -13,6 +13,9 @@ const (
 	maxInboxCount = 1 << 13
 	// maxPeerSilence is how long a process counts as reachable while some of the links to it are suspected.
 	maxPeerSilence = 2 * time.Second
+	// Timers that are late by over minStall, which a tick and a garbage collection are not, show a stall. The mean over stallWindow
+	// counts at most maxStall of each, so that one pause weighs little.
+	minStall, maxStall, stallWindow = 20 * time.Millisecond, 500 * time.Millisecond, 2 * time.Second
 	// bundleDelay is how long a frame for another wired relay waits for others to share its datagram.
 	bundleDelay = time.Millisecond
 )

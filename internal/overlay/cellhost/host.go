@@ -75,6 +75,8 @@ type Host struct {
 	startedBy map[fleet.StationID]int
 	ready     readyQueue
 	timers    clock.Timers
+	// stalls counts the seconds by which the timers have been late.
+	stalls    clock.Rate
 	rootInbox inbox
 	// bundles has one element for each other wired relay that has been sent to.
 	bundles      map[fleet.StationID]*bundle
@@ -92,7 +94,7 @@ func New(now clock.Now, config Config) *Host {
 	config.Sessions.EnableCells()
 	config.Clocks.CountByDomain(config.Fleet)
 	h := &Host{
-		sessions: config.Sessions, config: config, now: now,
+		sessions: config.Sessions, config: config, now: now, stalls: clock.Rate{Window: stallWindow},
 		byID: map[fleet.StationID]*cell{}, endpoints: map[fleet.StationID]*mux.Endpoint{}, bundles: map[fleet.StationID]*bundle{},
 	}
 	h.assignCells(listAssignedCells(config.Self, config.Fleet))
@@ -161,6 +163,7 @@ func (h *Host) startCell(now clock.Now, c *cell) {
 		Self: config.Fleet.FindByID(c.id), Fleet: config.Fleet, Sessions: c.endpoint, Clocks: config.Clocks,
 		Random: rand.New(rand.NewPCG(config.Seed, uint64(c.id))), RPCRandom: rand.New(rand.NewPCG(^config.Seed, uint64(c.id))),
 		MaxClockError: config.MaxClockError, ToMono: config.ToMono, MayLackOpenDecisions: func() bool { return false },
+		GetStalledShare: h.getStalledShare,
 	})
 	if h.isDraining {
 		c.network.Drain(now)
@@ -212,6 +215,20 @@ func (h *Host) post(d *mux.Delivery, hostDelay time.Duration) {
 	}
 }
 
+// fireTimers requires h.mutex. A process that is merely busy makes its cells wait in h.ready, which is no stall.
+func (h *Host) fireTimers(now clock.Now) {
+	if stall := now.Mono - h.timers.GetNext(); stall > minStall {
+		h.stalls.Add(now.Mono, min(stall, maxStall).Seconds())
+	}
+	h.timers.FireDue(now)
+}
+
+func (h *Host) getStalledShare(now time.Duration) float64 {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	return h.stalls.Get(max(now, h.now.Mono))
+}
+
 // GetWakeTime returns the monotonic time by which a Worker must run, which is zero if a cell is ready.
 func (h *Host) GetWakeTime() time.Duration {
 	h.mutex.Lock()
@@ -226,6 +243,6 @@ func (h *Host) GetWakeTime() time.Duration {
 func (h *Host) CountReady(now clock.Now) int {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	h.timers.FireDue(h.advanceTime(now))
+	h.fireTimers(h.advanceTime(now))
 	return h.ready.count()
 }

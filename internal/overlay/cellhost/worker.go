@@ -60,7 +60,7 @@ func (w *Worker) takeCell(now clock.Now) (c *cell, runAt clock.Now, sendDelay ti
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	now = h.advanceTime(now)
-	h.timers.FireDue(now)
+	h.fireTimers(now)
 	h.flushDueBundles(now, &w.output)
 	if c = h.ready.pop(); c != nil {
 		w.inbox, c.inbox, c.needsRun = c.inbox, w.inbox, false

@@ -208,9 +208,12 @@ func (n *Node) CountActive() int { return n.activeCount }
 // HasGuaranteedMember reports whether the station is a member of a live decision with a guaranteed plan.
 func (n *Node) HasGuaranteedMember() bool { return n.guaranteedCount > 0 }
 
-// Drain tells the other relays to take this one's members over. It goes on serving them until it exits.
-func (n *Node) Drain(now clock.Now) {
-	n.isDraining = true
+// SetDraining tells the other relays to take this one's members over, or to give them back. It goes on serving them in any case.
+func (n *Node) SetDraining(now clock.Now, isDraining bool) {
+	if n.isDraining == isDraining {
+		return
+	}
+	n.isDraining = isDraining
 	for _, id := range slices.SortedFunc(maps.Keys(n.relays), decision.CompareIDs) {
 		if r := n.relays[id]; r.phase != phaseUnknown {
 			r.update(now)

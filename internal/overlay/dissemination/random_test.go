@@ -102,7 +102,7 @@ func TestChangingFaultsNeverCreateAnUnclaimedLevel(t *testing.T) {
 			case 0:
 				c.start(c.drawStation(3))
 			case 1:
-				c.stations[c.drawStation(3)].node.Drain(c.now)
+				c.stations[c.drawStation(3)].node.SetDraining(c.now, true)
 			case 2:
 				c.stations[c.drawStation(3)].isFull = true
 			case 3:

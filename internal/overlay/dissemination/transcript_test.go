@@ -190,7 +190,7 @@ func (s *script) applyToStation(command string, id fleet.StationID) {
 	case "start":
 		s.start(id)
 	case "drain":
-		s.stations[id].node.Drain(s.now)
+		s.stations[id].node.SetDraining(s.now, true)
 	case "fill":
 		s.stations[id].isFull = true
 	case "queue":

@@ -39,6 +39,8 @@ type Config struct {
 	ToMono func(now clock.Now, wall time.Time) time.Duration
 	// MayLackOpenDecisions is that of the reconciler.
 	MayLackOpenDecisions func() bool
+	// GetStalledShare is that of linkstate.Config.
+	GetStalledShare func(now time.Duration) float64
 }
 
 // Network is the lower layers of one station. It is not safe for concurrent use.
@@ -65,6 +67,7 @@ type Network struct {
 	// directAttemptAt is the earliest time at which a silent peer is next tried directly.
 	directAttemptAt time.Duration
 	startedAt       time.Duration
+	isDraining      bool
 
 	// now is the time of the current call, for the transport's questions.
 	now          clock.Now
@@ -84,7 +87,7 @@ func New(now clock.Now, config Config) *Network {
 	n.planner = planner.New(config.Self, config.Fleet, config.MaxClockError)
 	n.linkState = linkstate.New(now, linkstate.Config{
 		Transport: n.transport, Scheduler: n.scheduler, Timers: &n.timers, Random: config.Random,
-		AddLoad: n.addLoad,
+		AddLoad: n.addLoad, GetStalledShare: config.GetStalledShare,
 	})
 	n.gate, n.dispatchTimer.Fire = admission.NewGate(n.linkState.GetConditions(), n.scheduler, config.Random.Float64()), n.dispatchInvitations
 	n.liveness.timer.Fire, n.liveness.acceptedUntil = n.reportLiveness, map[fleet.StationID]time.Duration{}
@@ -130,6 +133,7 @@ func (n *Network) applyPlacement(now clock.Now, p *placement.Placement) {
 	n.scheduler.SetCapacity(p.GetCapacity(self))
 	n.gate.SetFleet(now.Mono, self, n.config.Fleet, p.GetCapacity(self))
 	n.linkState.SetFleet(now, self, p)
+	n.node.SetDraining(now, n.isDraining || p.IsLost(self.ID))
 	if n.cell != nil && n.cell.IsWired() {
 		n.timers.Expedite(&n.liveness.timer, now.Mono+clock.Scale(livenessRetryInterval, n.config.RPCRandom.Float64()))
 	}
@@ -229,8 +233,9 @@ func (n *Network) AddMember(now clock.Now, spec *decision.Spec, createdAt time.D
 
 // Drain hands relaying over, and reports whether any decision depends on this station as a relay.
 func (n *Network) Drain(now clock.Now) (isRelaying bool) {
-	n.node.Drain(now)
-	return n.node.CountActive() > 0
+	n.isDraining = true
+	n.node.SetDraining(now, true)
+	return n.IsRelaying()
 }
 
 // ListNeighbors returns up to count other members that are likely to share decisions with this station.

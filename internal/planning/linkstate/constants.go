@@ -55,6 +55,10 @@ const (
 	// an outage of the tower nearly all links return within that time. It probes witnessCount stations for those answers.
 	lossConfirmationTime = 2 * time.Second
 	witnessCount         = 2
+	// A process is starved if it is stalled for over starvedShare of the time, and starvationRatio times as long as the secondary relay's. One pause
+	// stays below that share. Its cells resign for resignationTime after that, since a process without load may not show its starvation.
+	starvedShare, starvationRatio = 0.3, 4
+	resignationTime               = 20 * time.Second
 	// A wired relay counts as returned only if it was heard within returnSilence.
 	returnSilence = time.Second
 	// A busy relay has ownLossSamples well within inheritedLossLifetime, and an idle one then has enough to replace a guess.

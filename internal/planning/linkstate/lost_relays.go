@@ -14,8 +14,11 @@ import (
 // A tower's relays have ranks: its primary cell node, its secondary one, and then its field relays. These rules choose the
 // placement.Placement of a node, and need no agreement, since two relays that serve one tower are safe:
 //
-//   - A relay serves its tower once it has lost every relay of a higher rank. Its adverts then show that.
-//   - A node follows a relay of a lower rank once that serves, and the one that the node has followed is unreachable.
+//   - A relay serves its tower once it has lost every relay of a higher rank. Its adverts then show that. The secondary relay of
+//     a field cell is the last rank, and only measures (secondary_relay.go).
+//   - A primary cell node resigns while its process lacks processor time and that of the secondary one does not. It then counts as lost.
+//   - A node follows a relay of a lower rank once that serves, and it has lost the one that it has followed. A station that has lost
+//     every wired relay of its tower follows its field relay in any case.
 //   - It follows a relay of a higher rank again once that is steadily reachable, serves and has measured the tower.
 //   - A relay that serves lists the wired relays that it has lost, and its members adopt that list for the other towers.
 
@@ -26,12 +29,14 @@ type ranking struct {
 	wiredCells    []*placement.Cell
 	fieldCell     *placement.Cell
 	nextPlacement *placement.Placement
+	// starvedUntil is resignationTime after the process was last seen to be starved.
+	starvedUntil time.Duration
 }
 
 // service is what a peer's last advert has shown, unless the peer has been unreachable since.
 type service struct {
-	isServing, isMeasured bool
-	advertAt              time.Duration
+	isServing, isMeasured, hasResigned bool
+	advertAt                           time.Duration
 }
 
 // reviewLostRelays sets nextPlacement. While isWatching, the result may change without an event.
@@ -93,6 +98,12 @@ func (r *ranking) listRelays(rank int) []*fleet.Station {
 
 func (r *ranking) chooseRank(now clock.Now) int {
 	t, current := r.config.Transport, r.getRank()
+	if len(r.wiredCells) > 1 && r.wiredCells[0].Relay.ID == r.self.ID {
+		if r.hasResigned = r.checkStarvation(now.Mono); r.hasResigned {
+			return 1
+		}
+		return 0
+	}
 	hasRelayStopped := false
 	if r.cell == nil && r.home.IsWired() {
 		last := r.ensurePeer(r.home.Relay.ID).service
@@ -104,25 +115,46 @@ func (r *ranking) chooseRank(now clock.Now) int {
 		}
 	}
 	relay := t.EnsureLink(r.home.Relay.ID)
-	if current == len(r.wiredCells) || relay.IsReachable() {
+	hasResigned := r.ensurePeer(r.home.Relay.ID).service.hasResigned
+	if current == len(r.wiredCells) || relay.IsReachable() && !hasResigned {
 		return current
 	}
-	areHigherRanksLost := true
+	confirmLosses := func(rank int) bool {
+		areLost := true
+		for _, cell := range r.wiredCells[current:rank] {
+			areLost = r.confirmLoss(now, t.EnsureLink(cell.Relay.ID)) && areLost
+		}
+		return areLost
+	}
 	for rank := current + 1; rank <= len(r.wiredCells); rank++ {
 		for _, candidate := range r.listRelays(rank) {
-			if candidate.ID == r.self.ID {
-				for _, cell := range r.wiredCells[current:rank] {
-					areHigherRanksLost = r.confirmLoss(now, t.EnsureLink(cell.Relay.ID)) && areHigherRanksLost
-				}
-				if areHigherRanksLost {
+			switch last := r.ensurePeer(candidate.ID).service; {
+			case candidate.ID == r.self.ID:
+				if hasResigned && r.self.RelayOnly || confirmLosses(rank) {
 					return rank
 				}
-			} else if last := r.ensurePeer(candidate.ID).service; last.isServing && now.Mono-last.advertAt <= relay.GetSilence(now.Mono) {
+			case last.isServing && (hasResigned || now.Mono-last.advertAt <= relay.GetSilence(now.Mono)),
+				!candidate.RelayOnly && isConnected(t.FindLink(candidate.ID)) && confirmLosses(rank):
 				return rank
 			}
 		}
 	}
 	return current
+}
+
+func isConnected(l *transport.Link) bool { return l.IsReachable() && l.HasSession() }
+
+// checkStarvation reports whether the secondary cell node should serve in place of this primary one. Two processes on one
+// starved host would gain nothing, and the ratio keeps them from resigning in favour of each other.
+func (r *ranking) checkStarvation(now time.Duration) bool {
+	secondary := r.wiredCells[1].Relay.ID
+	l, secondaryShare := r.config.Transport.EnsureLink(secondary), r.ensurePeer(secondary).advert.StalledShare
+	if !l.HasSession() || !l.IsSteady(now) || secondaryShare > starvedShare {
+		r.starvedUntil = 0
+	} else if r.stalledShare > max(starvedShare, starvationRatio*secondaryShare) {
+		r.starvedUntil = now + resignationTime
+	}
+	return now < r.starvedUntil
 }
 
 func (r *ranking) hasReturned(now time.Duration, l *transport.Link) bool {
@@ -132,7 +164,7 @@ func (r *ranking) hasReturned(now time.Duration, l *transport.Link) bool {
 
 // recordService takes in an advert that the peer of l has just sent.
 func (r *ranking) recordService(now clock.Now, l *transport.Link, advert *wire.Advert) {
-	r.ensurePeer(l.Peer().ID).service = service{isServing: len(advert.Classes) > 0, isMeasured: advert.IsMeasured, advertAt: now.Mono}
+	r.ensurePeer(l.Peer().ID).service = service{isServing: len(advert.Classes) > 0, isMeasured: advert.IsMeasured, hasResigned: advert.HasResigned, advertAt: now.Mono}
 	if role := l.GetRole(); r.self.RelayOnly && !role.HasAdvert {
 		role.HasAdvert = true // The sender may be waiting for this wired relay's return.
 		l.SetRole(now, role)
@@ -185,8 +217,8 @@ func (r *ranking) listWitnesses() (witnesses []fleet.StationID) {
 // stands for its process, since another may be idle, or absent from that process's fleet file.
 func (r *ranking) listLostByLinks(now clock.Now) (lost []fleet.StationID) {
 	type process struct {
-		lastHeard              *transport.Link
-		isDoubted, hasReturned bool
+		lastHeard                           *transport.Link
+		isDoubted, hasReturned, hasResigned bool
 	}
 	p, processes := r.conditions.Placement, map[fleet.StationID]*process{}
 	var order []fleet.StationID
@@ -204,15 +236,17 @@ func (r *ranking) listLostByLinks(now clock.Now) (lost []fleet.StationID) {
 			state.lastHeard = l
 		}
 		state.isDoubted, state.hasReturned = state.isDoubted || !l.IsReachable(), state.hasReturned || r.hasReturned(now.Mono, l)
+		last := r.ensurePeer(id).service
+		state.hasResigned = state.hasResigned || last.hasResigned && now.Mono-last.advertAt < keepaliveInterval
 	}
 	lost = slices.Clone(p.ListLostRelays())
 	for _, id := range order {
 		switch state := processes[id]; {
 		case p.IsLost(id):
-			if state.hasReturned && state.lastHeard.IsReachable() && state.lastHeard.GetSilence(now.Mono) < returnSilence {
+			if state.hasReturned && !state.hasResigned && state.lastHeard.IsReachable() && state.lastHeard.GetSilence(now.Mono) < returnSilence {
 				lost = slices.DeleteFunc(lost, func(relay fleet.StationID) bool { return relay == id })
 			}
-		case r.confirmLoss(now, state.lastHeard):
+		case state.hasResigned || r.confirmLoss(now, state.lastHeard):
 			lost = append(lost, id)
 		case state.isDoubted && state.lastHeard.GetSilence(now.Mono) > returnSilence/2:
 			state.lastHeard.Probe(now)

@@ -27,6 +27,8 @@ type Config struct {
 	Random    *rand.Rand
 	// AddLoad fills in the load of a relay's advert.
 	AddLoad func(now time.Duration, advert *wire.Advert)
+	// GetStalledShare returns wire.Advert.StalledShare. It is nil except for a cell node.
+	GetStalledShare func(now time.Duration) float64
 }
 
 // Monitor is what one station knows of its links' and its neighbours' conditions. It combines the results of its parts into adverts.
@@ -138,7 +140,9 @@ func (s *Monitor) ReceiveAdvert(now clock.Now, l *transport.Link, encoded []byte
 
 // update renews the conditions: a relay's at regular intervals, and a member's on news of its relay.
 func (s *Monitor) update(now clock.Now) {
-	s.updatedAt = now.Mono
+	if s.updatedAt = now.Mono; s.config.GetStalledShare != nil {
+		s.stalledShare = s.config.GetStalledShare(now.Mono)
+	}
 	switch {
 	case s.cell != nil:
 		s.updateRelay(now)
@@ -188,7 +192,7 @@ func (s *Monitor) updateRelay(now clock.Now) {
 		own.Loss, own.Fade = s.conditions.Loss, s.conditions.Fade
 	}
 	own.LostRelays, own.IsIdle = s.conditions.Placement.ListLostRelays(), s.isIdle(now.Mono)
-	own.WasHostBusy = s.delays.hostDelay.wasBusy(now.Mono)
+	own.WasHostBusy, own.StalledShare = s.delays.hostDelay.wasBusy(now.Mono), s.stalledShare
 	own.IsMeasured = s.conditions.IsMeasured || s.hasMeasured(now.Mono, own.Classes)
 	own.IntervalScale = s.conditions.IntervalScale + capacityGain*(s.config.Scheduler.GetIntervalScale()-s.conditions.IntervalScale)
 	s.config.AddLoad(now.Mono, &own)

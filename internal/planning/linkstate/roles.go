@@ -135,7 +135,10 @@ func (s *Monitor) SetFleet(now clock.Now, self *fleet.Station, p *placement.Plac
 	}
 	s.config.Timers.Set(&s.timer, now.Mono)
 	for _, l := range t.ListLinks() {
-		l.SetRole(now, transport.Role{})
+		// The other cell nodes must hear of a resignation.
+		if l.SetRole(now, transport.Role{HasAdvert: s.hasResigned && l.Peer().ID.IsCell()}); wasRelay && l.GetRole().HasAdvert {
+			l.Announce(now)
+		}
 	}
 	t.SetHomeRelay(nil)
 	if s.home == nil {
