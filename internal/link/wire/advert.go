@@ -93,10 +93,10 @@ type Advert struct {
 	IsIdle bool
 	// WasHostBusy means that the relay or its members have lately waited for processors, so that load may explain any measured delay.
 	WasHostBusy bool
-	// StalledShare is the share of time in which a wired relay has lately had work due and no processor. HasResigned means
+	// Impairment, from 0 to 1, is how far a cell node lacks processor time or has a slow link. HasResigned means
 	// that the sender has left its tower to the secondary relay for that reason.
-	StalledShare float64
-	HasResigned  bool
+	Impairment  float64
+	HasResigned bool
 	// Loss leaves out outages and full queues.
 	Loss float64
 	// Fade is the mean length of a loss burst, or zero for independent loss.

@@ -13,7 +13,7 @@ const (
 	tagLostRelays
 	tagDownLinks
 	tagReservedShare
-	tagStalledShare
+	tagImpairment
 )
 
 func (a *Advert) encodeFields() codec.Fields {
@@ -34,7 +34,7 @@ func (a *Advert) encodeFields() codec.Fields {
 	add(tagLostRelays, lostRelays...)
 	add(tagDownLinks, downLinks...)
 	add(tagReservedShare, compressShare(a.ReservedShare))
-	add(tagStalledShare, compressShare(a.StalledShare))
+	add(tagImpairment, compressShare(a.Impairment))
 	return fields
 }
 
@@ -63,8 +63,8 @@ func (a *Advert) decodeField(tag codec.FieldTag, value []byte) error {
 		}
 	case tagReservedShare:
 		a.ReservedShare = min(expandShare(reader.ReadUint8()), 1)
-	case tagStalledShare:
-		a.StalledShare = min(expandShare(reader.ReadUint8()), 1)
+	case tagImpairment:
+		a.Impairment = min(expandShare(reader.ReadUint8()), 1)
 	default:
 		a.Extensions = a.Extensions.With(tag, value)
 	}

@@ -55,10 +55,12 @@ const (
 	// an outage of the tower nearly all links return within that time. It probes witnessCount stations for those answers.
 	lossConfirmationTime = 2 * time.Second
 	witnessCount         = 2
-	// A process is starved if it is stalled for over starvedShare of the time, and starvationRatio times as long as the secondary relay's. One pause
-	// stays below that share. Its cells resign for resignationTime after that, since a process without load may not show its starvation.
-	starvedShare, starvationRatio = 0.3, 4
-	resignationTime               = 20 * time.Second
+	// A cell node resigns above maxImpairment, which one pause does not reach, and impairmentRatio times that of its secondary one. It stays
+	// so for resignationTime, since a process without load may not show its starvation.
+	maxImpairment, impairmentRatio = 0.3, 4
+	resignationTime                = 20 * time.Second
+	// A wired relay's link is slow if it adds minSlowRelayDelay to a round trip, most of a usual level. After fullImpairmentTime its impairment is 1.
+	minSlowRelayDelay, fullImpairmentTime = 100 * time.Millisecond, 4 * time.Second
 	// A wired relay counts as returned only if it was heard within returnSilence.
 	returnSilence = time.Second
 	// A busy relay has ownLossSamples well within inheritedLossLifetime, and an idle one then has enough to replace a guess.

@@ -16,7 +16,7 @@ import (
 //
 //   - A relay serves its tower once it has lost every relay of a higher rank. Its adverts then show that. The secondary relay of
 //     a field cell is the last rank, and only measures (secondary_relay.go).
-//   - A primary cell node resigns while its process lacks processor time and that of the secondary one does not. It then counts as lost.
+//   - A primary cell node resigns while it is impaired and the secondary one is not (resignation.go). It then counts as lost.
 //   - A node follows a relay of a lower rank once that serves, and it has lost the one that it has followed. A station that has lost
 //     every wired relay of its tower follows its field relay in any case.
 //   - It follows a relay of a higher rank again once that is steadily reachable, serves and has measured the tower.
@@ -29,8 +29,8 @@ type ranking struct {
 	wiredCells    []*placement.Cell
 	fieldCell     *placement.Cell
 	nextPlacement *placement.Placement
-	// starvedUntil is resignationTime after the process was last seen to be starved.
-	starvedUntil time.Duration
+	// resignedUntil is resignationTime after the node last had a reason to resign.
+	resignedUntil time.Duration
 }
 
 // service is what a peer's last advert has shown, unless the peer has been unreachable since.
@@ -71,7 +71,7 @@ func (r *ranking) reviewLostRelays(now clock.Now) (isWatching bool) {
 			}
 		}
 	}
-	return r.watchLowerRanks(now) || rank > 0
+	return r.watchLowerRanks(now) || rank > 0 || r.impairment > loadStep
 }
 
 // getRank returns the rank of the relay that the node follows. That of a field relay is the number of wiredCells.
@@ -99,7 +99,7 @@ func (r *ranking) listRelays(rank int) []*fleet.Station {
 func (r *ranking) chooseRank(now clock.Now) int {
 	t, current := r.config.Transport, r.getRank()
 	if len(r.wiredCells) > 1 && r.wiredCells[0].Relay.ID == r.self.ID {
-		if r.hasResigned = r.checkStarvation(now.Mono); r.hasResigned {
+		if r.hasResigned = r.checkResignation(now.Mono); r.hasResigned {
 			return 1
 		}
 		return 0
@@ -143,19 +143,6 @@ func (r *ranking) chooseRank(now clock.Now) int {
 }
 
 func isConnected(l *transport.Link) bool { return l.IsReachable() && l.HasSession() }
-
-// checkStarvation reports whether the secondary cell node should serve in place of this primary one. Two processes on one
-// starved host would gain nothing, and the ratio keeps them from resigning in favour of each other.
-func (r *ranking) checkStarvation(now time.Duration) bool {
-	secondary := r.wiredCells[1].Relay.ID
-	l, secondaryShare := r.config.Transport.EnsureLink(secondary), r.ensurePeer(secondary).advert.StalledShare
-	if !l.HasSession() || !l.IsSteady(now) || secondaryShare > starvedShare {
-		r.starvedUntil = 0
-	} else if r.stalledShare > max(starvedShare, starvationRatio*secondaryShare) {
-		r.starvedUntil = now + resignationTime
-	}
-	return now < r.starvedUntil
-}
 
 func (r *ranking) hasReturned(now time.Duration, l *transport.Link) bool {
 	last := r.ensurePeer(l.Peer().ID).service

@@ -27,7 +27,7 @@ type Config struct {
 	Random    *rand.Rand
 	// AddLoad fills in the load of a relay's advert.
 	AddLoad func(now time.Duration, advert *wire.Advert)
-	// GetStalledShare returns wire.Advert.StalledShare. It is nil except for a cell node.
+	// GetStalledShare returns the share of time in which the process has lately had work due and no processor. It is nil except for a cell node.
 	GetStalledShare func(now time.Duration) float64
 }
 
@@ -140,9 +140,7 @@ func (s *Monitor) ReceiveAdvert(now clock.Now, l *transport.Link, encoded []byte
 
 // update renews the conditions: a relay's at regular intervals, and a member's on news of its relay.
 func (s *Monitor) update(now clock.Now) {
-	if s.updatedAt = now.Mono; s.config.GetStalledShare != nil {
-		s.stalledShare = s.config.GetStalledShare(now.Mono)
-	}
+	s.updatedAt, s.impairment = now.Mono, s.ranking.measureImpairment(now)
 	switch {
 	case s.cell != nil:
 		s.updateRelay(now)
@@ -192,7 +190,7 @@ func (s *Monitor) updateRelay(now clock.Now) {
 		own.Loss, own.Fade = s.conditions.Loss, s.conditions.Fade
 	}
 	own.LostRelays, own.IsIdle = s.conditions.Placement.ListLostRelays(), s.isIdle(now.Mono)
-	own.WasHostBusy, own.StalledShare = s.delays.hostDelay.wasBusy(now.Mono), s.stalledShare
+	own.WasHostBusy, own.Impairment = s.delays.hostDelay.wasBusy(now.Mono), s.impairment
 	own.IsMeasured = s.conditions.IsMeasured || s.hasMeasured(now.Mono, own.Classes)
 	own.IntervalScale = s.conditions.IntervalScale + capacityGain*(s.config.Scheduler.GetIntervalScale()-s.conditions.IntervalScale)
 	s.config.AddLoad(now.Mono, &own)

@@ -72,7 +72,7 @@ func (u *publisher) publishMemberAdvert() {
 	if u.secondaryRelayReport != nil {
 		return
 	}
-	advert := wire.Advert{Sync: u.sync.mean, HasDiskFault: u.sync.isFaulty, IsQueueing: u.hasReportBacklog, StalledShare: u.stalledShare, HasResigned: u.hasResigned}
+	advert := wire.Advert{Sync: u.sync.mean, HasDiskFault: u.sync.isFaulty, IsQueueing: u.hasReportBacklog, Impairment: u.impairment, HasResigned: u.hasResigned}
 	if p := &u.forPeers; u.self.RelayOnly && hasLoadChanged(&advert, &p.versioned) {
 		p.version, p.versioned = p.version+1, advert
 	}
@@ -108,7 +108,7 @@ func differs[T float64 | time.Duration](a, b, step T) bool {
 // hasLoadChanged reports whether two adverts differ in an estimate that a surge changes within a second.
 func hasLoadChanged(a, b *wire.Advert) bool {
 	return differs(a.MessageShare, b.MessageShare, loadStep) || a.IsQueueing != b.IsQueueing || a.IsDroppingControl != b.IsDroppingControl || !slices.Equal(a.DownLinks, b.DownLinks) ||
-		differs(a.ReservedShare, b.ReservedShare, loadStep) || differs(a.StalledShare, b.StalledShare, loadStep) ||
+		differs(a.ReservedShare, b.ReservedShare, loadStep) || differs(a.Impairment, b.Impairment, loadStep) ||
 		differs(a.Loss, b.Loss, lossStep) || math.Abs(a.Slowdown-b.Slowdown) > slowdownStep*b.Slowdown
 }
 

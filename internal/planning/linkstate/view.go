@@ -24,10 +24,10 @@ type view struct {
 	conditions prediction.Conditions
 	updatedAt  time.Duration
 	sync       syncEstimator
-	// stalledShare and hasResigned are those of the node's adverts.
-	stalledShare float64
-	hasResigned  bool
-	peers        map[fleet.StationID]*peer
+	// impairment and hasResigned are those of the node's adverts.
+	impairment  float64
+	hasResigned bool
+	peers       map[fleet.StationID]*peer
 	// measuredPeers are the relays that the first measurement includes.
 	measuredPeers []*fleet.Station
 }

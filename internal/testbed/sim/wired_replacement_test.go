@@ -7,7 +7,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/pelham-grid/gonogo/internal/base/testutil"
 	"github.com/pelham-grid/gonogo/internal/testbed/report"
 	"github.com/pelham-grid/gonogo/internal/testbed/scenario"
 )
@@ -18,12 +17,9 @@ const (
 	firstWiredRelay, cutMember = 48, 7
 )
 
-func checkGoRate(t *testing.T, config Config, minGoRate float64) error {
+func requireGoRate(t *testing.T, world *scenario.World, minGoRate float64) {
 	t.Helper()
-	if r := report.New(checkRun(t, config)); *r.GoRate < minGoRate {
-		return fmt.Errorf("the GO rate is %.3f, expected at least %g", *r.GoRate, minGoRate)
-	}
-	return nil
+	require.GreaterOrEqual(t, *report.New(checkRun(t, Config{World: world})).GoRate, minGoRate, "GO rate")
 }
 
 func cutFromWiredRelays(world *scenario.World) {
@@ -37,7 +33,7 @@ func TestFieldRelayHelpsAMemberThatIsCutFromBothWiredRelays(t *testing.T) {
 	t.Parallel()
 	world := expandScenario(t, twoWiredRelaysScenario)
 	cutFromWiredRelays(world)
-	require.NoError(t, checkGoRate(t, Config{World: world}, 0.95))
+	requireGoRate(t, world, 0.95)
 }
 
 func TestInitiatorThatIsCutFromBothWiredRelaysUsesFieldRelays(t *testing.T) {
@@ -47,7 +43,7 @@ func TestInitiatorThatIsCutFromBothWiredRelaysUsesFieldRelays(t *testing.T) {
 	for second := 20; second < 40; second++ {
 		world.AddDecision(time.Duration(second)*time.Second, cutMember, []int{cutMember, 10, 20, 30}, scenario.Terms{Rounds: 20, Deadline: 14 * time.Second})
 	}
-	require.NoError(t, checkGoRate(t, Config{World: world}, 0.95))
+	requireGoRate(t, world, 0.95)
 }
 
 // repeatPauses lets the stations of the world's pause run for 50 ms in every 250 ms, until end.
@@ -62,38 +58,67 @@ func TestStarvedWiredRelayIsReplaced(t *testing.T) {
 	t.Parallel()
 	world := expandScenario(t, twoWiredRelaysScenario, "faults=[{kind: pause, at: 2s, for: 200ms, count: 1, select: wired_relays}]")
 	repeatPauses(world, 30*time.Second)
-	require.NoError(t, checkGoRate(t, Config{World: world}, 0.95))
+	requireGoRate(t, world, 0.95)
 }
 
-func TestWiredRelayResignsOnlyWhileItAloneIsStarved(t *testing.T) {
-	t.Parallel()
-	for starvedCount, expectedRelayCount := range map[int]int{1: 1, 2: 2} {
-		fault := fmt.Sprintf("faults=[{kind: pause, at: 2s, for: 200ms, count: %d, select: wired_relays}]", starvedCount)
-		world := expandScenario(t, twoWiredRelaysScenario, fault, "duration=40s", "load.rate=0.5")
-		repeatPauses(world, 10*time.Second)
-		s, err := New(Config{World: world, Workers: 1})
-		require.NoError(t, err)
-		require.NoError(t, s.Start(t.Context()))
-		countServingRelays := func(at time.Duration) (count int) {
-			failoverRun{s, t}.runUntil(at)
-			for _, relay := range s.stations[firstWiredRelay:] {
-				if relay.readStatus(s.Now()).IsRelay {
-					count++
-				}
-			}
-			return count
-		}
-		require.Equal(t, []int{expectedRelayCount, 2}, []int{countServingRelays(11 * time.Second), countServingRelays(40 * time.Second)}, "relays that serve, with %d starved", starvedCount)
-	}
-}
-
-func TestKnownIssueWiredRelayOnASlowLinkIsNotReplaced(t *testing.T) {
-	t.Parallel()
-	addDelay := func(now time.Duration, datagram Datagram) (verdict Verdict) {
-		if datagram.From == firstWiredRelay && now > 5*time.Second {
+// addDelay delays the datagrams that isSelected by 300 ms, from 5 s until end.
+func addDelay(end time.Duration, isSelected func(Datagram) bool) Hooks {
+	return Hooks{OnSend: func(now time.Duration, datagram Datagram) (verdict Verdict) {
+		if now > 5*time.Second && now < end && isSelected(datagram) {
 			verdict.Delay = 300 * time.Millisecond
 		}
 		return verdict
+	}}
+}
+
+func isOfFirstWiredRelay(datagram Datagram) bool { return datagram.From == firstWiredRelay }
+
+func TestWiredRelayOnASlowLinkIsReplaced(t *testing.T) {
+	t.Parallel()
+	result := checkRun(t, Config{World: expandScenario(t, twoWiredRelaysScenario), Hooks: addDelay(time.Hour, isOfFirstWiredRelay)})
+	for _, d := range result.Decisions {
+		require.True(t, d.Go || d.SubmittedAt < 9*time.Second, "GO of the decision that was submitted at %v", d.SubmittedAt)
 	}
-	testutil.RequireKnownIssue(t, checkGoRate(t, Config{World: expandScenario(t, twoWiredRelaysScenario), Hooks: Hooks{OnSend: addDelay}}, 0.95))
+}
+
+func TestWiredRelayResignsOnlyWhileItAloneIsImpaired(t *testing.T) {
+	t.Parallel()
+	const faultEnd = 15 * time.Second
+	for name, test := range map[string]struct {
+		starvedCount int
+		isDelayed    func(Datagram) bool
+		// expectedCount wired relays serve at the end of the fault, and both do later.
+		expectedCount int
+	}{
+		"one is starved":                {starvedCount: 1, expectedCount: 1},
+		"both are starved":              {starvedCount: 2, expectedCount: 2},
+		"one has a slow link":           {isDelayed: isOfFirstWiredRelay, expectedCount: 1},
+		"all links are slow":            {isDelayed: func(Datagram) bool { return true }, expectedCount: 2},
+		"the path between them is slow": {isDelayed: func(d Datagram) bool { return min(d.From, d.To) >= firstWiredRelay }, expectedCount: 2},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			config := Config{World: expandScenario(t, twoWiredRelaysScenario, "duration=45s", "load.rate=0.5"), Workers: 1}
+			if test.isDelayed != nil {
+				config.Hooks = addDelay(faultEnd, test.isDelayed)
+			} else {
+				fault := fmt.Sprintf("faults=[{kind: pause, at: 2s, for: 200ms, count: %d, select: wired_relays}]", test.starvedCount)
+				config.World = expandScenario(t, twoWiredRelaysScenario, "duration=45s", "load.rate=0.5", fault)
+				repeatPauses(config.World, faultEnd-3*time.Second)
+			}
+			s, err := New(config)
+			require.NoError(t, err)
+			require.NoError(t, s.Start(t.Context()))
+			countServingRelays := func(at time.Duration) (count int) {
+				require.NoError(t, s.RunUntil(t.Context(), at))
+				for _, relay := range s.stations[firstWiredRelay:] {
+					if relay.readStatus(s.Now()).IsRelay {
+						count++
+					}
+				}
+				return count
+			}
+			require.Equal(t, []int{test.expectedCount, 2}, []int{countServingRelays(faultEnd), countServingRelays(45 * time.Second)}, "wired relays that serve")
+		})
+	}
 }
