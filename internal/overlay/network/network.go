@@ -193,7 +193,7 @@ func (n *Network) Poll(now clock.Now) (notices []dissemination.Notice, found boo
 		case transport.EventUplinks:
 			n.linkState.HandleUplinks(now, event.Link)
 		case transport.EventReachability:
-			n.linkState.HandleReachability(now)
+			n.linkState.HandleReachability(now, event.Link)
 			isValid = n.node.HandleEvent(now, event)
 		default:
 			isValid = n.node.HandleEvent(now, event)

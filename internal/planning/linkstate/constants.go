@@ -46,12 +46,10 @@ const (
 	startWindowCount      = 4
 	measurementRoundTrips = 8
 	announceTimeout       = 4 * time.Second
-	// A secondary relay takes over the monitor if its relay is still unreachable takeoverDelay after another peer has answered.
-	takeoverDelay = 4 * time.Second
 	// A secondary cell node probes the primary one after standbyKeepaliveInterval, which is a third of the time to notice its
 	// loss. A cell node probes a wired relay that is lost, or its own secondary node, after wiredKeepaliveInterval.
 	standbyKeepaliveInterval, wiredKeepaliveInterval = 100 * time.Millisecond, time.Second
-	// A field station takes a wired relay for lost once other stations have answered for lossConfirmationTime without it. After
+	// A field station takes a relay for lost once other stations have answered for lossConfirmationTime without it. After
 	// an outage of the tower nearly all links return within that time. It probes witnessCount stations for those answers.
 	lossConfirmationTime = 2 * time.Second
 	witnessCount         = 2
@@ -73,6 +71,8 @@ const (
 	// monitorPeriod is the time between a relay's summaries, and firstMonitorPeriod before it has measured.
 	monitorPeriod      = 250 * time.Millisecond
 	firstMonitorPeriod = 100 * time.Millisecond
+	// A wired relay has a hundred cells with no decision, which take quietMonitorPeriod until they get one or a link changes.
+	quietMonitorPeriod = time.Second
 	// advertLifetime is how long another relay's measurements count, and queueingLifetime its queue.
 	advertLifetime   = time.Minute
 	queueingLifetime = 4 * time.Second

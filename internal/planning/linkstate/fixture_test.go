@@ -120,7 +120,7 @@ func (c *cluster) step(s *station) {
 		case transport.EventConnected:
 			s.MeasureLink(c.now, event.Link)
 		case transport.EventReachability:
-			s.HandleReachability(c.now)
+			s.HandleReachability(c.now, event.Link)
 		}
 	}
 	s.timers.FireDue(c.now)

@@ -45,7 +45,7 @@ func (s *Monitor) checkEvidence(cell *placement.Cell, anomaly wire.Anomaly) (isS
 		reporter.delay.probeCount = max(reporter.delay.probeCount, 1)
 		return false
 	}
-	return reporter.heardAt > s.takeover.lostAt && reporter.advert.IsMeasured
+	return reporter.heardAt > s.takeover.startedAt && reporter.advert.IsMeasured
 }
 
 // mergeAnomalies adds inherited to anomalies, which it modifies. Where both have an entry, the longer delays count.

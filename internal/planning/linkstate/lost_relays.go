@@ -39,18 +39,20 @@ type service struct {
 	advertAt                           time.Duration
 }
 
+// recordReachability takes in that the peer of l has been lost or has returned.
+func (r *ranking) recordReachability(l *transport.Link) {
+	if state := r.ensurePeer(l.Peer().ID); l.IsReachable() {
+		state.doubtedAt = 0
+	} else {
+		state.service = service{}
+	}
+}
+
 // reviewLostRelays sets nextPlacement. While isWatching, the result may change without an event.
 func (r *ranking) reviewLostRelays(now clock.Now) (isWatching bool) {
 	p := r.conditions.Placement
 	if !p.HasWiredCells() {
 		return false
-	}
-	for _, l := range r.config.Transport.ListLinks() {
-		if state := r.ensurePeer(l.Peer().ID); l.IsReachable() {
-			state.doubtedAt = 0
-		} else {
-			state.service = service{}
-		}
 	}
 	rank, lost := r.chooseRank(now), slices.Clone(r.conditions.LostRelays)
 	if r.cell != nil || r.isActingSecondary {
@@ -151,7 +153,9 @@ func (r *ranking) hasReturned(now time.Duration, l *transport.Link) bool {
 
 // recordService takes in an advert that the peer of l has just sent.
 func (r *ranking) recordService(now clock.Now, l *transport.Link, advert *wire.Advert) {
-	r.ensurePeer(l.Peer().ID).service = service{isServing: len(advert.Classes) > 0, isMeasured: advert.IsMeasured, hasResigned: advert.HasResigned, advertAt: now.Mono}
+	if l.IsReachable() {
+		r.ensurePeer(l.Peer().ID).service = service{isServing: len(advert.Classes) > 0, isMeasured: advert.IsMeasured, hasResigned: advert.HasResigned, advertAt: now.Mono}
+	}
 	if role := l.GetRole(); r.self.RelayOnly && !role.HasAdvert {
 		role.HasAdvert = true // The sender may be waiting for this wired relay's return.
 		l.SetRole(now, role)

@@ -40,8 +40,8 @@ type Monitor struct {
 	ranking   ranking
 	publisher publisher
 	slowdown  slowdown
-	// takeover is nil unless the station is a secondary relay whose relay is unreachable.
-	takeover     *takeover
+	// takeover applies while isActingSecondary.
+	takeover     takeover
 	poolingError time.Duration
 	ownLoss      lossExcess
 
@@ -88,6 +88,7 @@ func (s *Monitor) RequestOmittedPaths(now time.Duration, route wire.Route) (isOm
 // RecordRoute takes in that the station relays a decision with route.
 func (s *Monitor) RecordRoute(now time.Duration, route wire.Route) {
 	s.routeRate.Add(now, 1)
+	s.endQuietPeriod()
 	for _, assignment := range route {
 		if cell := s.conditions.Placement.FindAreaCell(assignment.Relay); cell != nil {
 			s.ensurePeer(cell.Relay.ID).usedUntil = now + advertLifetime
@@ -105,10 +106,17 @@ func (s *Monitor) HasRelayStoppedAdvertising() bool {
 	return l.HasAckedSince(s.ensurePeer(s.home.Relay.ID).heardAt + max(l.GetRole().Keepalive, l.GetRole().IdleKeepalive))
 }
 
-// HandleReachability takes in that the peer of some link has been lost or has returned.
-func (s *Monitor) HandleReachability(now clock.Now) {
-	if s.cell == nil {
+// HandleReachability takes in that the peer of l has been lost or has returned.
+func (s *Monitor) HandleReachability(now clock.Now, l *transport.Link) {
+	if s.ranking.recordReachability(l); s.cell == nil {
 		s.config.Timers.Set(&s.timer, now.Mono)
+	}
+	s.endQuietPeriod()
+}
+
+func (s *Monitor) endQuietPeriod() {
+	if s.cell != nil {
+		s.config.Timers.Expedite(&s.timer, s.updatedAt+monitorPeriod)
 	}
 }
 
@@ -132,7 +140,8 @@ func (s *Monitor) ReceiveAdvert(now clock.Now, l *transport.Link, encoded []byte
 			relay.Probe(now)
 		}
 	}
-	if s.cell == nil {
+	// A secondary cell node hears every member, and nothing in their adverts concerns it.
+	if s.cell == nil && (!s.self.RelayOnly || l.Peer().RelayOnly) {
 		s.update(now)
 	}
 	return true
@@ -200,6 +209,7 @@ func (s *Monitor) updateRelay(now clock.Now) {
 		// The first measured advert replaces one that may have had anomalies, so it needs its own.
 		s.setConditions(pooled)
 	}
+	period := firstMonitorPeriod
 	if s.conditions.IsMeasured {
 		s.delays.updateReorderExcess(now.Mono)
 		if hasReturned := s.backups.limitMovedTraffic(now); hasReturned {
@@ -214,16 +224,15 @@ func (s *Monitor) updateRelay(now clock.Now) {
 		own.Anomalies = s.limitAnomalies(append(own.Anomalies, listReportedPaths(ownPaths)...))
 		s.updateMemberRoles(now)
 		// A plan for so little loss hardly differs from one for none, and the probes would be a fifth of a quiet day's traffic.
-		s.delays.probeIdleLinks(now, loss.MayHaveEnded && (!own.IsIdle || own.Loss >= maxIdleLoss))
+		isProbing := s.delays.probeIdleLinks(now, loss.MayHaveEnded && (!own.IsIdle || own.Loss >= maxIdleLoss))
+		if period = monitorPeriod; s.self.RelayOnly && own.Sharing == 0 && own.PeerCount == 0 && !isProbing && !s.delays.isCongested() {
+			period = quietMonitorPeriod
+		}
 	}
 	s.setConditions(pooled)
 	s.publisher.publish(now, &s.publisher.forMembers, &pooled)
 	s.publisher.publish(now, &s.publisher.forPeers, &own)
-	if pooled.IsMeasured {
-		s.config.Timers.Set(&s.timer, now.Mono+monitorPeriod)
-	} else {
-		s.config.Timers.Set(&s.timer, now.Mono+firstMonitorPeriod)
-	}
+	s.config.Timers.Set(&s.timer, now.Mono+period)
 }
 
 func (s *Monitor) setConditions(advert wire.Advert) {

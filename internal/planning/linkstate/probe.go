@@ -7,7 +7,7 @@ import (
 
 // probeIdleLinks sends the probes that a relay's estimates have requested, within keepaliveShare. With mayLossHaveEnded,
 // it probes every link on which it measures the loss.
-func (m *delayMeter) probeIdleLinks(now clock.Now, mayLossHaveEnded bool) {
+func (m *delayMeter) probeIdleLinks(now clock.Now, mayLossHaveEnded bool) (isProbing bool) {
 	var links []*transport.Link
 	for _, l := range m.config.Transport.ListLinks() {
 		role := l.GetRole()
@@ -23,4 +23,5 @@ func (m *delayMeter) probeIdleLinks(now clock.Now, mayLossHaveEnded bool) {
 			l.Announce(now)
 		}
 	}
+	return len(links) > 0
 }

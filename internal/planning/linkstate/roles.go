@@ -129,7 +129,7 @@ func (s *Monitor) SetFleet(now clock.Now, self *fleet.Station, p *placement.Plac
 	if !wasRelay && s.cell != nil && s.conditions.IsMeasured {
 		s.inheritsLossUntil, s.inheritedClasses = now.Mono+inheritedLossLifetime, slices.Clone(s.conditions.Classes)
 	}
-	s.takeover, s.isActingSecondary = nil, false
+	s.isActingSecondary = false
 	if s.findSecondaryRelayCell(self.ID) == nil {
 		s.publisher.secondaryRelayReport = nil
 	}

@@ -6,26 +6,22 @@ import (
 
 	"github.com/pelham-grid/gonogo/internal/base/clock"
 	"github.com/pelham-grid/gonogo/internal/domain/fleet"
-	"github.com/pelham-grid/gonogo/internal/link/transport"
 	"github.com/pelham-grid/gonogo/internal/link/wire"
 	"github.com/pelham-grid/gonogo/internal/planning/placement"
 )
 
-// While a cell's relay is unreachable, its secondary relay measures the delays to the members and to other towers, and
-// publishes their anomalies in the relay's place. Classes, loss and load stay those of the relay's last advert.
+// Once it has lost its relay by the rules of lost_relays.go, a field secondary relay measures the delays to the members and to other
+// towers, and publishes their anomalies in the relay's place. Classes, loss and load stay those of the relay's last advert.
 
-// takeover is the state of a secondary relay whose relay is unreachable.
+// takeover is the state of an acting secondary relay.
 type takeover struct {
-	lostAt time.Duration
-	// startAt is when the secondary relay opens its links. It is clock.Never until a peer has answered since lostAt, which rules out a dark tower.
-	startAt time.Duration
-	// measuredAt is when the first measurement of those links ends.
-	measuredAt time.Duration
-	// inherited holds the anomalies that the secondary relay knew at lostAt, and has yet to replace.
+	// The secondary relay has opened its links at startedAt, and their first measurement ends at measuredAt.
+	startedAt, measuredAt time.Duration
+	// inherited holds the anomalies that it knew then, and has yet to replace.
 	inherited []wire.Anomaly
 }
 
-// hasFieldSecondaryRelay is false for a wired cell, whose secondary relay takes over by the rules of lost_relays.go.
+// hasFieldSecondaryRelay is false for a wired cell, whose secondary relay serves once it has taken over.
 func hasFieldSecondaryRelay(cell *placement.Cell) bool {
 	return cell.SecondaryRelay != nil && !cell.IsWired()
 }
@@ -67,27 +63,21 @@ func (s *Monitor) needsSecondaryRelayLink(now time.Duration, cell *placement.Cel
 
 // updateTakeover starts, continues and ends the monitor of a secondary relay.
 func (s *Monitor) updateTakeover(now clock.Now) {
-	if s.config.Transport.EnsureLink(s.home.Relay.ID).IsReachable() {
-		if s.isActingSecondary {
-			s.SetFleet(now, s.self, s.conditions.Placement) // This closes the links of the takeover.
-		}
-		s.takeover, s.publisher.secondaryRelayReport, s.publisher.forMembers.encoded = nil, nil, nil
-		return
+	relay := s.config.Transport.EnsureLink(s.home.Relay.ID)
+	if !s.isActingSecondary && s.ranking.confirmLoss(now, relay) {
+		s.isActingSecondary, s.takeover = true, takeover{startedAt: now.Mono, inherited: s.listInheritedAnomalies()}
+		s.takeover.measuredAt = now.Mono + s.openSecondaryRelayLinks(now) + s.getMeasurementTimeout()
 	}
-	if s.takeover == nil {
-		s.takeover = &takeover{lostAt: now.Mono, startAt: clock.Never, inherited: s.listInheritedAnomalies()}
+	if relay.IsReachable() {
+		s.publisher.secondaryRelayReport, s.publisher.forMembers.encoded = nil, nil
 	}
-	t := s.takeover
-	if t.startAt == clock.Never && slices.ContainsFunc(s.config.Transport.ListLinks(), func(l *transport.Link) bool { return l.HasAckedSince(t.lostAt) }) {
-		t.startAt = now.Mono + takeoverDelay
+	switch {
+	case !s.isActingSecondary:
+	case relay.IsReachable():
+		s.SetFleet(now, s.self, s.conditions.Placement) // This closes the links of the takeover.
+	default:
+		s.updateActingSecondaryRelay(now)
 	}
-	if now.Mono < t.startAt {
-		return
-	}
-	if !s.isActingSecondary {
-		s.isActingSecondary, t.measuredAt = true, now.Mono+s.openSecondaryRelayLinks(now)+s.getMeasurementTimeout()
-	}
-	s.updateActingSecondaryRelay(now)
 }
 
 // openSecondaryRelayLinks returns the longest delay of a first handshake.
