@@ -9,7 +9,6 @@ import (
 	"github.com/pelham-grid/gonogo/internal/link/wire"
 	"github.com/pelham-grid/gonogo/internal/planning/admission"
 	"github.com/pelham-grid/gonogo/internal/planning/planner"
-	"github.com/pelham-grid/gonogo/internal/planning/prediction"
 )
 
 // Plan returns the best plan for request, without reserving anything.
@@ -132,15 +131,4 @@ func (h *host) GetSyncTime(l *transport.Link) time.Duration { return h.linkState
 
 func (h *host) RecordVoteTime(now clock.Now, voteTime time.Duration) {
 	h.voteTimes.Add(now.Mono, voteTime)
-}
-
-func (h *host) RecordLevelTime(now clock.Now, offer *wire.Offer, last, mean time.Duration, isCatchingUp bool) {
-	h.linkState.RecordLevelTime(now.Mono, last, mean, func() prediction.LevelTime {
-		levelTime := h.planner.PredictLevelTime(offer, h.linkState.GetConditions())
-		// Plans count on the gain from shorter intervals, which a relay with many late decisions cannot give.
-		if isCatchingUp && levelTime.Mean > 0 {
-			return levelTime.ScaleIntervals(wire.CatchUpIntervalRatio)
-		}
-		return levelTime
-	})
 }

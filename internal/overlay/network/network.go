@@ -62,6 +62,7 @@ type Network struct {
 	// dispatchTimer fires when the next decision in the gate's queue may invite its members.
 	dispatchTimer clock.Timer
 	budgets       controlBudgets
+	predictions   predictionCache
 	liveness      livenessReporter
 	controlPaths  map[fleet.StationID]*controlPath
 	// directAttemptAt is the earliest time at which a silent peer is next tried directly.
