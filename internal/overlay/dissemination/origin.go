@@ -156,7 +156,9 @@ func (o *origin) handleReachability(now clock.Now) {
 	}
 	// Something has failed, so nothing is guaranteed.
 	o.acceptUnanswered(now)
-	if !o.isDelivered && o.trySecondary(now) {
+	// A relay answers before its secondary one has the offer, and the helpers' attempts would use up the time for the votes.
+	isOfferNew := !o.pacer.isLate(now.Mono - o.link.GetSilence(now.Mono))
+	if (!o.isDelivered || isOfferNew) && o.trySecondary(now) {
 		return
 	}
 	o.lostAt, o.routeHeardAt = now.Mono, clock.Never

@@ -5,8 +5,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/pelham-grid/gonogo/internal/domain/decision"
 	"github.com/pelham-grid/gonogo/internal/testbed/report"
 	"github.com/pelham-grid/gonogo/internal/testbed/scenario"
 )
@@ -120,5 +122,24 @@ func TestWiredRelayResignsOnlyWhileItAloneIsImpaired(t *testing.T) {
 			}
 			require.Equal(t, []int{test.expectedCount, 2}, []int{countServingRelays(faultEnd), countServingRelays(45 * time.Second)}, "wired relays that serve")
 		})
+	}
+}
+
+// A process that is killed loses the datagrams that it has yet to send, such as the offer for the secondary relay.
+func TestWiredRelayThatDiesBeforeItPassesAnOfferOnCostsNoDecision(t *testing.T) {
+	t.Parallel()
+	const openAt = 3 * time.Second
+	for killDelay := 50 * time.Millisecond; killDelay <= 600*time.Millisecond; killDelay += 50 * time.Millisecond {
+		world := expandScenario(t, twoWiredRelaysScenario, "load.rate=0", "duration=5s", "fleet.stations=24", "fleet.towers=2", fmt.Sprint("seed=", killDelay.Milliseconds()))
+		for _, tower := range world.Towers {
+			world.AddDecision(openAt, tower.Stations[0], tower.Stations[:8], scenario.Terms{Rounds: 50, Deadline: 16 * time.Second, Timing: decision.TimingEarliest})
+		}
+		const relay = 24
+		kill := scenario.FaultSpec{Kind: scenario.FaultKill, At: openAt + killDelay, For: time.Minute, Disk: scenario.DiskKeep}
+		cut := scenario.FaultSpec{Kind: scenario.FaultLinkCut, At: openAt, For: time.Minute, OneWay: true}
+		world.Faults = []scenario.Fault{{FaultSpec: cut, Stations: []int{relay, relay + 1}}, {FaultSpec: kill, Stations: []int{relay}}}
+		for _, d := range checkRun(t, Config{World: world}).Decisions {
+			assert.True(t, d.Go, "GO after a kill %v after the request", killDelay)
+		}
 	}
 }
