@@ -32,13 +32,14 @@ func (r *relay) ensurePeer(station fleet.StationID) *peerEdge {
 	return e
 }
 
-// requestFromFieldRelays asks the first reachable field relay of each of orphans.
+// requestFromFieldRelays asks the first reachable field relay of each of orphans. One that has only just returned is
+// ahead of the other stations of a tower that was dark.
 func (f *failover) requestFromFieldRelays(now clock.Now, orphans protocol.MemberSet) {
 	r := f.relay
 	for index := range orphans.Indexes() {
 		for _, station := range r.node.host.ListFieldRelays(r.offer.Spec.Members[index]) {
 			if l := r.node.transport.EnsureLink(station); l.IsReachable() {
-				if l.Probe(now); isResponsive(now, l) {
+				if l.Probe(now); isResponsive(now, l) && l.IsSteady(now.Mono) {
 					r.ensurePeer(station).requested |= protocol.OnlyMember(index)
 				}
 				break
