@@ -76,7 +76,6 @@ Wrong answers and late switches, with no test:
 Refusals, delays and costs:
 
 - Simulated: `extreme-backup` 4022 breaks promise 2 in 4 decisions without its backup links, with no queue overflow. A hurricane with seed 11 had 5 late results.
-- One real run in six that killed a wired relay at the peak lost one admitted decision. 3,264 simulated decisions did not repeat it.
 - `TestControlMessagesLeaveRoomForGuaranteedDecisions` loses a guaranteed decision on some seeds that it does not run, such as 6 and 7. `TestFleetWideRestartEndsIdle` failed in 1 of 150 timings.
 - After a series of stalls of 50 to 350 ms on the path between two real stations, their relay kept a delay of 282 ms for the member while round trips were back at 1 to 10 ms. On a starved host an idle pair answered `infeasible`
   for up to two minutes, which matches `maxSwingLifetime`.

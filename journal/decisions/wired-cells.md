@@ -140,6 +140,8 @@ The likely cause of the last row is that a member which is cut from both wired r
 
 ## Not solved
 
+The first three have since been [solved](../bugs/network/wired-relays-did-worse-than-field-relays.md).
+
 - Nothing replaces a wired relay that is slow and still answers.
 - With one wired relay, a member that is cut off from it has only the initiator as a helper, and an initiator waits 6 s before it relays for itself.
 - With two, a member that is cut off from both has no helper.
