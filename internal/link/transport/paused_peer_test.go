@@ -37,10 +37,12 @@ func TestFrameToASilentMemberHasAClockSample(t *testing.T) {
 	p.advance(time.Minute)
 	sender.link.Measure(p.now, 8)
 	p.advanceUntil("the probes are sent", 2*time.Second, func() bool { return !sender.link.IsMeasuring() })
-	p.advance(clockSilence + 200*time.Millisecond)
+	p.advance(200 * time.Millisecond)
 
-	counter := sender.countFrames()
+	p.ends[1].isCut = true
 	sender.link.Announce(p.now)
+	p.advance(clockSilence + 100*time.Millisecond)
+	counter := sender.countFrames()
 	p.advanceUntil("the frame is sent", time.Second, func() bool { return sender.countFrames() > counter })
 	require.Less(t, p.now.Mono, time.Minute+clockPeriod, "time of the frame")
 	require.True(t, sender.link.getSentFrame(counter).hasClock, "hasClock")

@@ -170,8 +170,8 @@ func (l *Link) fillHeader(now clock.Now, frame *wire.Frame, counter uint64) {
 	frame.Ack = wire.Ack{Largest: l.largest, Earlier: uint32(l.arrived >> 1), Delay: delay, HostDelay: l.largestHostDelay}
 	// Claims and executions depend on a current sample, so one is repeated until it is acknowledged.
 	isClockObsolete := l.ackedClockSentAt < max(l.clockNeededSince, t.clocks.GetChangeTime(now))
-	// A paused peer finds the frames of its silence in its socket, and reads them before it executes.
-	frame.HasClock = (isClockObsolete || now.Mono >= l.clockAt || l.GetSilence(now.Mono) > clockSilence && l.peer.CanBeMember()) && delay < wire.MaxAckDelay
+	// A paused peer finds the unanswered frames in its socket, and reads them before it executes.
+	frame.HasClock = (isClockObsolete || now.Mono >= l.clockAt || l.GetUnansweredTime(now.Mono) > clockSilence && l.peer.CanBeMember()) && delay < wire.MaxAckDelay
 	frame.NeedsClock = !frame.HasClock && t.self.CanBeMember() && !l.peer.IsCentre && t.clocks.TakeSampleRequest(now.Mono, l.GetTimeout())
 	frame.IsFullAck = l.needsFullAck || frame.HasClock || l.unackedCount > wire.ShortAckWidth || l.shortAckCount >= fullAckPeriod-1
 	l.shortAckCount++

@@ -39,12 +39,13 @@ In an idle fleet two more steps were missing. A relay now probes its members whe
 A member of a wired relay dated a pause by samples that were 4 s apart, less 0.5 s for a wait in the socket. Now a sample counts from the sending of the frame that it acknowledges,
 which is exact, and the first frame after an execution asks for one. In a storm of 320 stations that cost 0.2% to 0.4% more bytes with wired relays, and nothing measurable with field relays.
 
-A frame to a member that has been silent for 1.5 s also has a sample, which a paused member reads before it executes. With a pause of 3 s and 60 seeds, that took the switches
+A frame to a member that has left others unanswered for 1.5 s also has a sample, which a paused member reads before it executes. Adding one after any such silence made a modem's wake-up look like a slow link.
+With a pause of 3 s and 60 seeds, that took the switches
 that were over 0.8 s past their window from 7 to 0.
 
 ## The tests whose expectations had been changed
 
-**The paused tower.** It first required no violation at all. That holds again on its seed, but not on about a third of other histories, and cannot. 14 of 60 seeds have a false alarm for an execution at most 0.4 s before the
+**The paused tower.** It first required no violation at all. That holds again on its seed, but not on about a third of other histories, and cannot. 60 seeds have 19 false alarms, each for an execution at most 0.4 s before the
 pause, after which the member had sent no frame that arrived. For it that run equals the one in which the pause came first, where the alarm is required. Others execute up to 0.12 s after the window, since a sample proves a pause only to a round trip.
 The test now allows exactly these two, within 1 s and 0.4 s. It had allowed 4 s and 0.8 s. A script without loss allows no alarm from 0.6 s on.
 
