@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pelham-grid/gonogo/internal/base/clock"
+	"github.com/pelham-grid/gonogo/internal/base/testutil"
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
 	"github.com/pelham-grid/gonogo/internal/domain/fleet"
 	"github.com/pelham-grid/gonogo/internal/station/engine"
@@ -82,6 +83,7 @@ func runWiredStorm(t *testing.T, startFault func(wiredStorm), overrides ...strin
 }
 
 func TestWiredRelayFaultsCostNoAdmittedDecisionAndMistimeNone(t *testing.T) {
+	testutil.SkipIfShort(t)
 	t.Parallel()
 	const offset, pause = 5 * time.Second, 3 * time.Second
 	for name, startFault := range map[string]func(wiredStorm){
@@ -111,6 +113,7 @@ func TestWiredRelayFaultsCostNoAdmittedDecisionAndMistimeNone(t *testing.T) {
 
 // The members keep their links to the cell meanwhile.
 func TestCellThatHasEndedServesAgain(t *testing.T) {
+	testutil.SkipIfShort(t)
 	t.Parallel()
 	const returnAt = 160 * time.Second
 	result := runWiredStorm(t, func(s wiredStorm) {
@@ -136,6 +139,7 @@ func TestCellThatHasEndedServesAgain(t *testing.T) {
 
 // The relay's own cutoffs pass early, which costs only the decisions that it has dated before its next clock samples.
 func TestJumpOfWiredRelaysMonotonicClockMistimesNoSwitch(t *testing.T) {
+	testutil.SkipIfShort(t)
 	t.Parallel()
 	const sampleTime = time.Second // A round trip and a retry on a radio link.
 	result := runWiredStorm(t, func(s wiredStorm) { s.AdvanceOscillator(s.getWiredRelay(0), 3*time.Second) })
@@ -149,6 +153,7 @@ func TestJumpOfWiredRelaysMonotonicClockMistimesNoSwitch(t *testing.T) {
 // A member that has sent no frame between its execution and a pause cannot tell which came first. One that has corrected its
 // timers knows its window only within a round trip. Nothing else may be late or raise an alarm.
 func TestPausedTowerAffectsOnlyItsOwnDecisions(t *testing.T) {
+	testutil.SkipIfShort(t)
 	t.Parallel()
 	const sampleTime, maxClockError = time.Second, 400 * time.Millisecond
 	var world *scenario.World

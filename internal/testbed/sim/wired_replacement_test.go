@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/pelham-grid/gonogo/internal/base/testutil"
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
 	"github.com/pelham-grid/gonogo/internal/testbed/report"
 	"github.com/pelham-grid/gonogo/internal/testbed/scenario"
@@ -32,6 +33,7 @@ func cutFromWiredRelays(world *scenario.World) {
 }
 
 func TestFieldRelayHelpsAMemberThatIsCutFromBothWiredRelays(t *testing.T) {
+	testutil.SkipIfShort(t)
 	t.Parallel()
 	world := expandScenario(t, twoWiredRelaysScenario)
 	cutFromWiredRelays(world)
@@ -39,6 +41,7 @@ func TestFieldRelayHelpsAMemberThatIsCutFromBothWiredRelays(t *testing.T) {
 }
 
 func TestInitiatorThatIsCutFromBothWiredRelaysUsesFieldRelays(t *testing.T) {
+	testutil.SkipIfShort(t)
 	t.Parallel()
 	world := expandScenario(t, twoWiredRelaysScenario, "load.rate=0", "duration=40s")
 	cutFromWiredRelays(world)
@@ -57,6 +60,7 @@ func repeatPauses(world *scenario.World, end time.Duration) {
 }
 
 func TestStarvedWiredRelayIsReplaced(t *testing.T) {
+	testutil.SkipIfShort(t)
 	t.Parallel()
 	world := expandScenario(t, twoWiredRelaysScenario, "faults=[{kind: pause, at: 2s, for: 200ms, count: 1, select: wired_relays}]")
 	repeatPauses(world, 30*time.Second)
@@ -76,6 +80,7 @@ func addDelay(end time.Duration, isSelected func(Datagram) bool) Hooks {
 func isOfFirstWiredRelay(datagram Datagram) bool { return datagram.From == firstWiredRelay }
 
 func TestWiredRelayOnASlowLinkIsReplaced(t *testing.T) {
+	testutil.SkipIfShort(t)
 	t.Parallel()
 	result := checkRun(t, Config{World: expandScenario(t, twoWiredRelaysScenario), Hooks: addDelay(time.Hour, isOfFirstWiredRelay)})
 	for _, d := range result.Decisions {
@@ -84,6 +89,7 @@ func TestWiredRelayOnASlowLinkIsReplaced(t *testing.T) {
 }
 
 func TestWiredRelayResignsOnlyWhileItAloneIsImpaired(t *testing.T) {
+	testutil.SkipIfShort(t)
 	t.Parallel()
 	const faultEnd = 15 * time.Second
 	for name, test := range map[string]struct {
@@ -127,6 +133,7 @@ func TestWiredRelayResignsOnlyWhileItAloneIsImpaired(t *testing.T) {
 
 // A process that is killed loses the datagrams that it has yet to send, such as the offer for the secondary relay.
 func TestWiredRelayThatDiesBeforeItPassesAnOfferOnCostsNoDecision(t *testing.T) {
+	testutil.SkipIfShort(t)
 	t.Parallel()
 	const openAt = 3 * time.Second
 	for killDelay := 50 * time.Millisecond; killDelay <= 600*time.Millisecond; killDelay += 50 * time.Millisecond {
