@@ -145,7 +145,14 @@ func (s *Monitor) reviewRelay(now clock.Now, cell *placement.Cell, reported []wi
 		// also in one that is too short to give its jitter, or in the newest round trips of a link that is too busy to have one.
 		delay, class := &s.ensurePeer(witness.Peer().ID).delay, s.delays.getClassMoments(witness.Peer())
 		isWitnessFast := max(delay.history.getJitterExcess(class), delay.history.median-class.mean, findMedian(slices.Clone(delay.recentExcesses[:]))) < anomaly.Delay.Seconds()
-		if witness.IsSteady(now.Mono) && (anomaly.IsUnreachable || isWitnessFast && s.ensurePeer(cell.Relay.ID).delay.isSlow()) {
+		relayDelay := &s.ensurePeer(cell.Relay.ID).delay
+		isRelaySlower := isWitnessFast && relayDelay.isSlow()
+		if isRelaySlower && delay.usualAt < relayDelay.firstOutlierAt {
+			// Keepalives can all fall into the troughs of a delay that swings, so the witness must be fast while the relay is slow.
+			witness.Probe(now)
+			isRelaySlower = false
+		}
+		if witness.IsSteady(now.Mono) && (anomaly.IsUnreachable || isRelaySlower) {
 			anomaly = wire.Anomaly{Station: cell.Relay.ID, IsReplaced: true, IsUnreachable: anomaly.IsUnreachable, Delay: 2 * anomaly.Delay}
 		}
 	}
