@@ -119,7 +119,7 @@ func (f *failover) handleOrphans(now clock.Now, owner *peerEdge, orphans protoco
 		requestMembers(helpers, 1, orphans)
 	}
 	if owner.isSelf() && attempt > 0 && owner.getRelay().IsCell() {
-		f.requestFromFieldRelays(now, orphans)
+		f.requestFromFieldRelays(now, orphans&^r.members.reachable) // A relay that drains still serves the others.
 	}
 	switch {
 	case !isOwnAttemptDue(helpers, owner, orphans, attempt):
