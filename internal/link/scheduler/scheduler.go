@@ -99,6 +99,7 @@ type Scheduler struct {
 	deliveryShare              float64
 	// copyCount is about the number of frames that a value takes under the current loss.
 	copyCount           float64
+	hostDelay           time.Duration
 	period, periodStart time.Duration
 	traffic             traffic
 	// lostAt is when the newest lost frame was sent.
@@ -154,6 +155,18 @@ func (s *Scheduler) GetIntervalScale() float64 { return max(s.intervalScale, s.f
 // Feedback alone would let a queue overflow first. It is zero without a guaranteed decision.
 func (s *Scheduler) SetFloor(intervalScale float64) {
 	s.floor, s.estimator.hasGuarantee = intervalScale, intervalScale > 0
+}
+
+// SetHostDelay takes in the mean time for which a round trip waits for processors.
+func (s *Scheduler) SetHostDelay(delay time.Duration) { s.hostDelay = delay }
+
+// GetHostScale returns the least interval scale for a reserved interval while the hosts are busy. Each frame costs them a
+// wake-up, and most cost a sync. Only the frames that loss causes are saved, so a plan that must reach GO keeps its margin.
+func (s *Scheduler) GetHostScale(interval time.Duration) float64 {
+	if interval == 0 || s.copyCount == 1 || s.HasGuarantee() {
+		return 0
+	}
+	return min(spacingPerHostDelay*float64(s.hostDelay)/float64(interval), s.copyCount)
 }
 
 // HasGuarantee reports whether the station holds a guaranteed decision.

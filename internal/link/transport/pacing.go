@@ -122,6 +122,7 @@ func (p *pacer) limitIntervalScale(intervalScale float64, demand *scheduler.Dema
 	if p.flow.IsUnpaced {
 		return 0
 	}
+	intervalScale = max(intervalScale, p.station.scheduler.GetHostScale(demand.Interval))
 	if intervalScale >= 1 || p.wiredEndCount == 0 {
 		return intervalScale
 	}

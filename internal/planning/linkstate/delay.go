@@ -143,7 +143,7 @@ func (m *delayMeter) getTolerance(peer *fleet.Station) time.Duration {
 // recordRoundTrip reports whether the round trip has met a queue.
 func (m *delayMeter) recordRoundTrip(now clock.Now, l *transport.Link, sample transport.RoundTrip) (hasQueued bool) {
 	delay, class, tolerance := &m.ensurePeer(l.Peer().ID).delay, m.getClassMoments(l.Peer()), m.getTolerance(l.Peer())
-	m.hostDelay.addSample(now.Mono, sample.HostDelay)
+	m.recordHostDelay(now.Mono, sample.HostDelay)
 	seconds, deviation := (sample.Elapsed - sample.Nominal - sample.HostDelay + m.hostDelay.getUsualPart()).Seconds(), math.Sqrt(class.variance)
 	if class.weight < minFirstSamples {
 		deviation = max(deviation, sample.Nominal.Seconds()) // A few samples can lie close together by chance.

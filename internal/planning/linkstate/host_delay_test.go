@@ -65,3 +65,19 @@ func TestStallsOfAnIdleHostStartNoProbes(t *testing.T) {
 	}
 	require.InEpsilon(t, countDatagrams(0), countDatagrams(2*time.Second), 0.2, "the datagrams of a minute")
 }
+
+func TestRisingHostDelayPredictsSlowerLevelsUntilItIsSteady(t *testing.T) {
+	const delay = 4 * time.Millisecond
+	c := startCluster(t)
+	relay := c.cells[0][0]
+	c.runBusyRelay(minHostDelayRise, minHostDelayRise)
+	require.Zero(t, relay.conditions.HostGrowth, "HostGrowth on an idle host")
+	c.runBusyRelay(delay, delay)
+	require.Greater(t, relay.conditions.HostGrowth, 0.25, "HostGrowth 3 s after the rise")
+	relay.config.Scheduler.SetLoss(0.2)
+	require.InDelta(t, 0.2, relay.config.Scheduler.GetHostScale(25*delay), 0.05, "the host scale")
+	for range 4 {
+		c.runBusyRelay(delay, delay)
+	}
+	require.Zero(t, relay.conditions.HostGrowth, "HostGrowth 15 s after the rise")
+}

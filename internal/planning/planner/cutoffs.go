@@ -28,6 +28,8 @@ func (s *schedule) solveCutoffs() (cutoffs prediction.Cutoffs, lossFreeSlack flo
 			return future.PredictGo(s.rounds, prediction.Cutoffs{Slack: cutoffs.Slack, Step: step, Last: math.Inf(1)}) >= max(stallFreeGo, s.request.MinGo)
 		})
 	}
+	// A forecast this uncertain may cost time, but no refusal.
+	cutoffs.Step *= 1 + s.conditions.HostGrowth
 	// A loss-free run has no stall, so its bound may use up half of the slack.
 	cutoffs.Step = max(cutoffs.Step, s.period, min((promised.BoundSum(rounds)-cutoffs.Slack/2)/rounds, promised.BoundMean()))
 	lossFreeSlack = promised.GetBoundSlack(s.rounds, cutoffs.Step) + s.offerCreditTime

@@ -88,6 +88,17 @@ func TestSkewShortensTheExpectedWaitAndGivesSlackThatIsFree(t *testing.T) {
 	require.GreaterOrEqual(t, plan.Start.Slack+plan.Spec.Deadline-plan.Spec.SettleAt, request.MaxSkew, "the slack and the settle period of a deadline with no room")
 }
 
+func TestHostGrowthLengthensTheCutoffsAndRefusesNothing(t *testing.T) {
+	p := newTestPlanner(t, 2, getRadioLink)
+	conditions := makeConditions(p, 0.2, 0)
+	request := makeEarliestRequest(p, 20, 50, time.Minute)
+	usual, shortestDeadline := requirePlan(t, p, request, conditions), findShortestDeadline(p, request, conditions)
+	conditions.HostGrowth = 0.5
+	require.InEpsilon(t, 1.5*usual.Spec.CutoffSpan.Seconds(), requirePlan(t, p, request, conditions).Spec.CutoffSpan.Seconds(), 0.01, "CutoffSpan")
+	request.Deadline = shortestDeadline
+	requirePlan(t, p, request, conditions)
+}
+
 func TestRequestIsRefusedExactlyBelowMinGo(t *testing.T) {
 	p := newTestPlanner(t, 0, getRadioLink)
 	conditions := makeConditions(p, 0.4, 0)

@@ -16,6 +16,8 @@ type Conditions struct {
 	Placement *placement.Placement
 	// AssumesPrimaryLinks means that a station on a slower backup link counts with its primary one, as if that returned in time.
 	AssumesPrimaryLinks bool
+	// HostGrowth is the share by which levels may soon take longer, since the wait for processors is rising.
+	HostGrowth float64
 }
 
 // GetLoss returns the loss between two stations.
