@@ -74,6 +74,8 @@ Wrong answers and late switches, with no test:
 - In a fleet mixed with 4e98aa9, one group with no GO stayed `uncertain`.
 
 Refusals, delays and costs:
+- Simulated: under the first delay of `TestSwingingDelayGivesNoNoGo`, 5 of seeds 1 to 150 have NO-GO without loss. It was 11 while a witness's keepalives could all fall into the troughs.
+- Simulated: the last case of `TestKeepalivesKeepModemsAwake` failed on 9 of seeds 1 to 25. A guess: a repeated acknowledgement that has waited for a modem counts as a slow round trip.
 
 - Simulated: `extreme-backup` 4022 breaks promise 2 in 4 decisions without its backup links, with no queue overflow. A hurricane with seed 11 had 5 late results.
 - `TestControlMessagesLeaveRoomForGuaranteedDecisions` loses a guaranteed decision on some seeds that it does not run, such as 6 and 7. `TestFleetWideRestartEndsIdle` failed in 1 of 150 timings.

@@ -22,6 +22,8 @@ Its only helper was the secondary relay. 80 stations on 4 towers, 8 decisions a 
 The field helper first cost as much as the initiator had: 98.9% of the unaffected decisions of a reduced `storm-area`, against 99.9%. I suspected dead members. The cause was a tower's return, when the field relay
 answers before 21 other members do. With a field relay that has been steady for 1.2 s, three seeds have their earlier rates. That may also have been the initiator's problem.
 
+A draining relay also asked it for members that the secondary was about to take, which slowed five levels of one decision in 25 seeds enough to lose it.
+
 Plans do not know that such a member's levels cross six radio links and not two. The slack covered that here. A wired relay now takes a field relay's word in any decision of that station's cell, as it does the initiator's.
 
 ## A wired relay that is slow and still answers
