@@ -33,13 +33,13 @@ func (s *server) getActionState(ctx context.Context, input *actionInput) (*respo
 func (s *server) cancelDecision(ctx context.Context, input *cancelInput) (*response[client.Decision], error) {
 	body := cmp.Or(input.Body, &client.CancelRequest{})
 	var result decision.CancelResult
-	cancelled, err := s.respondWithView(s.updateDecision(ctx, input.ID, func(ctx context.Context, id decision.ID) (view decision.View, err error) {
+	cancelled, err := s.views.respondWithView(updateDecision(ctx, input.ID, func(ctx context.Context, id decision.ID) (view decision.View, err error) {
 		view, result, err = s.Backend.Cancel(ctx, id, body.Note, getCallerName(ctx))
 		return view, err
 	}))
 	if err == nil {
 		cancelled.Body.CancellationID, cancelled.Body.Complete = result.ID.String(), &result.IsComplete
-		cancelled.Body.ConfirmedBy = s.getCurrentNames().formatStations(result.ConfirmedBy)
+		cancelled.Body.ConfirmedBy = s.views.getCurrentNames().formatStations(result.ConfirmedBy)
 	}
 	return cancelled, err
 }

@@ -36,29 +36,29 @@ type acknowledgeInput struct {
 	Body *client.AcknowledgeRequest
 }
 
-func (s *server) convertDecisionAlarm(occurrence centre.DecisionAlarm) client.Alarm {
-	names := s.getGroupNames(&occurrence.View.Spec)
+func (h *centreHandlers) convertDecisionAlarm(occurrence centre.DecisionAlarm) client.Alarm {
+	names := h.views.getGroupNames(&occurrence.View.Spec)
 	return client.Alarm{
-		Type: client.AlarmType(occurrence.Type.String()), Number: occurrence.Number, Decision: new(s.convertView(&occurrence.View)),
+		Type: client.AlarmType(occurrence.Type.String()), Number: occurrence.Number, Decision: new(h.views.convertView(&occurrence.View)),
 		Stations: append([]string{}, names.formatStations(occurrence.View.Spec.ListMembers(occurrence.Members))...),
 		RaisedAt: occurrence.RaisedAt, EndedAt: occurrence.EndedAt, AcknowledgedAt: occurrence.AcknowledgedAt, AcknowledgedBy: occurrence.AcknowledgedBy,
 	}
 }
 
-func (s *server) convertHistoryEntry(entry database.HistoryEntry) client.Alarm {
+func (h *centreHandlers) convertHistoryEntry(entry database.HistoryEntry) client.Alarm {
 	if entry.Summary != nil {
-		return s.convertDecisionAlarm(s.findCentre().Alarms.DescribeAlarm(entry.Summary, entry.Number))
+		return h.convertDecisionAlarm(h.centre.Alarms.DescribeAlarm(entry.Summary, entry.Number))
 	}
 	occurrence := &entry.StationAlarm
 	if occurrence.Type == client.AlarmTowerSilent {
 		return client.Alarm{Type: occurrence.Type, Stations: []string{}, Tower: occurrence.Detail, RaisedAt: occurrence.RaisedAt, EndedAt: occurrence.EndedAt}
 	}
-	name := s.getNames(decision.GetLowestID(occurrence.RaisedAt)).formatStation(occurrence.Station)
+	name := h.views.getNames(decision.GetLowestID(occurrence.RaisedAt)).formatStation(occurrence.Station)
 	return client.Alarm{Type: occurrence.Type, Stations: []string{name}, RaisedAt: occurrence.RaisedAt, EndedAt: occurrence.EndedAt, Detail: occurrence.Detail}
 }
 
-func (s *server) listAlarms(_ context.Context, input *alarmsInput) (*response[client.AlarmList], error) {
-	alarms, counts, err := s.findCentre().Alarms.ListDecisionAlarms(input.Limit)
+func (h *centreHandlers) listAlarms(_ context.Context, input *alarmsInput) (*response[client.AlarmList], error) {
+	alarms, counts, err := h.centre.Alarms.ListDecisionAlarms(input.Limit)
 	if err != nil {
 		return nil, err
 	}
@@ -67,29 +67,29 @@ func (s *server) listAlarms(_ context.Context, input *alarmsInput) (*response[cl
 		list.Counts[client.AlarmType(alarmType.String())] = counts[alarmType]
 	}
 	for _, occurrence := range alarms {
-		list.Alarms = append(list.Alarms, s.convertDecisionAlarm(occurrence))
+		list.Alarms = append(list.Alarms, h.convertDecisionAlarm(occurrence))
 	}
-	byType := s.findCentre().Stations.ListStationAlarms()
+	byType := h.centre.Stations.ListStationAlarms()
 	for _, alarmType := range append([]client.AlarmType{client.AlarmTowerSilent}, client.StationAlarmTypes...) {
 		open := byType[alarmType]
 		list.Counts[alarmType], list.Alarms = len(open), append(list.Alarms, open[:min(len(open), input.Limit)]...)
 	}
-	alarms, list.MoreAcknowledged = s.findCentre().Alarms.ListAcknowledgedAlarms(input.Limit)
+	alarms, list.MoreAcknowledged = h.centre.Alarms.ListAcknowledgedAlarms(input.Limit)
 	for _, occurrence := range alarms {
-		list.Acknowledged = append(list.Acknowledged, s.convertDecisionAlarm(occurrence))
+		list.Acknowledged = append(list.Acknowledged, h.convertDecisionAlarm(occurrence))
 	}
 	return &response[client.AlarmList]{list}, nil
 }
 
-func (s *server) listDecisionAlarms(_ context.Context, input *decisionAlarmsInput) (*response[client.AlarmPage], error) {
+func (h *centreHandlers) listDecisionAlarms(_ context.Context, input *decisionAlarmsInput) (*response[client.AlarmPage], error) {
 	id, err := parseID("id", input.ID)
 	if err != nil {
 		return nil, err
 	}
-	entries, err := s.findCentre().Alarms.ListDecisionAlarmHistory(id)
+	entries, err := h.centre.Alarms.ListDecisionAlarmHistory(id)
 	page := client.AlarmPage{Alarms: []client.Alarm{}}
 	for _, entry := range entries {
-		page.Alarms = append(page.Alarms, s.convertHistoryEntry(entry))
+		page.Alarms = append(page.Alarms, h.convertHistoryEntry(entry))
 	}
 	return &response[client.AlarmPage]{page}, err
 }
@@ -102,11 +102,11 @@ func (input *alarmHistoryInput) parseSpan() (span database.HistorySpan, err erro
 	return span, err
 }
 
-func (s *server) listAlarmHistory(_ context.Context, input *alarmHistoryInput) (*response[client.AlarmPage], error) {
+func (h *centreHandlers) listAlarmHistory(_ context.Context, input *alarmHistoryInput) (*response[client.AlarmPage], error) {
 	span, err := input.parseSpan()
 	hasMember := func(*decision.Spec) bool { return true }
 	if err == nil && input.Member != "" {
-		hasMember, _, err = s.newMemberFilter(input.Member)
+		hasMember, _, err = h.views.newMemberFilter(input.Member)
 	}
 	if err != nil {
 		return nil, err
@@ -121,15 +121,15 @@ func (s *server) listAlarmHistory(_ context.Context, input *alarmHistoryInput) (
 	}
 	page, scannedCount := client.AlarmPage{Alarms: []client.Alarm{}}, 0
 	// A decision of any age can raise an alarm.
-	if err := s.findCentre().CheckHistory(decision.ID{}, decision.ID{}); err != nil {
+	if err := h.centre.CheckHistory(decision.ID{}, decision.ID{}); err != nil {
 		page.Incomplete = err.Error()
 	}
-	cursor, err := s.findCentre().Alarms.ScanAlarmHistory(span, func(entry database.HistoryEntry) bool {
+	cursor, err := h.centre.Alarms.ScanAlarmHistory(span, func(entry database.HistoryEntry) bool {
 		if scannedCount++; len(page.Alarms) == input.Limit || scannedCount > maxScannedPerPage {
 			return false
 		}
 		if isSelected(&entry) {
-			page.Alarms = append(page.Alarms, s.convertHistoryEntry(entry))
+			page.Alarms = append(page.Alarms, h.convertHistoryEntry(entry))
 		}
 		return true
 	})
@@ -137,9 +137,9 @@ func (s *server) listAlarmHistory(_ context.Context, input *alarmHistoryInput) (
 	return &response[client.AlarmPage]{page}, err
 }
 
-func (s *server) acknowledgeAlarms(ctx context.Context, input *acknowledgeInput) (*response[client.Decision], error) {
+func (h *centreHandlers) acknowledgeAlarms(ctx context.Context, input *acknowledgeInput) (*response[client.Decision], error) {
 	body := cmp.Or(input.Body, &client.AcknowledgeRequest{})
-	return s.respondWithView(s.updateDecision(ctx, input.ID, func(ctx context.Context, id decision.ID) (decision.View, error) {
-		return s.findCentre().Alarms.AcknowledgeAlarms(ctx, id, body.Alarms, getCallerName(ctx))
+	return h.views.respondWithView(updateDecision(ctx, input.ID, func(ctx context.Context, id decision.ID) (decision.View, error) {
+		return h.centre.Alarms.AcknowledgeAlarms(ctx, id, body.Alarms, getCallerName(ctx))
 	}))
 }

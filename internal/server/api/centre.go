@@ -2,6 +2,7 @@ package api
 
 import (
 	"context"
+	"log/slog"
 	"net/http"
 	"slices"
 
@@ -16,15 +17,16 @@ import (
 
 var errNotCentre = decision.NewError(decision.CodeNotFound, "", "this node is a station, and only a control centre has this operation")
 
-// findCentre returns nil at a station.
-func (s *server) findCentre() *centre.Centre {
-	found, _ := s.Backend.(*centre.Centre)
-	return found
+// centreHandlers serves the operations that only a centre has.
+type centreHandlers struct {
+	centre *centre.Centre
+	views  *viewConverter
+	logger *slog.Logger
 }
 
 // addPage serves a centre's page, whose files need no token, and everything else with next.
 func (s *server) addPage(next http.Handler) http.Handler {
-	if s.findCentre() == nil {
+	if s.centre == nil {
 		return next
 	}
 	routes := http.NewServeMux()
@@ -36,62 +38,53 @@ func (s *server) addPage(next http.Handler) http.Handler {
 }
 
 func (s *server) registerCentreOperations(router huma.API) {
-	s.registerEquipmentOperations(router)
-	registerAtCentre(s, router, s.listStations, huma.Operation{
+	h := &centreHandlers{centre: s.centre, views: s.views, logger: s.Logger}
+	s.registerFleetOperations(router, h)
+	registerAtCentre(s, router, h.listStations, huma.Operation{
 		OperationID: "stations", Method: http.MethodGet, Path: "/v1/stations", Summary: "At a centre: get the state of every station",
 	})
-	registerAtCentre(s, router, s.listAlarms, huma.Operation{
+	registerAtCentre(s, router, h.listAlarms, huma.Operation{
 		OperationID: "alarms", Method: http.MethodGet, Path: "/v1/alarms", Summary: "At a centre: list the fleet's open alarms",
 	})
-	registerAtCentre(s, router, s.listAlarmHistory, huma.Operation{
+	registerAtCentre(s, router, h.listAlarmHistory, huma.Operation{
 		OperationID: "alarm-history", Method: http.MethodGet, Path: "/v1/alarms/history", Summary: "At a centre: list open and past alarms, newest first",
 	})
-	registerAtCentre(s, router, s.listDecisionAlarms, huma.Operation{
+	registerAtCentre(s, router, h.listDecisionAlarms, huma.Operation{
 		OperationID: "decision-alarms", Method: http.MethodGet, Path: "/v1/decisions/{id}/alarms", Summary: "At a centre: list a decision's open and past alarms, newest first",
 	})
-	registerAtCentre(s, router, s.getDecisionByKey, huma.Operation{
+	registerAtCentre(s, router, h.getDecisionByKey, huma.Operation{
 		OperationID: "get-by-key", Method: http.MethodGet, Path: "/v1/decision-by-key", Summary: "At a centre: get the decision of an idempotency key, without opening one",
 		Description: "not_found proves nothing: no station has reported such a decision so far.",
 	})
-	registerAtCentre(s, router, s.acknowledgeAlarms, huma.Operation{
+	registerAtCentre(s, router, h.acknowledgeAlarms, huma.Operation{
 		OperationID: "acknowledge", Method: http.MethodPost, Path: "/v1/decisions/{id}/acknowledge", Summary: "At a centre: close a decision's alarms there, without telling its members",
 	})
-	registerAtCentre(s, router, s.resolveDecision, huma.Operation{
+	registerAtCentre(s, router, h.resolveDecision, huma.Operation{
 		OperationID: "resolve", Method: http.MethodPost, Path: "/v1/decisions/{id}/resolve", Summary: "At a centre: close a decision's incident, and tell its members",
 		Description: "Answers once the resolution is on the centre's disk, and on those of the members that answer. The others get it later. It is final.",
 	})
 }
 
-// registerAtCentre is register for a handler that may rely on findCentre.
+// registerAtCentre is register for a handler that runs only at a centre.
 func registerAtCentre[I, O any](s *server, router huma.API, handler func(context.Context, *I) (*O, error), operation huma.Operation) {
 	register(s, router, func(ctx context.Context, input *I) (*O, error) {
-		if s.findCentre() == nil {
+		if s.centre == nil {
 			return nil, errNotCentre
 		}
 		return handler(ctx, input)
 	}, operation)
 }
 
-func (s *server) listStations(context.Context, *struct{}) (*response[client.Fleet], error) {
-	return &response[client.Fleet]{s.findCentre().Stations.DescribeFleet()}, nil
+func (h *centreHandlers) listStations(context.Context, *struct{}) (*response[client.Fleet], error) {
+	return &response[client.Fleet]{h.centre.Stations.DescribeFleet()}, nil
 }
 
 type keyInput struct {
 	Key string `query:"idempotency_key" required:"true" minLength:"1" maxLength:"128" doc:"The key of a request to either centre."`
 }
 
-func (s *server) getDecisionByKey(ctx context.Context, input *keyInput) (*response[client.Decision], error) {
-	return s.respondWithView(s.findCentre().GetByKey(ctx, input.Key))
-}
-
-// listViews is Backend.List, with a centre's indexes.
-func (s *server) listViews(ctx context.Context, hint centre.Hint, from decision.ID, isDescending bool) ([]decision.View, error) {
-	if found := s.findCentre(); found != nil && ctx.Err() == nil {
-		return found.ListWithHint(hint, from, scanBatchSize, isDescending)
-	} else if found != nil {
-		return nil, ctx.Err()
-	}
-	return s.Backend.List(ctx, from, scanBatchSize, isDescending)
+func (h *centreHandlers) getDecisionByKey(ctx context.Context, input *keyInput) (*response[client.Decision], error) {
+	return h.views.respondWithView(h.centre.GetByKey(ctx, input.Key))
 }
 
 func (n stationNames) convertMemberStates(view *decision.View) []client.MemberState {

@@ -68,7 +68,7 @@ func (s *server) openDecision(ctx context.Context, input *openInput) (*response[
 	ctx, cancel := context.WithTimeout(ctx, backendTimeout)
 	defer cancel()
 	view, isRepeat, err := s.Backend.Open(ctx, request)
-	opened, err := s.respondWithView(view, err)
+	opened, err := s.views.respondWithView(view, err)
 	if err == nil {
 		opened.Body.Repeated = isRepeat
 	}
@@ -76,11 +76,11 @@ func (s *server) openDecision(ctx context.Context, input *openInput) (*response[
 }
 
 func (s *server) castVote(ctx context.Context, input *voteInput) (*response[client.Decision], error) {
-	return s.respondWithView(s.saveVote(ctx, input))
+	return s.views.respondWithView(s.saveVote(ctx, input))
 }
 
 func (s *server) saveVote(ctx context.Context, input *voteInput) (decision.View, error) {
-	return s.updateDecision(ctx, input.ID, func(ctx context.Context, id decision.ID) (decision.View, error) {
+	return updateDecision(ctx, input.ID, func(ctx context.Context, id decision.ID) (decision.View, error) {
 		ballot := convertVoteRequest(input.Body)
 		if executor, isStation := s.Backend.(Executor); isStation && input.HasInterlock && input.Body.Vote == client.VoteYes && s.Hub.isCheckCurrent(input.CheckedAt) {
 			if err := executor.ApproveVote(ctx, id, ballot.MaxSkew); err != nil {
@@ -92,11 +92,11 @@ func (s *server) saveVote(ctx context.Context, input *voteInput) (decision.View,
 }
 
 func (s *server) reportResult(ctx context.Context, input *resultInput) (*response[client.Decision], error) {
-	return s.respondWithView(s.saveResult(ctx, input))
+	return s.views.respondWithView(s.saveResult(ctx, input))
 }
 
 func (s *server) saveResult(ctx context.Context, input *resultInput) (decision.View, error) {
-	return s.updateDecision(ctx, input.ID, func(ctx context.Context, id decision.ID) (decision.View, error) {
+	return updateDecision(ctx, input.ID, func(ctx context.Context, id decision.ID) (decision.View, error) {
 		result := decision.Result(input.Body.Result)
 		view, err := s.Backend.ReportResult(ctx, id, result)
 		if decision.GetErrorCode(err) == decision.CodeConflict {
@@ -119,7 +119,7 @@ func (s *server) recordConflictingResult(ctx context.Context, id decision.ID, re
 	}
 }
 
-func (s *server) updateDecision(ctx context.Context, idText string, update func(context.Context, decision.ID) (decision.View, error)) (decision.View, error) {
+func updateDecision(ctx context.Context, idText string, update func(context.Context, decision.ID) (decision.View, error)) (decision.View, error) {
 	id, err := parseID("id", idText)
 	if err != nil {
 		return decision.View{}, err
@@ -133,11 +133,11 @@ func (s *server) planDecision(ctx context.Context, input *planInput) (*response[
 	ctx, cancel := context.WithTimeout(ctx, backendTimeout)
 	defer cancel()
 	table, err := s.Backend.Plan(ctx, convertPlanRequest(input.Body))
-	return &response[client.PlanTable]{s.getCurrentNames().convertPlanTable(table)}, err
+	return &response[client.PlanTable]{s.views.getCurrentNames().convertPlanTable(table)}, err
 }
 
 func (s *server) getDecision(ctx context.Context, input *getInput) (*response[client.Decision], error) {
-	return s.respondWithView(s.waitForView(ctx, input))
+	return s.views.respondWithView(s.waitForView(ctx, input))
 }
 
 func (s *server) waitForView(ctx context.Context, input *getInput) (decision.View, error) {
@@ -159,7 +159,7 @@ func (s *server) inspectDecision(ctx context.Context, input *WaitInput) (*respon
 		if err != nil {
 			return true, err
 		}
-		result = s.getGroupNames(&inspection.View.Spec).convertInspection(&inspection)
+		result = s.views.getGroupNames(&inspection.View.Spec).convertInspection(&inspection)
 		return result.Complete || inspection.View.Status == decision.StatusExpired, nil
 	})
 	return &response[client.Inspection]{result}, err
@@ -205,11 +205,11 @@ func (s *server) pollDecision(ctx context.Context, input *WaitInput, interval ti
 	}
 }
 
-func (s *server) respondWithView(view decision.View, err error) (*response[client.Decision], error) {
+func (c *viewConverter) respondWithView(view decision.View, err error) (*response[client.Decision], error) {
 	if err != nil {
 		return nil, err
 	}
-	return &response[client.Decision]{s.convertView(&view)}, nil
+	return &response[client.Decision]{c.convertView(&view)}, nil
 }
 
 func parseID(field, text string) (decision.ID, error) {

@@ -62,8 +62,8 @@ func (s *server) reportEquipment(_ context.Context, input *equipmentReportInput)
 }
 
 func (s *server) loadCatalogue() (*catalogue.Catalogue, error) {
-	if found := s.findCentre(); found != nil {
-		return &found.Stations.Catalogue, nil
+	if s.centre != nil {
+		return &s.centre.Stations.Catalogue, nil
 	}
 	holder, isStation := s.Backend.(EquipmentHolder)
 	self := s.Backend.GetFleet().FindByName(s.Station)
@@ -89,8 +89,8 @@ func (s *server) getEquipment(_ context.Context, input *equipmentInput) (*respon
 		return nil, decision.NewError(decision.CodeNotFound, "station", "this node has no report of the equipment of %q", station.Name)
 	}
 	hasController := s.Hub.GetControllerState().IsConnected
-	if found := s.findCentre(); found != nil {
-		hasController = found.Stations.HasController(station.ID)
+	if s.centre != nil {
+		hasController = s.centre.Stations.HasController(station.ID)
 	}
 	return &response[client.StationEquipment]{client.StationEquipment{Station: station.Name, Stale: !hasController, EquipmentReport: report}}, nil
 }
@@ -104,13 +104,12 @@ func (s *server) listActions(_ context.Context, input *catalogueInput) (*respons
 }
 
 // addFailureCauses gives converted, which is view, the causes that a centre has.
-func (s *server) addFailureCauses(converted client.Decision, view *decision.View) client.Decision {
-	found := s.findCentre()
-	if found == nil {
+func (c *viewConverter) addFailureCauses(converted client.Decision, view *decision.View) client.Decision {
+	if c.centre == nil {
 		return converted
 	}
 	for index, member := range view.FailedBy {
-		if cause := found.Stations.Catalogue.FindFailureCause(member, &view.Spec); cause != "" {
+		if cause := c.centre.Stations.Catalogue.FindFailureCause(member, &view.Spec); cause != "" {
 			converted.FailureCauses = append(converted.FailureCauses, client.FailureCause{Station: converted.FailedBy[index], Cause: cause})
 		}
 	}

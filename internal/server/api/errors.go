@@ -74,7 +74,7 @@ func (s *server) describeError(err error) *errorResponse {
 		return described
 	}
 	if refusal, ok := errors.AsType[*decision.Error](err); ok {
-		return (*errorResponse)(s.getCurrentNames().convertError(refusal))
+		return (*errorResponse)(s.views.getCurrentNames().convertError(refusal))
 	}
 	if errors.Is(err, context.DeadlineExceeded) || errors.Is(err, context.Canceled) {
 		return &errorResponse{Code: client.CodeTimeout, Message: fmt.Sprintf("the station did not finish within %v; a write may still take effect", backendTimeout)}

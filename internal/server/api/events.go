@@ -283,7 +283,7 @@ func (e *eventStream) sendExecute(ctx context.Context, event decision.Event) err
 // encodeEvent derives valid_for, sent_at and elapsed from one reading of the clock, so that no pause can move their
 // sum past expiresAt. Only an execute uses expiresAt.
 func (e *eventStream) encodeEvent(event decision.Event, expiresAt time.Time) error {
-	converted := e.getGroupNames(&event.View.Spec).convertEvent(&event)
+	converted := e.views.getGroupNames(&event.View.Spec).convertEvent(&event)
 	now := time.Now()
 	if event.Type == decision.EventExecute {
 		if !now.Before(expiresAt) {

@@ -113,7 +113,7 @@ func (s *server) writeExport(ctx context.Context, header http.Header, output *bu
 		}
 	}
 	err := cmp.Or(output.Flush(), s.checkHistory(&selected, gapErr))
-	if err != nil && s.findCentre() != nil {
+	if err != nil && s.centre != nil {
 		return centreGapError{err}
 	}
 	return err
@@ -153,7 +153,7 @@ func (s *server) formatDecisions(views []*decision.View, format client.ExportFor
 	lines, rows := json.NewEncoder(&text), csv.NewWriter(&text)
 	var err error
 	for index := 0; index < len(views) && err == nil; index++ {
-		if converted := s.convertView(views[index]); format == client.FormatCSV {
+		if converted := s.views.convertView(views[index]); format == client.FormatCSV {
 			err = rows.Write(formatRow(&converted))
 		} else {
 			err = lines.Encode(&converted)

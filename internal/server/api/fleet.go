@@ -23,25 +23,25 @@ type Publisher interface {
 	PublishFleet(content []byte) error
 }
 
-func (s *server) registerFleetOperations(router huma.API) {
+func (s *server) registerFleetOperations(router huma.API, h *centreHandlers) {
 	csv := map[string]*huma.MediaType{"text/csv": {Schema: &huma.Schema{Type: huma.TypeString}}}
-	registerAtCentre(s, router, s.getFleetFile, huma.Operation{
+	registerAtCentre(s, router, h.getFleetFile, huma.Operation{
 		OperationID: "fleet", Method: http.MethodGet, Path: "/v1/fleet", Summary: "At a centre: get the fleet file in use",
 		Responses: map[string]*huma.Response{"200": {Description: "The fleet file, with its signature if it has one.", Content: csv}},
 	})
-	registerAtCentre(s, router, s.publishFleetFile, huma.Operation{
+	registerAtCentre(s, router, h.publishFleetFile, huma.Operation{
 		OperationID: "publish", Method: http.MethodPut, Path: "/v1/fleet", Summary: "At a centre: publish a signed fleet file to every station",
 		Description: "Answers once the file is on the centre's disk. The operation stations shows how far it has spread.",
 		RequestBody: &huma.RequestBody{Content: csv},
 	})
 }
 
-func (s *server) getFleetFile(context.Context, *struct{}) (*huma.StreamResponse, error) {
+func (h *centreHandlers) getFleetFile(context.Context, *struct{}) (*huma.StreamResponse, error) {
 	return newStreamResponse(func(writer http.ResponseWriter, _ *http.Request) {
 		writer.Header().Set("Content-Type", "text/csv; charset=utf-8")
 		// A failure means that the client has gone.
 		_ = http.NewResponseController(writer).SetWriteDeadline(time.Now().Add(fleetTransferTimeout))
-		_ = fleet.Write(writer, s.findCentre().GetFleet())
+		_ = fleet.Write(writer, h.centre.GetFleet())
 	}), nil
 }
 
@@ -54,8 +54,8 @@ func (i *publishInput) Resolve(request huma.Context) []error {
 	return nil
 }
 
-func (s *server) publishFleetFile(ctx context.Context, input *publishInput) (*response[client.Publication], error) {
-	node := s.findCentre().Node
+func (h *centreHandlers) publishFleetFile(ctx context.Context, input *publishInput) (*response[client.Publication], error) {
+	node := h.centre.Node
 	publisher, canPublish := node.(Publisher)
 	if !canPublish {
 		return nil, decision.NewError(decision.CodeConflict, "", "this centre cannot publish")
@@ -71,6 +71,6 @@ func (s *server) publishFleetFile(ctx context.Context, input *publishInput) (*re
 		return nil, err
 	}
 	published := node.GetFleet()
-	s.Logger.Info("published a fleet file", "serial", published.GetSerial(), "token", getCallerName(ctx))
+	h.logger.Info("published a fleet file", "serial", published.GetSerial(), "token", getCallerName(ctx))
 	return &response[client.Publication]{client.Publication{Serial: uint64(published.GetSerial()), FleetRevision: published.GetRevision().String()}}, nil
 }

@@ -61,7 +61,7 @@ func (s *server) parseFilter(input FilterInput) (filter, error) {
 		Execution: decision.Execution(input.Execution), Confirmation: decision.Confirmation(input.Confirmation),
 	}
 	if input.Member != "" {
-		result.hasMember, result.hint.Members, err = s.newMemberFilter(input.Member)
+		result.hasMember, result.hint.Members, err = s.views.newMemberFilter(input.Member)
 	}
 	return result, err
 }
@@ -91,7 +91,7 @@ func (s *server) listDecisions(ctx context.Context, input *listInput) (*response
 			break
 		}
 		if selected.matches(view) {
-			page.Decisions = append(page.Decisions, s.convertView(view))
+			page.Decisions = append(page.Decisions, s.views.convertView(view))
 		}
 	}
 	if err := s.checkHistory(&selected, gapErr); err != nil {
@@ -128,7 +128,7 @@ func (s *server) waitForHistoryGap(ctx context.Context, selected *filter) error 
 // checkHistoryGap from before the scan, since a lost decision can return after the scan has passed it.
 func (s *server) checkHistory(selected *filter, gapErr error) error {
 	var err error
-	if s.CheckHistory != nil && s.findCentre() == nil {
+	if s.CheckHistory != nil && s.centre == nil {
 		err = s.CheckHistory(selected.from, selected.findEndID())
 	}
 	switch {
@@ -142,8 +142,8 @@ func (s *server) checkHistory(selected *filter, gapErr error) error {
 }
 
 func (s *server) checkHistoryGap(selected *filter, canWait bool) error {
-	if found := s.findCentre(); found != nil {
-		return found.CheckHistory(selected.from, selected.findEndID())
+	if s.centre != nil {
+		return s.centre.CheckHistory(selected.from, selected.findEndID())
 	} else if s.CheckHistoryGap == nil {
 		return nil
 	}
@@ -215,10 +215,16 @@ func (s *server) scanBackend(ctx context.Context, hint centre.Hint, from decisio
 	}
 }
 
+// listBatch is Backend.List, with a centre's indexes.
 func (s *server) listBatch(ctx context.Context, hint centre.Hint, from decision.ID, isDescending bool) ([]decision.View, error) {
+	if s.centre != nil && ctx.Err() == nil {
+		return s.centre.ListWithHint(hint, from, scanBatchSize, isDescending)
+	} else if s.centre != nil {
+		return nil, ctx.Err()
+	}
 	ctx, cancel := context.WithTimeout(ctx, backendTimeout)
 	defer cancel()
-	return s.listViews(ctx, hint, from, isDescending)
+	return s.Backend.List(ctx, from, scanBatchSize, isDescending)
 }
 
 // findFirstID returns the lowest ID created at or after t.

@@ -7,6 +7,7 @@ import (
 	"golang.org/x/text/unicode/norm"
 
 	"github.com/pelham-grid/gonogo/client"
+	"github.com/pelham-grid/gonogo/internal/centre"
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
 	"github.com/pelham-grid/gonogo/internal/domain/fleet"
 )
@@ -19,6 +20,14 @@ type NameHistory interface {
 	FindStationIDs(name string) []fleet.StationID
 }
 
+// viewConverter turns views into the client's types, with the stations' names at the time of each decision.
+type viewConverter struct {
+	backend Backend
+	// history may be nil, and centre is nil at a station.
+	history NameHistory
+	centre  *centre.Centre
+}
+
 // stationNames names the stations of one decision.
 type stationNames struct {
 	fleet *fleet.Fleet
@@ -26,20 +35,22 @@ type stationNames struct {
 	findPastName func(fleet.StationID) string
 }
 
-func (s *server) getCurrentNames() stationNames { return stationNames{fleet: s.Backend.GetFleet()} }
+func (c *viewConverter) getCurrentNames() stationNames {
+	return stationNames{fleet: c.backend.GetFleet()}
+}
 
-func (s *server) getNames(id decision.ID) stationNames {
-	names := s.getCurrentNames()
-	if s.NameHistory != nil {
-		names.findPastName = s.NameHistory.GetStationNames(id)
+func (c *viewConverter) getNames(id decision.ID) stationNames {
+	names := c.getCurrentNames()
+	if c.history != nil {
+		names.findPastName = c.history.GetStationNames(id)
 	}
 	return names
 }
 
 // getGroupNames is getNames, unless that gives two members one name, as when a centre knows only one side of a swap.
 // The members that are still in the fleet then have their current names, so that an operator can name each.
-func (s *server) getGroupNames(spec *decision.Spec) stationNames {
-	names, current := s.getNames(spec.ID), s.getCurrentNames()
+func (c *viewConverter) getGroupNames(spec *decision.Spec) stationNames {
+	names, current := c.getNames(spec.ID), c.getCurrentNames()
 	if !slices.ContainsFunc(spec.Members, func(id fleet.StationID) bool { return names.formatStation(id) != current.formatStation(id) }) {
 		return names
 	}
@@ -55,8 +66,8 @@ func (s *server) getGroupNames(spec *decision.Spec) stationNames {
 	return current
 }
 
-func (s *server) convertView(view *decision.View) client.Decision {
-	return s.addFailureCauses(s.getGroupNames(&view.Spec).convertView(view), view)
+func (c *viewConverter) convertView(view *decision.View) client.Decision {
+	return c.addFailureCauses(c.getGroupNames(&view.Spec).convertView(view), view)
 }
 
 // formatStation returns "#ID" for a station that no fleet file has named.
@@ -85,12 +96,12 @@ func (n stationNames) formatStations(ids []fleet.StationID) []string {
 
 // newMemberFilter returns a test for a member that has name now, or had it at the time of the decision,
 // and the stations that can pass it.
-func (s *server) newMemberFilter(name string) (func(*decision.Spec) bool, []fleet.StationID, error) {
+func (c *viewConverter) newMemberFilter(name string) (func(*decision.Spec) bool, []fleet.StationID, error) {
 	name = norm.NFC.String(name)
-	current := s.Backend.GetFleet().FindByName(name)
+	current := c.backend.GetFleet().FindByName(name)
 	var holders []fleet.StationID
-	if s.NameHistory != nil {
-		holders = s.NameHistory.FindStationIDs(name)
+	if c.history != nil {
+		holders = c.history.FindStationIDs(name)
 	}
 	if current == nil && len(holders) == 0 {
 		return nil, nil, decision.NewError(decision.CodeInvalid, "member", "no station is or was named %.128q", name)
@@ -99,7 +110,7 @@ func (s *server) newMemberFilter(name string) (func(*decision.Spec) bool, []flee
 	}
 	return func(spec *decision.Spec) bool {
 		return slices.ContainsFunc(spec.Members, func(id fleet.StationID) bool {
-			return current != nil && id == current.ID || slices.Contains(holders, id) && s.getGroupNames(spec).formatStation(id) == name
+			return current != nil && id == current.ID || slices.Contains(holders, id) && c.getGroupNames(spec).formatStation(id) == name
 		})
 	}, holders, nil
 }

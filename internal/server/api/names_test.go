@@ -42,7 +42,7 @@ func TestMembersThatWouldShareAPastNameHaveTheirCurrentNames(t *testing.T) {
 		{[]string{"n2", "n2", "removed"}, []string{"n1", "n2", "removed"}},
 	} {
 		backend := namesBackend{stations: stations, pastNames: test.past}
-		s := &server{Config: Config{Backend: backend, NameHistory: backend}}
-		require.Equal(t, test.expected, s.getGroupNames(&spec).formatStations(spec.Members), "names")
+		c := &viewConverter{backend: backend, history: backend}
+		require.Equal(t, test.expected, c.getGroupNames(&spec).formatStations(spec.Members), "names")
 	}
 }

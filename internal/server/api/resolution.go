@@ -19,18 +19,18 @@ type resolveInput struct {
 	Body client.ResolveRequest
 }
 
-func (s *server) resolveDecision(ctx context.Context, input *resolveInput) (*response[client.Decision], error) {
-	return s.respondWithView(s.updateDecision(ctx, input.ID, func(ctx context.Context, id decision.ID) (decision.View, error) {
-		view, err := s.findCentre().Get(ctx, id)
+func (h *centreHandlers) resolveDecision(ctx context.Context, input *resolveInput) (*response[client.Decision], error) {
+	return h.views.respondWithView(updateDecision(ctx, input.ID, func(ctx context.Context, id decision.ID) (decision.View, error) {
+		view, err := h.centre.Get(ctx, id)
 		if err != nil {
 			return view, err
 		}
-		names := s.getGroupNames(&view.Spec)
+		names := h.views.getGroupNames(&view.Spec)
 		resolution, unreported, err := names.parseResolution(&view.Spec, &input.Body)
 		if err != nil {
 			return view, err
 		}
-		resolved, err := s.findCentre().Resolve(ctx, id, resolution, unreported, input.Body.Alarms, getCallerName(ctx))
+		resolved, err := h.centre.Resolve(ctx, id, resolution, unreported, input.Body.Alarms, getCallerName(ctx))
 		if unknown, isUnknown := errors.AsType[database.UnknownPositionsError](err); isUnknown {
 			err = decision.NewError(decision.CodeConflict, "manual_results",
 				"no result is known for %s; check the equipment there, and enter it as switched or failed", fleet.JoinNames(names.formatStations(unknown), ','))

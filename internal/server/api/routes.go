@@ -42,8 +42,8 @@ func (s *server) newRouter() http.Handler {
 	})
 	router.UseMiddleware(s.requireUnambiguousQuery)
 	s.registerOperations(router)
+	s.registerEquipmentOperations(router)
 	s.registerCentreOperations(router)
-	s.registerFleetOperations(router)
 	router.OpenAPI().AddOperation(&huma.Operation{
 		OperationID: "metrics", Method: http.MethodGet, Path: "/metrics", Summary: "Get the node's metrics",
 		Security:  []map[string][]string{{"token": {string(access.ScopeObserve)}}},

@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/pelham-grid/gonogo/client"
+	"github.com/pelham-grid/gonogo/internal/centre"
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
 	"github.com/pelham-grid/gonogo/internal/server/access"
 	"github.com/pelham-grid/gonogo/internal/station/engine"
@@ -59,6 +60,9 @@ type Config struct {
 
 type server struct {
 	Config
+	// centre is nil at a station.
+	centre           *centre.Centre
+	views            *viewConverter
 	waiters, exports *semaphore.Weighted
 	schemas          huma.Registry
 	upgradedStreams  sync.WaitGroup
@@ -102,6 +106,8 @@ func NewServer(config Config) (*Server, error) {
 		config.GetStatus = config.Backend.GetStatus
 	}
 	s := &server{Config: config, waiters: semaphore.NewWeighted(maxWaiters), exports: semaphore.NewWeighted(maxExports)}
+	s.centre, _ = config.Backend.(*centre.Centre)
+	s.views = &viewConverter{backend: config.Backend, history: config.NameHistory, centre: s.centre}
 	result := &Server{upgradedStreams: &s.upgradedStreams}
 	s.closed, result.closeUpgradedStreams = context.WithCancel(context.Background())
 	connections := &connectionTable{limit: getConnectionLimit(), byConnection: map[net.Conn]*trackedConnection{}}

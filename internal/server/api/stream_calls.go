@@ -174,7 +174,7 @@ func (r *callReader) startCall(ctx context.Context, call *streamCall) {
 		reply := callReply{number: number}
 		view, err := handle()
 		if err == nil && !isBrief {
-			reply.body = new(r.convertView(&view))
+			reply.body = new(r.views.convertView(&view))
 		}
 		r.queueReply(ctx, reply, err)
 	}
