@@ -209,16 +209,6 @@ func (r *Record) HasSwitchEvidence() bool {
 	return !r.Spec.Test && (r.Result == ResultSwitched || r.HasConflictingResult || r.Switched|r.Conflicting != 0 || r.Resolution.HasSwitched())
 }
 
-// HasEveryMemberFailed reports whether every member has reported ResultFailed, has no GO, or was found unswitched by an
-// operator. self is the node that holds the record.
-func (r *Record) HasEveryMemberFailed(self fleet.StationID) bool {
-	index, isMember := r.Spec.FindMember(self)
-	if !isMember {
-		index = len(r.Spec.Members)
-	}
-	return r.hasEveryMemberFailed(index)
-}
-
 // CancelResult describes a cancellation that has succeeded.
 type CancelResult struct {
 	ID CancellationID

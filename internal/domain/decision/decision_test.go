@@ -109,10 +109,10 @@ func TestAbstentionProvesNothingAboveTheThreshold(t *testing.T) {
 		Spec: decision.Spec{Members: []fleet.StationID{1, 2}}, Threshold: 3, Group: protocol.GroupSplit,
 		Confirmation: decision.ConfirmationFailed, Failed: protocol.OnlyMember(0), SavedNoGo: protocol.OnlyMember(1),
 	}
-	for level, expected := range map[protocol.Level]bool{3: false, 4: true} {
+	for level, expected := range map[protocol.Level]bool{3: true, 4: false} {
 		record.Durable = protocol.Durable{Vote: protocol.VoteYes, Level: level, Outcome: protocol.OutcomeGo}
-		if view := decision.NewView(&record, 1); view.MaySwitch() != expected {
-			t.Errorf("MaySwitch is %t at level %d, expected %t", !expected, level, expected)
+		if record.HasEveryMemberFailed(1) != expected {
+			t.Errorf("HasEveryMemberFailed is %t at level %d, expected %t", !expected, level, expected)
 		}
 	}
 }

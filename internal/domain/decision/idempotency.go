@@ -8,7 +8,6 @@ import (
 
 	"github.com/pelham-grid/gonogo/internal/base/codec"
 	"github.com/pelham-grid/gonogo/internal/domain/fleet"
-	"github.com/pelham-grid/gonogo/internal/domain/protocol"
 )
 
 // keyFlag marks an ID whose last IDRandomBytes are a digest of its idempotency key. Every member then
@@ -76,9 +75,4 @@ func (s *Spec) GetFormat1Tag() Tag {
 	}
 	digest := sha256.Sum256(encoded)
 	return Tag(digest[:])
-}
-
-// MaySwitch reports whether the decision has switched equipment or still may, for all that v proves.
-func (v *View) MaySwitch() bool {
-	return (v.Group != protocol.GroupAllNoGo && !v.hasEveryMemberFailed || v.Resolution.HasSwitched()) && !v.Spec.Test
 }

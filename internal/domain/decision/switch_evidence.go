@@ -1,6 +1,9 @@
 package decision
 
-import "github.com/pelham-grid/gonogo/internal/domain/protocol"
+import (
+	"github.com/pelham-grid/gonogo/internal/domain/fleet"
+	"github.com/pelham-grid/gonogo/internal/domain/protocol"
+)
 
 // GetProvenNoGo returns the members that are known to have closed without GO. An abstention is no such proof.
 func (r *Record) GetProvenNoGo() protocol.MemberSet {
@@ -11,10 +14,11 @@ func (r *Record) GetProvenNoGo() protocol.MemberSet {
 	return r.SavedNoGo &^ (r.Abstained | r.Switched | r.SavedGo)
 }
 
-// hasEveryMemberFailed reports whether every member has reported ResultFailed, has no GO, or was found unswitched by an operator.
-func (r *Record) hasEveryMemberFailed(selfIndex int) bool {
+// HasEveryMemberFailed reports whether every member has reported ResultFailed, has no GO, or was found unswitched by an
+// operator. self is the node that holds the record. A member that has missed execution may still report ResultSwitched.
+func (r *Record) HasEveryMemberFailed(self fleet.StationID) bool {
 	failed := r.Failed | r.GetProvenNoGo()
-	if r.Outcome == protocol.OutcomeNoGo && !r.Abstained.Has(selfIndex) {
+	if selfIndex, isMember := r.Spec.FindMember(self); isMember && r.Outcome == protocol.OutcomeNoGo && !r.Abstained.Has(selfIndex) {
 		failed |= protocol.OnlyMember(selfIndex)
 	}
 	if r.Resolution != nil {

@@ -66,8 +66,6 @@ type View struct {
 	FailedBy, Unreported []fleet.StationID
 	// ConflictingResultBy lists the members with Record.HasConflictingResult. A station knows only of itself.
 	ConflictingResultBy []fleet.StationID
-	// hasEveryMemberFailed rests only on final facts. FailedBy does not: a member that missed execution may still report ResultSwitched.
-	hasEveryMemberFailed bool
 	// The next fields are set at a control centre only. Members is in the order of Spec.Members, and
 	// ChangedAt is when the centre last learned something.
 	Members        []MemberState
@@ -106,7 +104,6 @@ func NewView(record *Record, self fleet.StationID) View {
 		view.Unreported = record.Spec.ListMembers(record.GetUnreported() &^ record.GetNotSwitched())
 	}
 	selfIndex, _ := record.Spec.FindMember(self)
-	view.hasEveryMemberFailed = record.hasEveryMemberFailed(selfIndex)
 	missed, conflicting := record.GetMissed(self), record.Conflicting
 	// A record that was recovered after every member had lost its disk has these facts only in its resolutions.
 	for resolution := record.Resolution; resolution != nil; resolution = resolution.Next {

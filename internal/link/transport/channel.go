@@ -42,18 +42,11 @@ func (l *Link) Open(now clock.Now, opening []byte, demand scheduler.Demand) *Cha
 	c := newChannel(l, 0, false)
 	if l.isLoopback() {
 		l.openLoopback(c, opening)
-	} else if !l.outbox.enqueueMessage(now.Mono, message{body: opening, demand: demand, channel: c, isOpening: true}) {
+	} else if !l.outbox.enqueueMessage(now.Mono, message{body: opening, demand: demand, channel: c}) {
 		return nil
 	}
 	l.openCount++
 	return c
-}
-
-// Send delivers an opening message that needs no channel. It gives up if it cannot start by expiresAt.
-func (l *Link) Send(now clock.Now, opening []byte, demand scheduler.Demand, expiresAt time.Duration) {
-	if l != nil {
-		l.outbox.enqueueMessage(now.Mono, message{body: opening, demand: demand, expiresAt: expiresAt, isOpening: true})
-	}
 }
 
 // Link returns the channel's link.

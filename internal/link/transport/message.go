@@ -16,11 +16,13 @@ type message struct {
 	// channel is the channel that the message opens, or nil.
 	channel *Channel
 	// expiresAt, unless zero, is when the message is dropped if it has not started.
-	expiresAt             time.Duration
-	isDatagram, isOpening bool
+	expiresAt  time.Duration
+	isDatagram bool
 	// sentBytes of body have been cut into fragments.
 	sentBytes int
 }
+
+func (m *message) isOpening() bool { return m.channel != nil }
 
 // outbox holds all that the peer has yet to acknowledge. A fragment gets its sequence number when it is
 // first sent, so a message that is dropped before then leaves no gap.
@@ -85,7 +87,7 @@ func (o *outbox) dropIfObsolete(now time.Duration, m *message) (isDropped bool) 
 }
 
 func (o *outbox) removeFirst() {
-	o.hasPromoted = o.hasPromoted && o.queue[0].isOpening
+	o.hasPromoted = o.hasPromoted && o.queue[0].isOpening()
 	o.queue[0] = message{}
 	o.queue = o.queue[1:]
 }
@@ -112,11 +114,11 @@ func (o *outbox) chooseMessage(now time.Duration) *message {
 // promoteOpening moves the first opening that is due ahead of the other messages. Admission has planned its time, and
 // knows nothing of their backlog. The two kinds then alternate, so that a surge of openings holds up no cancellation either.
 func (o *outbox) promoteOpening(now time.Duration) {
-	if first := &o.queue[0]; first.isOpening || first.sentBytes > 0 || o.hasPromoted {
+	if first := &o.queue[0]; first.isOpening() || first.sentBytes > 0 || o.hasPromoted {
 		return
 	}
 	for index := 1; index < len(o.queue) && o.queue[index].demand.DueAt <= now; index++ {
-		if opening := o.queue[index]; opening.isOpening && !opening.isObsolete(now) {
+		if opening := o.queue[index]; opening.isOpening() && !opening.isObsolete(now) {
 			opening.demand.DueAt = o.queue[0].demand.DueAt
 			copy(o.queue[1:], o.queue[:index])
 			o.queue[0], o.hasPromoted = opening, true
@@ -147,7 +149,7 @@ func (o *outbox) cutFragment(m *message, maxBytes int) *item {
 	end := min(m.sentBytes+maxBytes, len(m.body))
 	o.lastSequence++
 	fragment := &wire.Fragment{
-		Sequence: o.lastSequence, IsFirst: m.sentBytes == 0, IsLast: end == len(m.body), IsOpening: m.isOpening, Body: m.body[m.sentBytes:end],
+		Sequence: o.lastSequence, IsFirst: m.sentBytes == 0, IsLast: end == len(m.body), IsOpening: m.isOpening(), Body: m.body[m.sentBytes:end],
 	}
 	if c := m.channel; c != nil && fragment.IsFirst {
 		c.handle = wire.Handle(fragment.Sequence)

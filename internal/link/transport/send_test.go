@@ -270,7 +270,7 @@ func TestOpeningsAndOtherMessagesDoNotWaitForEachOthersBacklog(t *testing.T) {
 		l.Open(p.now, make([]byte, messageBytes), demand)
 	}
 	countMessages := func() int {
-		return len(slices.DeleteFunc(slices.Clone(l.outbox.queue), func(m message) bool { return m.isOpening }))
+		return len(slices.DeleteFunc(slices.Clone(l.outbox.queue), func(m message) bool { return m.isOpening() }))
 	}
 	before := countMessages()
 	p.advanceUntil("three messages have been sent", 600*time.Millisecond, func() bool { return countMessages() <= before-3 })

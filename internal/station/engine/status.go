@@ -10,7 +10,7 @@ import (
 func (e *Engine) GetStatus(now clock.Now) Status {
 	n := &e.node
 	status := Status{
-		NotReadyReason: n.FindNotReadyReason(now), Draining: n.IsDraining, ControllerConnected: e.live.IsControllerConnected(),
+		NotReadyReason: n.FindNotReadyReason(now), Draining: n.IsDraining,
 		ClockOffset: n.Clocks.GetOffset(now).Proven, ClonedStations: n.Sessions.ListClones(now.Mono),
 		LiveDecisions: e.live.Len(), UnresolvedDecisions: n.Reconciler.CountUnresolved(), Counters: n.Counters,
 		OpenAlarms: n.Reconciler.CountAlarms(n.CorrectClock(now)), HasBackup: n.Self.HasBackup(),

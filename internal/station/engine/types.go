@@ -127,9 +127,7 @@ type Status struct {
 	NotReadyReason string
 	Draining       bool
 	IsRelay        bool
-	// ControllerConnected is the last value passed to SetControllerConnected.
-	ControllerConnected bool
-	OpenAlarms          alarm.Counts
+	OpenAlarms     alarm.Counts
 	// ClonedStations lists the stations, possibly this one, whose key has two live holders.
 	ClonedStations []fleet.StationID
 	// ClockOffset is the proven part of this station's clock minus its peers' clocks.

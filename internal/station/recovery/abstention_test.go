@@ -10,13 +10,15 @@ import (
 	"github.com/pelham-grid/gonogo/internal/domain/alarm"
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
 	"github.com/pelham-grid/gonogo/internal/domain/protocol"
+	"github.com/pelham-grid/gonogo/internal/station/action"
 )
 
 func (s *testStation) assertMaySwitch(id decision.ID, expected bool) {
 	s.cluster.t.Helper()
-	view, err := s.getView(id)
+	_, err := s.getView(id)
 	require.NoError(s.cluster.t, err)
-	require.Equal(s.cluster.t, expected, view.MaySwitch(), "MaySwitch")
+	status := action.FromRecord(new(s.disk.records[id]), s.id).Attempts[0].Status
+	require.Equal(s.cluster.t, expected, !status.PermitsOthers(), "whether the status %v at station %d stops a retry", status, s.id)
 }
 
 func TestAbstentionOfAMemberThatSwitchedAloneAllowsNoRetry(t *testing.T) {

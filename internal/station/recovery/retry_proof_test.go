@@ -50,9 +50,7 @@ func TestEveryMemberOfAFailedSplitHasTheProofForARetry(t *testing.T) {
 		}
 		c.runFor(time.Minute)
 		for _, s := range c.stations {
-			view, err := s.getView(spec.ID)
-			require.NoError(t, err)
-			require.Equal(t, lastResult != decision.ResultFailed, view.MaySwitch(), "MaySwitch with the last result "+string(lastResult))
+			s.assertMaySwitch(spec.ID, lastResult != decision.ResultFailed)
 		}
 	}
 }
