@@ -56,3 +56,5 @@ The table has the requests that reached GO in the simulator, by the worst machin
 - The relays' links of 1 Gbit/s dropped 105,000 datagrams as overflow. I suspected bursts from the relays. The link model took the age of a stalled proxy's datagram for a backlog, which is fixed.
 - Every group waited 2.7 s longer, which is 54 ms a level. Each relay used 1.0 core and waited as long for one, beside the proxy and the tunnel on 4 cores. A profile with 60 cells had 19% in predictions of the level time,
   which each cell with a live decision repeats ten times a second.
+
+**Second attempt.** The question is the same, now with those two fixes and with frames that space out on busy hosts. The power loss is still untried. The relays' machines get 6 cores.
