@@ -77,8 +77,9 @@ Refusals, delays and costs:
 - Simulated: under the first delay of `TestSwingingDelayGivesNoNoGo`, 5 of seeds 1 to 150 have NO-GO without loss. It was 11 while a witness's keepalives could all fall into the troughs.
 - Simulated: the last case of `TestKeepalivesKeepModemsAwake` failed on 9 of seeds 1 to 25. A guess: a repeated acknowledgement that has waited for a modem counts as a slow round trip.
 
-- Simulated: `extreme-backup` 4022 breaks promise 2 in 4 decisions without its backup links, with no queue overflow. A hurricane with seed 11 had 5 late results.
-- `TestControlMessagesLeaveRoomForGuaranteedDecisions` loses a guaranteed decision on some seeds that it does not run, such as 6 and 7. `TestFleetWideRestartEndsIdle` failed in 1 of 150 timings.
+- Simulated: `extreme-backup` 4022 breaks promise 2 in 4 decisions without its backup links, with no queue overflow.
+- `TestControlMessagesLeaveRoomForGuaranteedDecisions` loses a guaranteed decision on some seeds that it does not run, such as 6 and 7.
+- `TestFleetWideRestartEndsIdle` failed in 1 of 150 timings. That did not recur in 300 timings at 97914d6f, 450 at ab612971, or 600 timings and 198 seeds since. The failures in the logs that were kept precede the fix in 97914d6f.
 - After a series of stalls of 50 to 350 ms on the path between two real stations, their relay kept a delay of 282 ms for the member while round trips were back at 1 to 10 ms. On a starved host an idle pair answered `infeasible`
   for up to two minutes, which matches `maxSwingLifetime`.
 - Records of real processes still break the checker's rules on late `busy` and on repeats of keys under faults. Only samples were traced, to stated limits.

@@ -65,7 +65,7 @@ Other levers from the same study, none of them built:
 
 The hurricane also showed a fault that has nothing to do with a second link. After a long outage, a restarted station had about 100 background requests outstanding, and its open records stayed
 `recovering` for up to a minute behind them: 41 late results in one run. Making those requests urgent for 30 s left 6 and 10 in two other runs. There the other members had missed the proposal, and
-fetched it behind their own backlog, so that fetch is now urgent too. One run in three still has 5, for a reason that is not known. Asking untried members first made no clear difference, and was dropped.
+fetched it behind their own backlog, so that fetch is now urgent too. One run in three still had 5, because [an outage used up those 30 s](../bugs/station/open-record-waits-after-an-outage.md). Asking untried members first made no clear difference, and was dropped.
 
 ## A slow backup link
 

@@ -47,7 +47,7 @@ shared less than their names suggested. A live decision publishes a GO that only
 | `Get` as a call | It changes nothing, and steps of other calls use it. A driver wraps it in `RunQuery` |
 
 `TestKnownIssueRetryThatOnlyALostDiskHeldEndsItsAction` stays open. Letting a retry of attempt 1 skip the void attempt 2 would let a delayed request switch after a read had denied attempt 2. Retrying
-attempt 2 itself needs its action's ID, which only its lost spec gives, or a new index from attempts to actions.
+attempt 2 itself needs its action's ID, which only its lost spec gives, or a new index from attempts to actions. Seed 5060 of `TestRandomOperatorsAndFaults`, the only failure among seeds 5000 to 5599, appears to be this case. It fails before the split too.
 
 ## How it was checked
 

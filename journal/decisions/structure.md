@@ -1,6 +1,6 @@
 # What to merge, split and delete next
 
-This entry is a plan, from reading the code. Counts are measured, without tests. Savings are estimates, and none has been tried.
+This entry is a plan, from reading the code. Counts are measured, without tests, and savings are estimates. [One owner of each record](record-owner.md) has the result of its first part, which saved no lines.
 
 ## The problem
 
@@ -90,7 +90,6 @@ Both have since been [fixed](loose-bounds.md).
 - `actionsync.Action.state` may hold what an unsaved record implies, and a reply contains it. That is safe because a request's own state is compared with `saved`, so whatever
   a round requires is written before the reply. One table of records could pass on saved states only.
 - An action state that cannot be decoded makes the store refuse the whole batch, at every retry. The engine's validation keeps such a state from arising.
-- `bindKey` answers a repeat after 1 s without its sync, and `findKeyOwner` reads only the disk. If that write is then lost, the station accepts the key with another action text.
 - `codec.Flags` rejects unknown bits, and an older node drops appended fields when it encodes a spec's links or an action state again. A field that must pass through
   older nodes needs `codec.Fields`.
 

@@ -14,6 +14,7 @@ that under one reply in ten arrived. As background requests, which back off for 
 | Simulated | Before | After |
 |---|---|---|
 | Late results with two towers, seeds 1 to 3 | 2, 10, 4 | 0, 0, 0 |
+| Late results in the hurricane, seed 11, with other changes between the builds | 2 | 0 |
 | Time to close 20 records after 30 s without a link, at 68% loss, five seeds | 4 to 13 min | 7 to 23 s |
 
 **Cost.** An open record whose members stay unreachable sends 24 B/s in its second hour.
