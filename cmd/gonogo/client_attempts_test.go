@@ -33,6 +33,7 @@ func TestEachAttemptNamesThePreviousOne(t *testing.T) {
 }
 
 func TestOnlyARetryThatIsUnavailableIsSentAgain(t *testing.T) {
+	testutil.SkipIfShort(t)
 	station := startScriptedStation(t)
 	for expectedCount, flags := range map[int][]string{1: nil, 2: {"--retry-of", decision.ID{1}.String()}} {
 		station.Update(func(script *apitest.Script) {

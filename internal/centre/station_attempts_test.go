@@ -152,6 +152,7 @@ func (n *virtualNode) reportConflictingSwitch(id decision.ID) {
 }
 
 func TestConflictingResultAfterCommitStopsTheLevelsOrRaisesAnAlarm(t *testing.T) {
+	testutil.SkipIfShort(t)
 	// A left-out station tells the initiator, and levels go on while its message is in transit.
 	for name, test := range map[string]struct {
 		memberCount, informedIndex int
@@ -203,6 +204,7 @@ func TestUnsavedConflictingResultStopsARetry(t *testing.T) {
 }
 
 func TestOneOfTwoRetriesWithDisjointGroupsSwitches(t *testing.T) {
+	testutil.SkipIfShort(t)
 	for gap := time.Duration(0); gap < 20*virtualLinkDelay; gap += 7 * time.Millisecond {
 		runStations(t, 5, func(t *testing.T, f *virtualFleet) {
 			members := f.listMembers()

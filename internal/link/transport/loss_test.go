@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/pelham-grid/gonogo/internal/base/testutil"
 	"github.com/pelham-grid/gonogo/internal/domain/fleet"
 	"github.com/pelham-grid/gonogo/internal/link/scheduler"
 )
@@ -40,6 +41,7 @@ func TestEstimatorIsNotBiasedByRepeatsInFades(t *testing.T) {
 }
 
 func TestLinkMeasuresLossAndFades(t *testing.T) {
+	testutil.SkipIfShort(t)
 	for _, loss := range testLosses {
 		t.Run(fmt.Sprint(loss), func(t *testing.T) {
 			// The jitter reorders frames, which must not count as loss.

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pelham-grid/gonogo/internal/base/clock"
+	"github.com/pelham-grid/gonogo/internal/base/testutil"
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
 	"github.com/pelham-grid/gonogo/internal/station/engine"
 	"github.com/pelham-grid/gonogo/internal/testbed/scenario"
@@ -15,6 +16,7 @@ import (
 
 // 100 cancellations start while the first 5 of 20 decisions with the shortest deadline are running.
 func TestFloodOfCancellationsLeavesRoomForGuaranteedDecisions(t *testing.T) {
+	testutil.SkipIfShort(t)
 	t.Parallel()
 	for seed := uint64(1); seed <= 5; seed++ {
 		noGoCount, admittedCount := countNoGoAfterCancellations(t, seed)

@@ -13,6 +13,7 @@ import (
 
 // Admission does not count a retry's round, so the relays drop it, and the caller waits for its timeout in place of a prompt busy.
 func TestKnownIssueRetriesOverloadNarrowFieldRelays(t *testing.T) {
+	testutil.SkipIfShort(t)
 	t.Parallel()
 	result := retryLoad{linkRate: "128kbit", openInterval: time.Second, retryInterval: 200 * time.Millisecond}.run(t, 1)
 	require.Zero(t, result.noGoCount, "admitted decisions with NO-GO")

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pelham-grid/gonogo/internal/base/clock"
+	"github.com/pelham-grid/gonogo/internal/base/testutil"
 	"github.com/pelham-grid/gonogo/internal/domain/fleet"
 	"github.com/pelham-grid/gonogo/internal/overlay/rpc"
 	"github.com/pelham-grid/gonogo/internal/station/engine"
@@ -34,6 +35,7 @@ func (f *testFleet) countDatagrams(duration time.Duration) (count int) {
 }
 
 func TestSlowLinksAreNoSignOfAPause(t *testing.T) {
+	testutil.SkipIfShort(t)
 	for _, wiredRelayCount := range []int{0, 2} {
 		t.Run(fmt.Sprint("wired_relays=", wiredRelayCount), func(t *testing.T) {
 			t.Parallel()

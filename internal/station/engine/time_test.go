@@ -185,6 +185,7 @@ func TestOneWrongClockLeavesOthersReady(t *testing.T) {
 }
 
 func TestClockThatWasWrongAtStartResumesOnceCorrected(t *testing.T) {
+	testutil.SkipIfShort(t)
 	const wrongTime, year = 90 * time.Second, 365 * 24 * time.Hour
 	for _, stationCount := range []int{2, 8} {
 		for _, disk := range []scenario.Disk{scenario.DiskKeep, scenario.DiskEmpty} {

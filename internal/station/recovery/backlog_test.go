@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/pelham-grid/gonogo/internal/base/testutil"
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
 	"github.com/pelham-grid/gonogo/internal/domain/protocol"
 	"github.com/pelham-grid/gonogo/internal/station/lifecycle"
@@ -41,6 +42,7 @@ func TestOpenRecordDoesNotWaitBehindABacklog(t *testing.T) {
 
 // Only an answer with a state lets the record close, and a member without a record must first fetch one.
 func TestOpenRecordDoesNotWaitBehindTheBacklogOfMembersWithoutARecord(t *testing.T) {
+	testutil.SkipIfShort(t)
 	c := newTestCluster(t, 12, 1)
 	s := c.stations[0]
 	addBacklog(c)

@@ -123,6 +123,7 @@ func TestDamagedBlockDoesNotStopMigration(t *testing.T) {
 }
 
 func TestRepairKeepsDamagedFileAndWritesSmallTables(t *testing.T) {
+	testutil.SkipIfShort(t)
 	t.Parallel()
 	disk, records := archiveKeyedRecords(t, 6000)
 	options := makeOptions(disk)
@@ -158,6 +159,7 @@ func TestDamageThatCannotBeRepairedLeavesTheArchiveWritable(t *testing.T) {
 }
 
 func TestUnreadableSectorCostsOnlyItsBlocks(t *testing.T) {
+	testutil.SkipIfShort(t)
 	t.Parallel()
 	disk, records := archiveKeyedRecords(t, 3000)
 	options := makeOptions(disk)

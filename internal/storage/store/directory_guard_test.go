@@ -19,6 +19,7 @@ func overwriteFile(source, target string) error {
 }
 
 func TestLostDirectoryStopsWritesAndReads(t *testing.T) {
+	testutil.SkipIfShort(t)
 	removeFile := func(name string) func(string, string) error {
 		return func(directory, _ string) error { return os.RemoveAll(filepath.Join(directory, name)) }
 	}

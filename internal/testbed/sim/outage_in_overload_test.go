@@ -12,6 +12,7 @@ import (
 
 // Decisions that wait for a dark tower are forced on full relays, whose queues of invitations then drain more slowly.
 func TestOutageInAnOverloadKeepsOtherGuarantees(t *testing.T) {
+	testutil.SkipIfShort(t)
 	t.Parallel()
 	for seed := 179; seed < 184; seed++ {
 		r := report.New(checkRun(t, Config{World: expandScenario(t, fmt.Sprintf(`{seed: %d, duration: 12s, network: {loss: 0},
@@ -25,6 +26,7 @@ func TestOutageInAnOverloadKeepsOtherGuarantees(t *testing.T) {
 
 // The decisions that an outage has held up share the members' links with those that are admitted after it.
 func TestKnownIssueBacklogOfAnOutageBreaksLaterGuarantees(t *testing.T) {
+	testutil.SkipIfShort(t)
 	t.Parallel()
 	var violation error
 	if r := report.New(checkRun(t, Config{World: expandScenario(t, `{duration: 10s, network: {loss: 0},
