@@ -72,3 +72,30 @@ Any change in the size of the first datagrams changes a run's first measurements
 
 **Round trips that a waking modem has held** counted as the delay of the link. The relay then refused an offer, since its initiator had not heard of that delay. Of 360 simulated first decisions, 3 failed.
 The transport now leaves those round trips out, and the one after them shows whether the path is slow. One of the 360 still fails (2 s of wake-up, seed 50), and was not traced.
+
+## A search for tests that do not repeat
+
+A store test failed once in CI, [from a bug](../bugs/storage/damaged-manifest-panics.md) that only a tick of real time exposed. Four methods then looked for other tests whose result is not a function of their seed.
+
+| Method | Tests | Result |
+|---|---|---|
+| Two runs with coverage counters, which must be equal | Those under 1.5 s in 16 packages | The engine's and the adversaries' repeat, apart from sorts and pools. The centre's virtual fleet did not. The stores differ by pebble's background work |
+| The whole process group stopped at random, for up to 0.2 to 1.1 s about every 2 s | The packages with real sockets or processes, except the centre, 1 to 3 runs; the stores, 5 | One failure of the controller's tests, with stops of 0.7 s |
+| The race detector on one or two cores of a busy machine | The daemon, the API, the commands, the runner, the proxy, the stores, the centre's real-time tests and the controller's processes, once | The test of backup links was refused as `busy` |
+| Repetition | Nearly all of the short suite 8 times; 10 tests that share state across the cases of a map, 20 to 1,000 times | No failure |
+
+A second failure with stops came from the method: its `SIGCONT` resumed a server that the test had stopped.
+
+**The controller's tests** measured the response times of real sockets, and one slow response can rightly change a vote. They now run under `testing/synctest`, on TCP in memory.
+That needed the interface `equipment.Socket`, and a seam for a write that hangs, since a blocked system call stops the virtual clock. A run takes 4 s instead of 92 s, and 37 repeated runs passed.
+Coverage stayed at 92%, and lost only the repeat of a failed report, which no test had asserted. The kernel's sockets are still used by the Modbus driver's tests and by those of the processes.
+
+Of five mutations of the product, one survived at first, which the real-time tests caught: an idle socket was never checked. A closing took 50 µs in memory, so the next request always crossed it.
+A closing now arrives at once, as on a loopback interface.
+
+**The centre's virtual fleet** has real goroutines, and the test's own raced with those that it had just started or woken. A hash of all datagrams differed between two runs in 33 of 411 cases,
+one of them a seed of `TestRandomOperatorsAndFaults`, so CI could take a path that no earlier run had. The driver now waits for the other goroutines after each such step, and orders simultaneous inputs by their call site.
+13 cases still differ, none of them a random seed. They have a random key, or several goroutines of the centre that call members at one instant. Most of those tests then passed 30 runs.
+
+**Tests of real stations** shared the processors with simulations that saturate them, and most kept their data on the shared disk. Six packages that only compute now run at the lowest priority, and the data is in memory.
+The two fleets of the backup test need 1.4 cores with the race detector, and now run in turn. That test then passed on two busy cores; it was not repeated on one.

@@ -10,6 +10,7 @@ import (
 
 	"github.com/flynn/noise"
 
+	"github.com/pelham-grid/gonogo/internal/base/testutil"
 	"github.com/pelham-grid/gonogo/internal/domain/fleet"
 )
 
@@ -225,6 +226,7 @@ func TestDelayedResponseDoesNotReplaceNewerSession(t *testing.T) {
 }
 
 func TestRelayAcceptsAllPeersAtOnce(t *testing.T) {
+	testutil.SkipIfShort(t)
 	b := newTestbed(t, 2100)
 	relay := b.start(1)
 	for _, station := range b.fleet.Stations()[1:] {

@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/pelham-grid/gonogo/internal/base/testutil"
 	"github.com/pelham-grid/gonogo/internal/domain/fleet"
 	"github.com/pelham-grid/gonogo/internal/domain/protocol"
 	"github.com/pelham-grid/gonogo/internal/link/scheduler"
@@ -18,6 +19,7 @@ var seedCount = flag.Uint64("seeds", 16, "seeds of each random test")
 // runSeeds calls run with a lossy cluster that reorders datagrams, and then checks for leaks. The
 // cluster itself checks each level that a member learns. With an odd seed, each relay has a secondary relay.
 func runSeeds(t *testing.T, run func(c *cluster)) {
+	testutil.SkipIfShort(t)
 	for seed := range *seedCount {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			t.Parallel()

@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pelham-grid/gonogo/internal/base/clock"
+	"github.com/pelham-grid/gonogo/internal/base/testutil"
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
 	"github.com/pelham-grid/gonogo/internal/domain/protocol"
 	"github.com/pelham-grid/gonogo/internal/testbed/adversary"
@@ -119,6 +120,7 @@ func TestRule16RestartedMemberTakesAResultBeforeTheLatestTime(t *testing.T) {
 
 // Each fault hits a member that executes early, and one that does not, at each time around both windows.
 func TestRule16FaultsAroundTheWindows(t *testing.T) {
+	testutil.SkipIfShort(t)
 	for name, applyFault := range map[string]func(r *run, victim int, duration time.Duration){
 		"restart":       func(r *run, victim int, duration time.Duration) { r.Kill(victim, duration, scenario.DiskKeep) },
 		"reboot":        func(r *run, victim int, duration time.Duration) { r.RebootMachine(victim, duration) },
@@ -177,6 +179,7 @@ func TestRule16RecoveryAssumesTheEarliestSwitch(t *testing.T) {
 
 // A pause that stops the clocks either prevents an execution outside the group's windows, or raises an alarm.
 func TestRule16MachinePauseIsNeverSilent(t *testing.T) {
+	testutil.SkipIfShort(t)
 	t.Parallel()
 	for _, isEarly := range []bool{true, false} {
 		for _, duration := range []time.Duration{time.Second, 3 * time.Second, 8 * time.Second} {
@@ -249,6 +252,7 @@ func TestRule16YesMustNameTheSkew(t *testing.T) {
 }
 
 func TestRule16ThresholdDoesNotShow(t *testing.T) {
+	testutil.SkipIfShort(t)
 	l := newLayout(0, 10, 20*time.Second, decision.TimingEarliest)
 	l.maxSkew = maxSkew
 	machinePause := disturbance{"machine pause", func(r *run, plainMembers, _ []int) { r.PauseMachine(plainMembers[0], time.Second) }}
@@ -265,6 +269,7 @@ func TestRule16ThresholdDoesNotShow(t *testing.T) {
 }
 
 func TestRule16AdversariesStayWithinBound(t *testing.T) {
+	testutil.SkipIfShort(t)
 	runSkewExperiment := func(t *testing.T, a adversary.Adversary, newEngine engineFactory) *adversary.Result {
 		t.Parallel()
 		experiment := adversary.Experiment{Adversary: a, Rounds: experimentRounds, Timing: decision.TimingEarliest, MaxSkew: maxSkew, Trials: 60, Seed: 1, NewEngine: newEngine}
