@@ -62,6 +62,21 @@ func TestPlansFollowTheNumberOfWorkingLinks(t *testing.T) {
 	}
 }
 
+func TestKnownIssueGoRateIsLowSoonAfterPrimaryLinksFailInFades(t *testing.T) {
+	testutil.SkipIfShort(t)
+	t.Parallel()
+	var violation error
+	for _, count := range []int{40, 12} {
+		r, _ := runProductionEngines(t, 1, "network={loss: 0.2, burst: 400ms}", "duration=30s",
+			"load={rate: [{at: 0s, rate: 0.5}, {at: 10s, rate: 2}], group_size: {min: 8, max: 12}, rounds: 20}",
+			"fleet.backup_links=[{class: cellular}]", fmt.Sprintf("faults=[{kind: station_outage, at: 0s, for: 1h, count: %d, link: primary}]", count))
+		if *r.GoRate <= 0.93 {
+			violation = fmt.Errorf("the GO rate is %.3f with %d primary links down, expected over 0.93", *r.GoRate, count)
+		}
+	}
+	testutil.RequireKnownIssue(t, violation)
+}
+
 // One seed has only about 45 decisions, and those of the first 2 s are planned before any station can know of the fault.
 func TestGoRateIsHighSoonAfterPrimaryLinksFailInFades(t *testing.T) {
 	testutil.SkipIfShort(t)
