@@ -40,12 +40,12 @@ type controlBudgets struct {
 }
 
 // getControlShare returns the share of a bottleneck behind the ledger of relay that control messages may take now.
-func (n *Network) getControlShare(now clock.Now, relay *fleet.Station) float64 {
-	hasGuarantee := n.node.HasGuaranteedMember() || n.scheduler.HasGuarantee()
+func (r *controlRouter) getControlShare(now clock.Now, relay *fleet.Station) float64 {
+	hasGuarantee := r.node.HasGuaranteedMember() || r.scheduler.HasGuarantee()
 	switch {
-	case !hasGuarantee && n.linkState.GetConditions().Loss >= maxGuaranteeLoss:
+	case !hasGuarantee && r.linkState.GetConditions().Loss >= maxGuaranteeLoss:
 		return spareControlShare
-	case !n.hasSpareCapacity(now, relay):
+	case !r.hasSpareCapacity(now, relay):
 		return admission.ControlShare
 	case hasGuarantee:
 		return controlShare // The shortest deadlines have no time for a queue, even on a link with capacity to spare.
@@ -56,18 +56,18 @@ func (n *Network) getControlShare(now clock.Now, relay *fleet.Station) float64 {
 
 // getIntervalScale returns a station's interval scale, which rises with its utilization and its guaranteed
 // reservations. It is infinite without a recent report, as for a tower that returns from an outage.
-func (n *Network) getIntervalScale(now clock.Now, station *fleet.Station) float64 {
-	if station.ID == n.config.Self.ID {
-		return n.scheduler.GetIntervalScale()
+func (r *controlRouter) getIntervalScale(now clock.Now, station *fleet.Station) float64 {
+	if station.ID == r.config.Self.ID {
+		return r.scheduler.GetIntervalScale()
 	}
-	if load, age := n.transport.EnsureLink(station.ID).GetLoad(now.Mono); load.IntervalScale > 0 && age < loadLifetime {
+	if load, age := r.transport.EnsureLink(station.ID).GetLoad(now.Mono); load.IntervalScale > 0 && age < loadLifetime {
 		return load.IntervalScale
 	}
 	return math.Inf(1)
 }
 
-func (n *Network) hasSpareCapacity(now clock.Now, station *fleet.Station) bool {
-	return n.getIntervalScale(now, station) <= maxSpareIntervalScale
+func (r *controlRouter) hasSpareCapacity(now clock.Now, station *fleet.Station) bool {
+	return r.getIntervalScale(now, station) <= maxSpareIntervalScale
 }
 
 // getSpareShare returns the share beyond the ledger's that a message of class may take of a bottleneck with intervalScale. For an urgent one
@@ -85,29 +85,29 @@ func getSpareShare(intervalScale, relayRate float64, class wire.Class) float64 {
 }
 
 // requestLoad keeps the relay's load recent while a packet waits, since an idle link carries none.
-func (n *Network) requestLoad(now clock.Now) {
-	if n.home == nil || n.cell != nil || now.Mono < n.budgets.loadRequestAt {
+func (r *controlRouter) requestLoad(now clock.Now) {
+	if r.home == nil || r.cell != nil || now.Mono < r.budgets.loadRequestAt {
 		return
 	}
-	l := n.transport.EnsureLink(n.home.Relay.ID)
+	l := r.transport.EnsureLink(r.home.Relay.ID)
 	if _, age := l.GetLoad(now.Mono); age > loadLifetime/2 && l.IsReachable() {
-		n.budgets.loadRequestAt = now.Mono + loadLifetime/2
+		r.budgets.loadRequestAt = now.Mono + loadLifetime/2
 		l.Announce(now)
 	}
 }
 
 // getStationRate returns the bytes per second of a station's link, or towerShare of its part of the tower if that is less.
-func (n *Network) getStationRate(station *fleet.Station, towerShare float64) float64 {
+func (r *controlRouter) getStationRate(station *fleet.Station, towerShare float64) float64 {
 	rate := scheduler.GetUsableRate(station.Link.Rate)
-	if cell := n.placement.FindAreaCell(station.ID); cell != nil && cell.Capacity.TowerShare > 0 {
+	if cell := r.placement.FindAreaCell(station.ID); cell != nil && cell.Capacity.TowerShare > 0 {
 		return min(rate, towerShare*cell.Capacity.TowerShare/float64(len(cell.Members)))
 	}
 	return rate
 }
 
 // getCellRate returns the bytes per second that the station's cell has been measured to carry.
-func (n *Network) getCellRate() float64 {
-	return n.home.Capacity.GetCellRate() * n.linkState.GetConditions().GetCapacityShare(n.config.Self.ID)
+func (r *controlRouter) getCellRate() float64 {
+	return r.home.Capacity.GetCellRate() * r.linkState.GetConditions().GetCapacityShare(r.config.Self.ID)
 }
 
 // getControlOverbooking returns how many times the members' budgets exceed that of their relay. On a slow
@@ -118,32 +118,32 @@ func getControlOverbooking(cell *placement.Cell) float64 {
 
 // updateOwnBudgets sets the rates that the relay's load allows. After an outage all stations of a cell do
 // reconcile at once, so the overbooking ends while their relay drops messages or is short of capacity.
-func (n *Network) updateOwnBudgets(now clock.Now) {
-	b, linkRate := &n.budgets, scheduler.GetUsableRate(n.config.Self.Link.Rate)
-	b.critical.SetRate(now, n.getStationRate(n.config.Self, 1), urgentBurstBytes)
-	b.paced.SetRate(now, n.getStationRate(n.config.Self, pacedShare), peakBurstBytes)
-	b.peak.SetRate(now, n.getStationRate(n.config.Self, spareControlShare), peakBurstBytes)
-	if n.home == nil {
+func (r *controlRouter) updateOwnBudgets(now clock.Now) {
+	b, linkRate := &r.budgets, scheduler.GetUsableRate(r.config.Self.Link.Rate)
+	b.critical.SetRate(now, r.getStationRate(r.config.Self, 1), urgentBurstBytes)
+	b.paced.SetRate(now, r.getStationRate(r.config.Self, pacedShare), peakBurstBytes)
+	b.peak.SetRate(now, r.getStationRate(r.config.Self, spareControlShare), peakBurstBytes)
+	if r.home == nil {
 		b.own.SetRate(now, linkRate, max(linkRate*controlBurst.Seconds(), urgentBurstBytes))
 		b.relayed.SetRate(now, linkRate/2, linkRate/2*controlBurst.Seconds())
 		return
 	}
-	share := n.getControlShare(now, n.home.Relay)
+	share := r.getControlShare(now, r.home.Relay)
 	b.isLedgerFull = share == admission.ControlShare
-	b.own.SetRate(now, share*n.getStationRate(n.config.Self, 1), urgentBurstBytes)
-	overbooking := getControlOverbooking(n.home)
-	memberRate := overbooking * n.getCellRate() / float64(len(n.home.Members))
+	b.own.SetRate(now, share*r.getStationRate(r.config.Self, 1), urgentBurstBytes)
+	overbooking := getControlOverbooking(r.home)
+	memberRate := overbooking * r.getCellRate() / float64(len(r.home.Members))
 	reservedRate, spareRate := min(controlShare*memberRate, linkRate/4), 0.0
-	if n.linkState.GetConditions().IsDroppingControl {
+	if r.linkState.GetConditions().IsDroppingControl {
 		b.relayDroppedAt = now.Mono
 	}
 	// The relay forwards as much to its members as from them. A sudden return to the full rate would overflow its link.
 	switch rampShare := math.Exp2(float64(now.Mono-b.relayDroppedAt)/float64(controlDoublingTime)) / (2 * overbooking); {
 	case b.relayDroppedAt > 0 && rampShare < 1:
 		reservedRate *= rampShare
-	case n.node.IsCongested(now, n.transport.EnsureLink(n.home.Relay.ID)):
+	case r.node.IsCongested(now, r.transport.EnsureLink(r.home.Relay.ID)):
 		reservedRate /= overbooking
-	case n.hasSpareCapacity(now, n.home.Relay):
+	case r.hasSpareCapacity(now, r.home.Relay):
 		spareRate = min(spareControlShare*memberRate, linkRate/4-reservedRate)
 	}
 	// spareRate does not add to the burst, which could outlast the spare capacity.
@@ -199,26 +199,26 @@ func (b *controlBudgets) chargePacket(now clock.Now, packet *rpc.Packet) {
 
 // paceCentreRequests charges a centre's packet to the link and tower of destination, whose load the centre does not know.
 // Its replies need no limit of their own, since the station has paced their requests.
-func (n *Network) paceCentreRequests(now clock.Now, destination *fleet.Station, packet *rpc.Packet) {
-	path := n.ensureControlPath(destination.ID)
+func (r *controlRouter) paceCentreRequests(now clock.Now, destination *fleet.Station, packet *rpc.Packet) {
+	path := r.ensureControlPath(destination.ID)
 	budget, share := &path.otherRequests, admission.ControlShare
 	if getClass(packet.Priority) != wire.ClassNormal {
 		budget, share = &path.urgentRequests, controlShare
 	}
-	budget.SetRate(now, share*n.getStationRate(destination, 1), urgentBurstBytes/2)
+	budget.SetRate(now, share*r.getStationRate(destination, 1), urgentBurstBytes/2)
 	if budget.Spend(now, len(packet.Payload)); budget.GetDelay(now) > 0 {
-		n.rpc.DelayRequests(now, packet, now.Mono+budget.GetDelay(now))
+		r.rpc.DelayRequests(now, packet, now.Mono+budget.GetDelay(now))
 	}
 }
 
 // allowForwarding charges a relay's budgets for another station's message. Beyond the ledger's share,
 // the relay and the next hop must both have spare capacity.
-func (n *Network) allowForwarding(now clock.Now, envelope *wire.Envelope, messageBytes int) bool {
-	b, relayRate := &n.budgets, scheduler.GetUsableRate(n.config.Self.Link.Rate)
-	if n.cell != nil || n.config.Self.RelayOnly && n.home != nil {
-		relayRate = n.getCellRate()
+func (r *controlRouter) allowForwarding(now clock.Now, envelope *wire.Envelope, messageBytes int) bool {
+	b, relayRate := &r.budgets, scheduler.GetUsableRate(r.config.Self.Link.Rate)
+	if r.cell != nil || r.config.Self.RelayOnly && r.home != nil {
+		relayRate = r.getCellRate()
 	}
-	share := n.getControlShare(now, n.config.Self)
+	share := r.getControlShare(now, r.config.Self)
 	reservedRate, spareRate := min(share, controlShare)*relayRate, spareControlShare*relayRate
 	b.forwarded.SetRate(now, reservedRate, reservedRate*controlBurst.Seconds())
 	b.spare.SetRate(now, spareRate, spareRate*spareControlBurst.Seconds())
@@ -230,11 +230,11 @@ func (n *Network) allowForwarding(now clock.Now, envelope *wire.Envelope, messag
 	if b.forwarded.Spend(now, messageBytes) || isAllowed {
 		return true
 	}
-	source, destination := n.config.Fleet.FindByID(envelope.Source), n.config.Fleet.FindByID(envelope.Destination)
+	source, destination := r.config.Fleet.FindByID(envelope.Source), r.config.Fleet.FindByID(envelope.Destination)
 	if source == nil || destination == nil {
 		return false
 	}
-	intervalScale := max(n.scheduler.GetIntervalScale(), n.getIntervalScale(now, n.listHops(source, destination)[0]))
+	intervalScale := max(r.scheduler.GetIntervalScale(), r.getIntervalScale(now, r.listHops(source, destination)[0]))
 	// The budget has the rate of the largest share, so with a lower one a message costs more.
 	spareShare := getSpareShare(intervalScale, relayRate, envelope.Class)
 	return spareShare >= minSpareShare && b.spare.Spend(now, int(spareControlShare/spareShare*float64(messageBytes+scheduler.FrameBytes))-scheduler.FrameBytes)

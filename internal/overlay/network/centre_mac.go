@@ -14,19 +14,19 @@ import (
 const centreMACTag codec.FieldTag = 1
 
 // encodeEnvelope returns the message for hop.
-func (n *Network) encodeEnvelope(envelope wire.Envelope, hop fleet.StationID) []byte {
-	self := n.config.Self
+func (r *controlRouter) encodeEnvelope(envelope wire.Envelope, hop fleet.StationID) []byte {
+	self := r.config.Self
 	if self.IsCentre && envelope.Source == self.ID && hop != envelope.Destination && rpc.HasOrder(envelope.Body) {
-		envelope.Extensions = envelope.Extensions.With(centreMACTag, n.config.Sessions.ComputeMessageMAC(envelope.Destination, envelope.Body))
+		envelope.Extensions = envelope.Extensions.With(centreMACTag, r.config.Sessions.ComputeMessageMAC(envelope.Destination, envelope.Body))
 	}
 	return envelope.Encode(self.ID, hop)
 }
 
 // isForgedOrder reports whether sender has forwarded an order in the name of a centre whose key has not authenticated it.
-func (n *Network) isForgedOrder(envelope *wire.Envelope, sender fleet.StationID) bool {
-	if source := n.config.Fleet.FindByID(envelope.Source); envelope.Source == sender || source == nil || !source.IsCentre || !rpc.HasOrder(envelope.Body) {
+func (r *controlRouter) isForgedOrder(envelope *wire.Envelope, sender fleet.StationID) bool {
+	if source := r.config.Fleet.FindByID(envelope.Source); envelope.Source == sender || source == nil || !source.IsCentre || !rpc.HasOrder(envelope.Body) {
 		return false
 	}
 	mac, _ := envelope.Extensions.Get(centreMACTag)
-	return !n.config.Sessions.VerifyMessageMAC(envelope.Source, envelope.Body, mac)
+	return !r.config.Sessions.VerifyMessageMAC(envelope.Source, envelope.Body, mac)
 }

@@ -27,21 +27,21 @@ type controlPath struct {
 }
 
 // ensureControlPath requires that peer is in the fleet.
-func (n *Network) ensureControlPath(peer fleet.StationID) *controlPath {
-	path := n.controlPaths[peer]
+func (r *controlRouter) ensureControlPath(peer fleet.StationID) *controlPath {
+	path := r.paths[peer]
 	if path == nil {
 		path = &controlPath{heardAt: -controlLifetime, unansweredSince: clock.Never}
-		n.controlPaths[peer] = path
+		r.paths[peer] = path
 	}
 	return path
 }
 
 // recordControlArrival takes in that sender has delivered a message of source to this station.
-func (n *Network) recordControlArrival(now clock.Now, source, sender fleet.StationID) {
-	if n.config.Fleet.FindByID(source) == nil {
+func (r *controlRouter) recordControlArrival(now clock.Now, source, sender fleet.StationID) {
+	if r.config.Fleet.FindByID(source) == nil {
 		return
 	}
-	path := n.ensureControlPath(source)
+	path := r.ensureControlPath(source)
 	path.heardAt, path.unansweredSince = now.Mono, clock.Never
 	// A copy through the relays follows the direct one if they work, which ends the copies.
 	if path.directUntil = 0; source == sender {
@@ -50,15 +50,15 @@ func (n *Network) recordControlArrival(now clock.Now, source, sender fleet.Stati
 }
 
 // recordRelayMismatch takes in that a station that is no relay here has delivered a message of source.
-func (n *Network) recordRelayMismatch(now clock.Now, source fleet.StationID) {
-	if n.config.Fleet.FindByID(source) != nil {
-		n.ensureControlPath(source).mismatchUntil = now.Mono + directPathLifetime
+func (r *controlRouter) recordRelayMismatch(now clock.Now, source fleet.StationID) {
+	if r.config.Fleet.FindByID(source) != nil {
+		r.ensureControlPath(source).mismatchUntil = now.Mono + directPathLifetime
 	}
 }
 
-func (n *Network) getDirectAttemptDelay(destination fleet.StationID) time.Duration {
-	conditions := n.linkState.GetConditions()
-	for _, cell := range [...]*placement.Cell{n.home, n.placement.FindAreaCell(destination)} {
+func (r *controlRouter) getDirectAttemptDelay(destination fleet.StationID) time.Duration {
+	conditions := r.linkState.GetConditions()
+	for _, cell := range [...]*placement.Cell{r.home, r.placement.FindAreaCell(destination)} {
 		if cell == nil {
 			continue
 		}
@@ -66,29 +66,29 @@ func (n *Network) getDirectAttemptDelay(destination fleet.StationID) time.Durati
 			return outageAttemptDelay
 		}
 	}
-	if conditions.GetAnomaly(destination).IsUnreachable || n.linkState.HasRelayStoppedAdvertising() {
+	if conditions.GetAnomaly(destination).IsUnreachable || r.linkState.HasRelayStoppedAdvertising() {
 		return mismatchAttemptDelay
 	}
 	return directAttemptDelay
 }
 
 // needsDirectCopy takes in that a message to destination goes through a relay, and reports whether it also goes directly.
-func (n *Network) needsDirectCopy(now clock.Now, destination fleet.StationID) bool {
-	path := n.ensureControlPath(destination)
+func (r *controlRouter) needsDirectCopy(now clock.Now, destination fleet.StationID) bool {
+	path := r.ensureControlPath(destination)
 	if now.Mono-path.heardAt > maxAnswerDelay {
 		path.unansweredSince = min(path.unansweredSince, now.Mono)
 	}
-	silence, attemptDelay := max(now.Mono-path.unansweredSince, 0), n.getDirectAttemptDelay(destination)
+	silence, attemptDelay := max(now.Mono-path.unansweredSince, 0), r.getDirectAttemptDelay(destination)
 	if now.Mono < path.mismatchUntil {
 		attemptDelay = 0
 	}
 	switch {
-	case now.Mono < path.directUntil && n.transport.EnsureLink(destination).IsReachable():
+	case now.Mono < path.directUntil && r.transport.EnsureLink(destination).IsReachable():
 		return true
-	case silence < attemptDelay || now.Mono < path.attemptAt || now.Mono < n.directAttemptAt || !n.node.AllowAlternatePeer(now):
+	case silence < attemptDelay || now.Mono < path.attemptAt || now.Mono < r.directAttemptAt || !r.node.AllowAlternatePeer(now):
 		return false
 	}
 	path.attemptAt = now.Mono + min(silence/2, directPathLifetime)
-	n.directAttemptAt = max(n.directAttemptAt, now.Mono-directAttemptBurst*directAttemptInterval) + directAttemptInterval
+	r.directAttemptAt = max(r.directAttemptAt, now.Mono-directAttemptBurst*directAttemptInterval) + directAttemptInterval
 	return true
 }

@@ -31,8 +31,8 @@ func (h *host) ListFieldRelays(member fleet.StationID) (relays []fleet.StationID
 	return relays
 }
 
-func (h *host) HasWiredTower() bool {
-	return !h.config.Self.RelayOnly && len(h.placement.ListWiredCells(h.config.Self.ID)) > 0
+func (l *layers) HasWiredTower() bool {
+	return !l.config.Self.RelayOnly && len(l.placement.ListWiredCells(l.config.Self.ID)) > 0
 }
 
 func (h *host) IsLost(relay fleet.StationID) bool { return h.placement.IsLost(relay) }

@@ -43,32 +43,33 @@ type Config struct {
 	GetStalledShare func(now time.Duration) float64
 }
 
-// Network is the lower layers of one station. It is not safe for concurrent use.
-type Network struct {
+// layers is what a Network shares with its controlRouter.
+type layers struct {
 	config    Config
 	placement *placement.Placement
 	// home is the node's cell, and cell is the same if the node serves it. Either may be nil.
 	home, cell *placement.Cell
-	timers     clock.Timers
+	scheduler  *scheduler.Scheduler
+	transport  *transport.Transport
+	node       *dissemination.Node
+	linkState  *linkstate.Monitor
+	rpc        *rpc.Endpoint
+}
 
-	scheduler *scheduler.Scheduler
-	transport *transport.Transport
-	node      *dissemination.Node
+// Network is the lower layers of one station. It is not safe for concurrent use.
+type Network struct {
+	layers
+	timers    clock.Timers
 	planner   *planner.Planner
 	voteTimes planner.VoteTimes
 	gate      *admission.Gate
-	linkState *linkstate.Monitor
-	rpc       *rpc.Endpoint
 	// dispatchTimer fires when the next decision in the gate's queue may invite its members.
 	dispatchTimer clock.Timer
-	budgets       controlBudgets
+	control       controlRouter
 	predictions   predictionCache
 	liveness      livenessReporter
-	controlPaths  map[fleet.StationID]*controlPath
-	// directAttemptAt is the earliest time at which a silent peer is next tried directly.
-	directAttemptAt time.Duration
-	startedAt       time.Duration
-	isDraining      bool
+	startedAt     time.Duration
+	isDraining    bool
 
 	// now is the time of the current call, for the transport's questions.
 	now          clock.Now
@@ -78,8 +79,8 @@ type Network struct {
 
 // New starts to contact the station's relays.
 func New(now clock.Now, config Config) *Network {
-	n := &Network{config: config, now: now, startedAt: now.Mono, scheduler: scheduler.New(scheduler.Capacity{Link: config.Self.Link.Rate})}
-	n.controlPaths, n.rpc = map[fleet.StationID]*controlPath{}, rpc.New(config.Self.ID, config.RPCRandom)
+	n := &Network{layers: layers{config: config, scheduler: scheduler.New(scheduler.Capacity{Link: config.Self.Link.Rate})}, now: now, startedAt: now.Mono}
+	n.control, n.rpc = controlRouter{layers: &n.layers, paths: map[fleet.StationID]*controlPath{}}, rpc.New(config.Self.ID, config.RPCRandom)
 	n.transport = transport.New(transport.Config{
 		Self: config.Self, Fleet: config.Fleet, Sessions: config.Sessions, Scheduler: n.scheduler,
 		Clocks: config.Clocks, Random: config.Random, Host: (*host)(n),
@@ -115,7 +116,7 @@ func (n *Network) SetFleet(now clock.Now, self *fleet.Station, f *fleet.Fleet, r
 
 func (n *Network) addLoad(now time.Duration, advert *wire.Advert) {
 	n.gate.AddLoad(now, advert)
-	advert.IsDroppingControl, advert.ReportsLiveness = now < n.budgets.droppingUntil, n.isLivenessAccepted(now)
+	advert.IsDroppingControl, advert.ReportsLiveness = now < n.control.budgets.droppingUntil, n.isLivenessAccepted(now)
 }
 
 // followLostRelays takes over the placement that the loss or the return of a wired relay has caused, if any.
@@ -185,7 +186,7 @@ func (n *Network) Poll(now clock.Now) (notices []dissemination.Notice, found boo
 		isValid := true
 		switch event.Kind {
 		case transport.EventMessage:
-			isValid = n.receiveEnvelope(now, event.Link, event.Message)
+			isValid = n.control.receiveEnvelope(now, event.Link, event.Message)
 		case transport.EventAdvert:
 			isValid = n.linkState.ReceiveAdvert(now, event.Link, event.Message)
 			n.followLostRelays(now)
@@ -219,7 +220,7 @@ func (n *Network) Poll(now clock.Now) (notices []dissemination.Notice, found boo
 // the time at which to run the timers and call it again.
 func (n *Network) Transmit(now clock.Now) (datagrams []transport.Datagram, wakeAt time.Duration) {
 	n.now = now
-	budgetAt := n.sendPackets(now)
+	budgetAt := n.control.sendPackets(now)
 	datagrams, wakeAt = n.transport.Transmit(now)
 	if n.transport.HasEvent() || n.rpc.HasEvent() {
 		return datagrams, now.Mono

@@ -17,14 +17,14 @@ func (n *Network) RequestAcks(now clock.Now, peers []fleet.StationID) {
 }
 
 // GetRelayRoundTrip returns the mean round trip to the station's relay, or for a field relay to its secondary one. It is zero without either.
-func (n *Network) GetRelayRoundTrip() time.Duration {
+func (l *layers) GetRelayRoundTrip() time.Duration {
 	switch {
-	case n.home == nil || n.config.Self.RelayOnly:
+	case l.home == nil || l.config.Self.RelayOnly:
 		return 0
-	case n.cell == nil:
-		return n.transport.EnsureLink(n.home.Relay.ID).GetRoundTrip()
-	case n.cell.SecondaryRelay != nil:
-		return n.transport.EnsureLink(n.cell.SecondaryRelay.ID).GetRoundTrip()
+	case l.cell == nil:
+		return l.transport.EnsureLink(l.home.Relay.ID).GetRoundTrip()
+	case l.cell.SecondaryRelay != nil:
+		return l.transport.EnsureLink(l.cell.SecondaryRelay.ID).GetRoundTrip()
 	default:
 		return 0
 	}
