@@ -1,4 +1,4 @@
-// Package api serves a station's HTTP API.
+// Package api serves the HTTP API of a station or a centre.
 //
 // The daemon creates a Hub before it starts the engine, passes every engine.Output.Events to
 // Hub.Publish, and serves NewServer(Config{...}) on its listener. To stop, it calls Hub.Close, which

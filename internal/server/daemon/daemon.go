@@ -1,4 +1,4 @@
-// Package daemon runs one station: it connects the engine to a UDP socket, the store and the HTTP API.
+// Package daemon runs one station, wired relay or centre: it connects the engine to the sockets, the store and the HTTP API.
 package daemon
 
 import (
