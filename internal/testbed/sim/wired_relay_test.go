@@ -91,6 +91,7 @@ func TestWiredRelayFaultsCostNoAdmittedDecisionAndMistimeNone(t *testing.T) {
 		"both relays behind":             func(s wiredStorm) { s.stepClocks(-offset, s.getWiredRelay(0), s.getWiredRelay(1)) },
 		"relay's clocks stop":            func(s wiredStorm) { s.pauseMachines(pause, s.getWiredRelay(0)) },
 		"tower ahead":                    func(s wiredStorm) { s.stepClocks(offset, s.world.Towers[0].Stations...) },
+		"tower's clocks stop":            func(s wiredStorm) { s.pauseMachines(pause, s.world.Towers[0].Stations...) },
 		"relay's clocks stop for longer": func(s wiredStorm) { s.pauseMachines(2*pause, s.getWiredRelay(0)) },
 		"relay drains": func(s wiredStorm) {
 			s.ApplyFault(scenario.Fault{FaultSpec: scenario.FaultSpec{Kind: scenario.FaultDrain, For: time.Second}, Stations: []int{s.getWiredRelay(0)}})
