@@ -88,14 +88,15 @@ A second failure with stops came from the method: its `SIGCONT` resumed a server
 
 **The controller's tests** measured the response times of real sockets, and one slow response can rightly change a vote. They now run under `testing/synctest`, on TCP in memory.
 That needed the interface `equipment.Socket`, and a seam for a write that hangs, since a blocked system call stops the virtual clock. A run takes 4 s instead of 92 s, and 37 repeated runs passed.
-Coverage stayed at 92%, and lost only the repeat of a failed report, which no test had asserted. The kernel's sockets are still used by the Modbus driver's tests and by those of the processes.
+Coverage stayed at 92%, and lost only the repeat of a failed report, which no test had asserted, and one now does. The kernel's sockets are still used by the Modbus driver's tests and by those of the processes.
 
 Of five mutations of the product, one survived at first, which the real-time tests caught: an idle socket was never checked. A closing took 50 µs in memory, so the next request always crossed it.
 A closing now arrives at once, as on a loopback interface.
 
 **The centre's virtual fleet** has real goroutines, and the test's own raced with those that it had just started or woken. A hash of all datagrams differed between two runs in 33 of 411 cases,
 one of them a seed of `TestRandomOperatorsAndFaults`, so CI could take a path that no earlier run had. The driver now waits for the other goroutines after each such step, and orders simultaneous inputs by their call site.
-13 cases still differ, none of them a random seed. They have a random key, or several goroutines of the centre that call members at one instant. Most of those tests then passed 30 runs.
+13 of those cases still differ, and 3 of all 637 random seeds. From reading, they have a random key, or several goroutines of the centre that call members at one instant.
+Most of those tests then passed 30 runs, and the three seeds 100.
 
 **Tests of real stations** shared the processors with simulations that saturate them, and most kept their data on the shared disk. Six packages that only compute now run at the lowest priority, and the data is in memory.
 The two fleets of the backup test need 1.4 cores with the race detector, and now run in turn. That test then passed on two busy cores; it was not repeated on one.

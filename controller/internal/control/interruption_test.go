@@ -5,6 +5,7 @@ import (
 	"crypto/tls"
 	"crypto/x509"
 	"net/http"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -192,5 +193,23 @@ func TestInterruptedOperationDoesNotShortenALaterPulse(t *testing.T) {
 		s.executeAction("close 1", waitTimeout)
 		s.waitUntil("the later pulse has ended", func() bool { return endedAt.Load() != nil })
 		require.GreaterOrEqual(t, endedAt.Load().Sub(*commandedAt.Load()), pulse)
+	})
+}
+
+func TestReportIsRepeatedUntilTheStationHasIt(t *testing.T) {
+	runSubstation(t, "50ms", func(t *testing.T, s *substation) {
+		s.acceptAction("close 1")
+		var reportCount atomic.Int64
+		s.station = s.startStation(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			// The client does not repeat a request with this code.
+			if strings.HasSuffix(r.URL.Path, "/result") && reportCount.Add(1) < 3 {
+				http.Error(w, `{"code":"invalid"}`, http.StatusBadRequest)
+			} else {
+				s.ServeHTTP(w, r)
+			}
+		}), nil)
+		s.executeAction("close 1", waitTimeout)
+		s.requireResult("close 1", client.ResultSwitched)
+		require.EqualValues(t, 3, reportCount.Load())
 	})
 }
