@@ -116,6 +116,15 @@ type delayMeter struct {
 	probeUntil time.Duration
 }
 
+// forgetSamples follows a resignation, since the delays that caused it would count against the links.
+func (m *delayMeter) forgetSamples() {
+	*m = delayMeter{view: m.view}
+	for _, p := range m.peers {
+		p.delay = linkDelay{}
+	}
+	m.config.Scheduler.ResetCapacityShare()
+}
+
 // isCongested reports whether the relay's cell lacks capacity. Its delays are then queues, and say nothing of any link.
 func (m *delayMeter) isCongested() bool { return m.lostCapacity > loadStep }
 

@@ -129,6 +129,10 @@ func (s *Monitor) SetFleet(now clock.Now, self *fleet.Station, p *placement.Plac
 	if !wasRelay && s.cell != nil && s.conditions.IsMeasured {
 		s.inheritsLossUntil, s.inheritedClasses = now.Mono+inheritedLossLifetime, slices.Clone(s.conditions.Classes)
 	}
+	if !wasRelay && s.cell != nil && s.ranking.resignedUntil != 0 {
+		s.delays.forgetSamples()
+		s.slowdown = slowdown{}
+	}
 	s.isActingSecondary = false
 	if s.findSecondaryRelayCell(self.ID) == nil {
 		s.publisher.secondaryRelayReport = nil

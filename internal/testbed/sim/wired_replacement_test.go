@@ -150,3 +150,16 @@ func TestWiredRelayThatDiesBeforeItPassesAnOfferOnCostsNoDecision(t *testing.T) 
 		}
 	}
 }
+
+func TestWiredRelayThatReturnsAfterStarvationRefusesNothing(t *testing.T) {
+	testutil.SkipIfShort(t)
+	t.Parallel()
+	for seed := 1; seed <= 4; seed++ {
+		world := expandScenario(t, twoWiredRelaysScenario, "duration=50s", "network.loss=0", "fleet.stations=24", "load.rate=3", "load.group_size.max=8",
+			fmt.Sprint("seed=", seed), "faults=[{kind: pause, at: 5s, for: 200ms, count: 1, select: wired_relays}]")
+		repeatPauses(world, 15*time.Second)
+		for _, d := range checkRun(t, Config{World: world}).Decisions {
+			require.True(t, d.Go || d.SubmittedAt < 25*time.Second, "GO of the request at %v with seed %d", d.SubmittedAt, seed)
+		}
+	}
+}

@@ -12,14 +12,14 @@ member that shared the pause. As before, timers move by no more than the wall cl
 
 | Paused | Relays | Late with no alarm | Late | False alarms |
 |---|---|---|---|---|
-| Four towers and the wired relays | Wired | 26, now 0 | 47, now 3 | 40, now 45 |
-| The same towers | Field | 2, now 0 | 17, now 6 | 61, now 65 |
-| One tower | Wired | 0 | 0 | 28, now 0 |
-| | Field | 0 | 1, now 0 | 30, now 30 |
+| Four towers and the wired relays | Wired | 26, now 0 | 47, now 2 | 40, now 53 |
+| The same towers | Field | 2, now 0 | 17, now 5 | 61, now 69 |
+| One tower | Wired | 0 | 0 | 28, now 2 |
+| | Field | 0 | 1, now 0 | 30, now 22 |
 | One member | Wired | 0 | 0 | 3, now 0 |
 | | Field | 0 | 0 | 11, now 2 |
 
-With five towers paused, the first change alone took the silent late switches from 57 to 0. The false alarms that remain are for executions in the second before a pause that the relay shared. Its date is good to 1 s only.
+With five towers paused, the first change alone took the silent late switches from 57 to 0. More members now find a pause that their relay shared, and its date is good to 1 s only. That probably explains the further false alarms.
 
 ## Options and wrong guesses
 

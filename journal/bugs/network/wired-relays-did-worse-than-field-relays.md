@@ -37,6 +37,8 @@ Plans do not know that such a member's levels cross six radio links and not two.
 Impairment is the share of time by which the process's timers are late, or the duration of a delay that both the other relay and every member show. A relay that ran for 50 ms in every 250 ms gave 90.8% GO
 with resignation alone, and 99.2% once it also handed its decisions over, as in a drain. With 300 ms more on one relay's link, GO went from 20.8% to 78.5% in a load of 20 s, and every request from about 3 s after the fault had GO.
 
+A relay that returned first served with the delays that it had measured while starved, and refused requests for up to 4 s in 9 of 12 runs. It now forgets them.
+
 ## A kill just after the answer
 
 One real run in six had lost a decision when a wired relay was killed. The simulator's kill loses nothing that the process has produced, and 3,372 more decisions did not repeat it. A real process loses its unsent bundles.
