@@ -77,6 +77,7 @@ Refusals, delays and costs:
 - Simulated: under the first delay of `TestSwingingDelayGivesNoNoGo`, 5 of seeds 1 to 150 have NO-GO without loss. It was 11 while a witness's keepalives could all fall into the troughs.
 - Simulated: the last case of `TestKeepalivesKeepModemsAwake` failed on 9 of seeds 1 to 25. A guess: a repeated acknowledgement that has waited for a modem counts as a slow round trip.
 
+- Simulated: `faults` 5020 has 16 late results at ce0b61ac, and none without its backup links. A restarted station was still `recovering` 14 s after a deadline, in a fleet whose 61 kbit/s links overflowed.
 - Simulated: `extreme-backup` 4022 breaks promise 2 in 4 decisions without its backup links, with no queue overflow.
 - `TestControlMessagesLeaveRoomForGuaranteedDecisions` loses a guaranteed decision on some seeds that it does not run, such as 6 and 7.
 - `TestFleetWideRestartEndsIdle` failed in 1 of 150 timings. That did not recur in 300 timings at 97914d6f, 450 at ab612971, or 600 timings and 198 seeds since. The failures in the logs that were kept precede the fix in 97914d6f.

@@ -62,3 +62,21 @@ Adverts also listed each untested backup link as down for some seconds after a s
 - **A restart cleared `link_down`.** A link that a new process has yet to test is now unknown, and the centre keeps its last state.
 - **The wait in 5 s fades.** One cell's estimate was often twice the pooled loss by chance, and its plans had up to 21 s of slack. Such an excess now counts after 25 fades: the three worst of 7 seeds went from 19.3, 16.5 and 16.9 s to 15.1, 13.8 and 15.3 s.
 - **Primary links that fail in fades** were a known issue because one seed, of 42 decisions, was under 93%. Over 16 runs the mean was 96.7% before and 97.2% after. Most losses are plans of the first 2 s, which still count on two links. The test now takes four seeds.
+
+## Results
+
+Seeds 31 to 33, which were not tuned on, with 70% cellular and 30% radio backup links where a scenario has none. No run had a violation or a far-off prediction.
+The regional storm and two runs of `tower-dark` are of ce0b61ac, and the others of bfac3a65.
+
+| Scenario | GO, % | Other |
+|---|---|---|
+| `regional-storm-backup` | 97.46, 96.79, 97.05 | A wait of 6.3, 6.4 and 6.2 s, and no execution split |
+| `hurricane` | 92.77, 93.65, 93.98 | |
+| The same, with a second carrier | 93.34, 93.98, 93.20 | |
+| `tower-dark` | 99.96, 99.91, 99.91 | |
+| `fades` at 30 s, on 240 stations | 100, 99.93, 99.77 | |
+| `long-fades` | 99.11, 98.83, 97.76 | A wait of 15.7, 13.9 and 13.3 s |
+| `storm-16s`, on 240 stations | 100 each; 99.86, 100, 99.91 without backup links | 0.24% of the bytes on backup links |
+| `quiet-day` | 100 each | 6.7 MB a month on a backup link |
+
+`extreme-backup` had violations in 8 of seeds 3001 to 3500 at 950969a5, and in 3 of seeds 4001 to 4150 at e5ace1b7.
