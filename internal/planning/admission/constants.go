@@ -97,6 +97,9 @@ const (
 	offerCreditShare = 0.1
 	// The offer credits of a cell add up to offerCreditOverbooking times that, since few stations open in bursts at once.
 	offerCreditOverbooking = 4
+	// In a surge all do, and their repeated offers could hold a guaranteed level up beyond its slack. So queueingWithheldShare
+	// of each is withheld while the relay is queueing. From maxGuaranteeLoss on, few plans are guaranteed.
+	queueingWithheldShare, maxGuaranteeLoss = 0.5, 0.05
 	// peerQueueTime is the traffic that the link of another relay is assumed to queue.
 	peerQueueTime = 50 * time.Millisecond
 )

@@ -58,6 +58,10 @@ func (g *Gate) SetFleet(now time.Duration, self *fleet.Station, f *fleet.Fleet, 
 
 // CheckLoad returns CodeBusy for an overload that the initiator already knows of. busyShare is its relay's.
 func (g *Gate) CheckLoad(now time.Duration, busyShare float64, isUrgent bool) error {
+	g.offerCredit.withheldShare = 0
+	if g.conditions.IsQueueing && g.conditions.Loss < maxGuaranteeLoss {
+		g.offerCredit.withheldShare = queueingWithheldShare
+	}
 	if isUrgent && !g.offerCredit.AllowUrgent(now) || !isUrgent && !g.offerCredit.Allow(now, busyShare) {
 		return decision.NewRetryError(decision.CodeBusy, "the area's relays have no capacity for another decision now")
 	}

@@ -15,6 +15,8 @@ type OfferCredit struct {
 	// limit is in bytes, and refundRate in bytes per second.
 	limit, refundRate float64
 	unconfirmedBytes  float64
+	// withheldShare of limit is not available now.
+	withheldShare float64
 	// refundedAt is when the refused offers stop counting, and urgentRefundedAt the same for the urgent ones alone.
 	refundedAt, urgentRefundedAt time.Duration
 	shedder
@@ -41,7 +43,7 @@ func (l *OfferCredit) Allow(now time.Duration, busyShare float64) bool {
 func (l *OfferCredit) AllowUrgent(now time.Duration) bool { return l.hasRoom(l.urgentRefundedAt - now) }
 
 func (l *OfferCredit) hasRoom(refundTime time.Duration) bool {
-	return l.unconfirmedBytes+max(refundTime, 0).Seconds()*l.refundRate <= l.limit
+	return l.unconfirmedBytes+max(refundTime, 0).Seconds()*l.refundRate <= l.limit*(1-l.withheldShare)
 }
 
 func (l *OfferCredit) getRefundTime(offerBytes int) time.Duration {

@@ -38,3 +38,9 @@ A second series took that test's seeds 1 and 2, and six runs of `extreme-backup`
 | All three, with 25% of the rate | 24 | 28.7% |
 
 None was kept. Yielding messages are not enough, since the levels of the outage's decisions then fill the narrow links. The wait also ends late after the crash of a wired relay, where the secondary one could answer at once.
+
+## A surge without an outage
+
+Seed 1201812 of `extreme`: 21 stations on one tower of 544 kbit/s with wired relays, and a surge to 583 requests a second. The members' credits for offers add up to a second of the tower, and with their repeats they
+sent three times its rate. A running decision then lost its level for longer than the 1.4 s of slack of a wired route, in 4 of 8 seeds. While the relay is queueing, each credit is now halved: none of 8 seeds, at the same GO rate,
+and a quarter did no better. More slack would have lengthened every guaranteed wait by about 0.7 s, and was not tried. `TestSurgeOfOffersKeepsRunningGuarantees`.

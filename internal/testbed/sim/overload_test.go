@@ -24,6 +24,19 @@ func TestOutageInAnOverloadKeepsOtherGuarantees(t *testing.T) {
 	}
 }
 
+// The offers of the surge exceed the tower's rate twice over, and a wired route has little slack.
+func TestSurgeOfOffersKeepsRunningGuarantees(t *testing.T) {
+	testutil.SkipIfShort(t)
+	t.Parallel()
+	for _, seed := range []int{1, 5, 6} {
+		r := report.New(checkRun(t, Config{World: expandScenario(t, fmt.Sprintf(`{seed: %d, duration: 3s, network: {loss: 0},
+			fleet: {stations: 21, towers: 1, tower_rate: 544kbit, wired_relays: 3, queue: 64ms,
+				links: [{class: a, share: 0.17, delay: 57ms, jitter: 21ms, rate: 9543kbit}, {class: b, share: 0.83, delay: 3ms, jitter: 3ms, rate: 96838kbit}]},
+			load: {rate: [{at: 0s, rate: 95.66}, {at: 1.44s, rate: 583.22}], group_size: {min: 2, max: 21}, spread: 0, no_vote: 0.02, vote_delay: 400ms, rounds: 164}}`, seed))}))
+		require.Empty(t, r.ViolationsByRule, "the violations of seed %d", seed)
+	}
+}
+
 // The decisions that an outage has held up share the members' links with those that are admitted after it.
 func TestKnownIssueBacklogOfAnOutageBreaksLaterGuarantees(t *testing.T) {
 	testutil.SkipIfShort(t)
