@@ -102,3 +102,20 @@ at a wait of 70 s, against 62% and 133 s without.
 
 24 new fleets of 80 stations with two wired relays had 76.5% GO. Of the nine under 61%, seven have a delay fault for which two crossings in each round, with the usual delays, exceed the deadline, so those requests are rightly `infeasible`.
 One more is near that limit, and the last has eight times its load on towers with a fifth of their rate at 58% loss. The other fifteen average 98%. The family's mean thus follows how many such fleets a sample has. I changed nothing.
+
+## Whether the slack in fades is needed
+
+It is, for outages of 3 s. But on a tower's return its secondary relay took over nearly every member before the primary one had declared them again: 800 invitations and 1,600 declarations for one tower. It now waits for as long as
+the members were silent, up to 2 s, as a helper of a field relay always did. 160 stations of `storm-area`, one outage of 3 s, six seeds:
+
+| Most slack for fades | GO and wait before | With the secondary relay's wait |
+|---|---|---|
+| 3 s | 98.44%; 10.69 s | 98.88%; 10.62 s |
+| 2.4 s | 98.18%; 10.30 s | 98.41%; 10.22 s |
+
+The limit is now 2.6 s. With an outage every 8 s, 1 s in place of 3 s cost 4 to 5 points.
+
+## Execution splits under steady faults
+
+`steady-faults` with wired relays and a skew of 2 s had 10, 13 and 11 in about 3,600 decisions each, 0.31%. In the two runs that I read, 16 of 24 were a crash in the last 0.8 s before the execution, and 8 were splits within the bound.
+A spare slack of 0.65 s in place of 1 s gave 0.26% at the same GO rate. It was not kept: the difference is 6 decisions, no fault of that scenario lasts the 1.1 to 1.5 s that it gives up, and a skew would no longer save its whole length.

@@ -124,7 +124,12 @@ func (f *failover) handleOrphans(now clock.Now, owner *peerEdge, orphans protoco
 	switch {
 	case !isOwnAttemptDue(helpers, owner, orphans, attempt):
 	case owner.isPartner() && owner.isUsable():
-		f.takeOver(now, r.members.probeMembers(now, orphans))
+		// A tower that returns from an outage may answer this relay before its own has declared the members again.
+		if responsive := r.members.probeMembers(now, orphans); responsive != 0 {
+			if owner.areaHeardAt = min(owner.areaHeardAt, now.Mono); hasWaitedForReturn(now, owner.orphanedAt, owner.areaHeardAt, r.pacer.getAttemptTimeout()) {
+				f.takeOver(now, responsive)
+			}
+		}
 	case owner.isUsable() || owner.isPartner() || f.confirmArea(now, owner):
 		f.takeOver(now, orphans)
 	default:

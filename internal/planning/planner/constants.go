@@ -37,7 +37,7 @@ const (
 	spareSlack = 1.0
 	// Links that fade also fail for seconds, which the estimates leave out. Such a schedule gets a further fadeSlackRatio
 	// times the wait for a fade beyond minFadeWait, and at most maxFadeSlack. Shorter fades are no sign of outages.
-	fadeSlackRatio, minFadeWait, maxFadeSlack = 5.3, 0.2, 3.0
+	fadeSlackRatio, minFadeWait, maxFadeSlack = 5.3, 0.2, 2.6
 	// The share of a level's time that is waits for frames, fades or anomalies changes with the load and the weather. If that is
 	// all of it, the cutoffs allow for a mean that is off by volatileError, and levels that vary by volatileDeviation.
 	volatileError, volatileDeviation = 0.7, 6
