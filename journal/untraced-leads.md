@@ -79,7 +79,7 @@ Refusals, delays and costs:
 
 - Simulated: `faults` 5020 has 16 late results at ce0b61ac, and none without its backup links. A restarted station was still `recovering` 14 s after a deadline, in a fleet whose 61 kbit/s links overflowed.
 - Simulated: `extreme-backup` 4022 breaks promise 2 in 4 decisions without its backup links, with no queue overflow.
-- `TestControlMessagesLeaveRoomForGuaranteedDecisions` loses a guaranteed decision on some seeds that it does not run, such as 6 and 7.
+- `TestControlMessagesLeaveRoomForGuaranteedDecisions` once lost a guaranteed decision on seeds that it does not run. Its two cases with narrow towers and urgent load now pass on seeds 1 to 30, and the cause is untraced.
 - `TestFleetWideRestartEndsIdle` failed in 1 of 150 timings. That did not recur in 300 timings at 97914d6f, 450 at ab612971, or 600 timings and 198 seeds since. The failures in the logs that were kept precede the fix in 97914d6f.
 - After a series of stalls of 50 to 350 ms on the path between two real stations, their relay kept a delay of 282 ms for the member while round trips were back at 1 to 10 ms. On a starved host an idle pair answered `infeasible`
   for up to two minutes, which matches `maxSwingLifetime`.
