@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/pelham-grid/gonogo/internal/planning/prediction"
 )
 
 const testMemberCount, testOfferBytes = 20, 400
@@ -55,7 +57,7 @@ func TestBusyShareRefusesItsShareOfRequests(t *testing.T) {
 }
 
 func TestUrgentRequestIgnoresTheBusyShareButNotTheOfferCredit(t *testing.T) {
-	g := Gate{offerCredit: *newTestOfferCredit()}
+	g := Gate{conditions: &prediction.Conditions{}, offerCredit: *newTestOfferCredit()}
 	require.ErrorContains(t, g.CheckLoad(0, 1, false), "no capacity")
 	require.NoError(t, g.CheckLoad(0, 1, true))
 	g.offerCredit.Debit(int(g.offerCredit.limit))
