@@ -79,7 +79,9 @@ func (h history) keepRelevant(now time.Time) (kept history) {
 	hasNoGo := false
 	for index := range h {
 		state := classifyView(&h[index], now)
-		if !isAttempt(&h[index]) || state == StateNone || state == StateNoGo && hasNoGo {
+		// A command may have joined a decision that was then refused, and must not see the state of the one before it.
+		isShown := isAttempt(&h[index]) || h[index].Reason == decision.ReasonRefused
+		if !isShown || state == StateNone || state == StateNoGo && hasNoGo {
 			continue
 		}
 		if kept, hasNoGo = append(kept, h[index]), hasNoGo || state == StateNoGo; state.mayHaveSwitched() {
