@@ -42,6 +42,7 @@ Each file has a problem, the options tried with their numbers, and the choice. A
 - [Recording and checking a run](decisions/history-check.md)
 - [Names, addresses and the service unit](decisions/hosts.md)
 - [The IEC 104 driver](decisions/iec104-driver.md)
+- [Times of the commands, the API and the page](decisions/interface-times.md)
 - [Faults known from other software](decisions/known-faults.md)
 - [Speed for the decisions that are late](decisions/late-decisions.md)
 - [Level encoding](decisions/level-encoding.md)
@@ -49,6 +50,7 @@ Each file has a problem, the options tried with their numbers, and the choice. A
 - [How much slack the level schedule gets](decisions/level-schedule.md)
 - [Bounds on cells and the catalogue, and an undecodable summary](decisions/loose-bounds.md)
 - [Decisions and idempotency keys after a lost disk](decisions/lost-keys.md)
+- [A manual by reader and task](decisions/manual.md)
 - [Runs on many machines](decisions/many-machines.md)
 - [A member's CPU time, memory and flash](decisions/member-cpu.md)
 - [A station's resident memory](decisions/memory.md)
@@ -65,7 +67,9 @@ Each file has a problem, the options tried with their numbers, and the choice. A
 - [An independent check of the promises](decisions/promise-check.md)
 - [The proxy and the runner](decisions/proxy.md)
 - [Traffic of reconciliation](decisions/reconciliation-traffic.md)
+- [One owner of each record](decisions/record-owner.md)
 - [Recovery and reconciliation](decisions/recovery.md)
+- [Splitting the relay, the link state and the timers](decisions/relay-structure.md)
 - [Resolving an incident](decisions/resolution.md)
 - [When relays report through a root](decisions/root.md)
 - [One layer for control messages](decisions/rpc-layer.md)
@@ -75,11 +79,13 @@ Each file has a problem, the options tried with their numbers, and the choice. A
 - [Sessions](decisions/sessions.md)
 - [The simulator's scheduler](decisions/simulator.md)
 - [Actions at a station](decisions/station-actions.md)
+- [One storage layer under the archive and the centre's database](decisions/storage-layer.md)
 - [Keeping history whole: retention, names, a full disk and migration](decisions/store-history.md)
 - [Telling a torn write from damage](decisions/store-log-damage.md)
 - [The store: a small log in front of pebble](decisions/store.md)
 - [A storm on the centre's page](decisions/storm-view.md)
 - [What to merge, split and delete next](decisions/structure.md)
+- [The cost and the drivers of the tests](decisions/test-suite.md)
 - [Where the time goes at 20,000 stations](decisions/time-breakdown.md)
 - [Faults that a station cannot detect](decisions/undetectable-faults.md)
 - [Wired relays own the cells](decisions/wired-cells.md)

@@ -58,3 +58,19 @@ The table has the requests that reached GO in the simulator, by the worst machin
   which each cell with a live decision repeats ten times a second.
 
 **Second attempt.** The question is the same, now with those two fixes and with frames that space out on busy hosts. The power loss is still untried. The relays' machines get 6 cores.
+
+At 68b2f875, one run each. The half fleet has half of the stations, towers, relays, load and faults, and ran on the 16 machines that had lost the least time. That did not help: which machines lose time changes within minutes.
+
+| Run | GO rate | Of unaffected | Mean wait | Time withheld, worst machine | `gonogo check` |
+|---|---|---|---|---|---|
+| Seed 6102, simulated | 80.21% | 99.96% | 9.8 s | | Passes |
+| Real. One machine joined 1.9 s late | 71.43% | 88.84% | 14.5 s | 41% | Passes, with 933 seconds of hosts excused as stolen |
+| Real, and the busiest relay's machine without power from 32 s to 47 s | 68.22% | 84.18% | 12.4 s | 67% | Passes, with 1,066 excused |
+| Half fleet, seed 6103, simulated | 80.78% | 99.95% | 10.1 s | | Passes |
+| Real | 75.17% | 92.95% | 14.2 s | 49% | Passes, with 357 excused |
+
+Of the requests that reached GO in the simulator, and whose members' machines all lost under 30%, 96.6% to 98.2% did so in each band of each run, against 90.8% to 98.1% in the first attempt. They waited 0.6 to 3.6 s longer.
+Above 30% it was 12% to 91%. The bands ignore the relays' machines, which lost up to 41%. Requests after the power loss had 84% to 87%, and those before it 76% to 89%, so its cost is below this noise.
+
+**The question is half answered.** Real disks and 2,500 stations on a relay broke no promise, with or without the power loss. Whether the fleet comes within 1 point and 1 s of the simulator needs machines that get their time.
+A relay still used 0.92 to 0.97 cores over the whole run, idle time included, so reusing predictions gained less than the 0.6 that I had extrapolated. The largest held 1.1 GB.
