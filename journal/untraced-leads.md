@@ -74,6 +74,10 @@ Wrong answers and late switches, with no test:
 - In a fleet mixed with 4e98aa9, one group with no GO stayed `uncertain`.
 
 Refusals, delays and costs:
+
+- On real processes, a `get` that was sent to a paused station was answered with `pending` after the deadline.
+- After outages at 5% to 10% loss, plans with only a risk had `vote_by` up to 300 s, and a GO then waited up to 227 s for its execution. One paired run had a maximum of 95 s, against 16 s at ab612971.
+- A centre that starts with all of 20,000 stations unreachable uses most of a core for 90 s.
 - Simulated: under the first delay of `TestSwingingDelayGivesNoNoGo`, 5 of seeds 1 to 150 have NO-GO without loss. It was 11 while a witness's keepalives could all fall into the troughs.
 - Simulated: the last case of `TestKeepalivesKeepModemsAwake` failed on 9 of seeds 1 to 25. A guess: a repeated acknowledgement that has waited for a modem counts as a slow round trip.
 
