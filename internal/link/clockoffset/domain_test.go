@@ -135,3 +135,17 @@ func BenchmarkWiredRelayRefresh(b *testing.B) {
 		r.makeSample()
 	}
 }
+
+// A field relay that helps a member reports this reference to it.
+func TestWrongClocksOfBothWiredRelaysDoNotSetAStationsReference(t *testing.T) {
+	const offset = 3 * time.Second
+	var e Estimator
+	now := readClock(time.Second, 0)
+	for _, relay := range relayIDs {
+		sample := Sample{UnixMillis: readClock(time.Second, offset).Wall.UnixMilli(), MinOffsetMillis: offset.Milliseconds() - 1, MaxOffsetMillis: offset.Milliseconds() + 1}
+		e.AddSample(now, fleet.NewCellID(relay, 10), sample, 0)
+	}
+	e.AddSample(now, 11, Sample{UnixMillis: now.Wall.UnixMilli()}, 0)
+	sample := e.MakeSample(now)
+	require.LessOrEqual(t, max(sample.MaxOffsetMillis, -sample.MinOffsetMillis), tolerance.Milliseconds(), "offset of the reference")
+}

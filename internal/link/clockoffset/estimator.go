@@ -73,6 +73,8 @@ type peerClock struct {
 	// own is the peer's clock. reference is the median that it reported if hasQuorum, else own.
 	own, reference epochRange
 	hasQuorum      bool
+	// isCell means that the sample is from a cell node of a wired relay.
+	isCell bool
 	// holdUntil is nonzero if own and reference are from before a delayed sample.
 	holdUntil time.Duration
 	// maxMonoLead bounds the peer's monotonic clock minus the own one and Estimator.pausedTime.
@@ -169,6 +171,7 @@ func (e *Estimator) findPeer(peer fleet.StationID) *peerClock {
 func (e *Estimator) AddSample(now clock.Now, peer fleet.StationID, sample Sample, roundTrip time.Duration) {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
+	isCell := peer.IsCell()
 	peer = peer.GetProcess()
 	epoch := time.Duration(sample.UnixMillis)*time.Millisecond - now.Mono
 	if e.ackedSentAt[peer] <= e.pauseShownAt {
@@ -176,7 +179,7 @@ func (e *Estimator) AddSample(now clock.Now, peer fleet.StationID, sample Sample
 	}
 	own := epochRange{epoch, epoch + roundTrip}.widen(roundingSlack)
 	next := peerClock{
-		peer: peer, domain: e.getDomain(peer), sentAt: e.ackedSentAt[peer], sampledAt: now.Mono, own: own, hasQuorum: sample.MinOffsetMillis < sample.MaxOffsetMillis,
+		peer: peer, isCell: isCell, domain: e.getDomain(peer), sentAt: e.ackedSentAt[peer], sampledAt: now.Mono, own: own, hasQuorum: sample.MinOffsetMillis < sample.MaxOffsetMillis,
 		reference: epochRange{
 			own.low - time.Duration(sample.MaxOffsetMillis)*time.Millisecond,
 			own.high - time.Duration(sample.MinOffsetMillis)*time.Millisecond,
@@ -267,7 +270,13 @@ func (e *Estimator) addPeerVotes(now time.Duration) {
 			break
 		}
 		drift := (age + cacheTime) / driftDivisor
-		e.owns.add(c.own.widen(drift))
+		// Wired relays may share a wrong source of time, and would outvote a station's few other peers. Their references consist of
+		// the stations' own clocks, and so feed nothing back.
+		if c.isCell && e.domains == nil {
+			e.owns.add(c.reference.widen(drift))
+		} else {
+			e.owns.add(c.own.widen(drift))
+		}
 		if age < sampleLifetime || !e.hasQuorum {
 			e.references.add(c.reference.widen(drift))
 			e.votes = append(e.votes, vote{c.reference.widen(drift), c.hasQuorum})
@@ -375,7 +384,7 @@ func (e *Estimator) GetChangeTime(now clock.Now) time.Duration {
 	return e.changedAt
 }
 
-// getReference uses the peers' own clocks only, so that no estimate feeds back into itself.
+// getReference uses the own clocks of all peers but wired relays, so that no estimate feeds back into itself.
 func (e *Estimator) getReference(now clock.Now) (reference epochRange, hasQuorum bool) {
 	e.refreshCache(now.Mono)
 	if e.owns.count() < quorumSize {

@@ -24,6 +24,9 @@ answers before 21 other members do. With a field relay that has been steady for 
 
 A draining relay also asked it for members that the secondary was about to take, which slowed five levels of one decision in 25 seeds enough to lose it.
 
+Field stations now exchange clock samples, and each took the median of its peers' own clocks, two of which are the wired relays. If both were wrong, correct stations vetoed for 30 s, and 3 of 10 runs lost
+11 to 35 decisions. A station now counts a wired relay's reference, and those runs lose at most 2.
+
 Plans do not know that such a member's levels cross six radio links and not two. The slack covered that here. A wired relay now takes a field relay's word in any decision of that station's cell, as it does the initiator's.
 
 ## A wired relay that is slow and still answers
