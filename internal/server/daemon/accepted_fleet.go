@@ -1,8 +1,10 @@
 package daemon
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"io/fs"
 	"log/slog"
 	"path/filepath"
@@ -12,6 +14,7 @@ import (
 	"github.com/pelham-grid/gonogo/internal/base/clock"
 	"github.com/pelham-grid/gonogo/internal/base/durable"
 	"github.com/pelham-grid/gonogo/internal/domain/fleet"
+	"github.com/pelham-grid/gonogo/internal/overlay/fleetsync"
 )
 
 // fleetCopyRetryInterval is the time between attempts to write the copy to a full or failed disk.
@@ -27,24 +30,67 @@ func (c *Config) getFleetHistoryFile() string {
 	return filepath.Join(c.DataDirectory, "accepted-fleet.history")
 }
 
-// loadFleet returns the newer of the fleet file and accepted, which may be nil. If it returns accepted with an error,
-// the file is valid, but would undo a change.
-func loadFleet(config *Config, accepted *fleet.Fleet) (*fleet.Fleet, error) {
-	loaded, err := fleet.Reload(config.FleetFile, accepted)
+// fleetChoice is the fleet that a node finds on its disk.
+type fleetChoice struct {
+	// member is valid unless unusableErr is set.
+	member      membership
+	unusableErr error
+	// newest is the newest verified revision, or nil.
+	newest *fleetsync.Snapshot
+	// fileErr is why fleet_file is not in use. A start carries on, since the node must still relay and finish its decisions.
+	fileErr error
+}
+
+// chooseFleet prefers fleet_file, and falls back to accepted, which may be nil.
+func chooseFleet(config *Config, accepted *fleet.Fleet) (choice fleetChoice) {
+	if config.Publishing.isEnabled() {
+		return chooseSignedFleet(config, accepted)
+	}
+	chosen, err := fleet.Load(config.FleetFile)
 	if err != nil {
-		return nil, &fieldError{field: "fleet_file", cause: err}
-	} else if accepted == nil || loaded == accepted {
-		return loaded, nil
+		return fleetChoice{unusableErr: &fieldError{field: "fleet_file", cause: err}}
 	}
-	switch err := accepted.CheckSuccessor(loaded); {
-	case err == nil:
-		return loaded, nil
-	case accepted.HasSameStations(loaded):
-		return accepted, nil
-	default:
-		return accepted, newFieldError("fleet_file", "%s does not follow the fleet that this node has accepted (%s): %w; "+
-			"to undo a change, run gonogo fleet build over the newest fleet file", config.FleetFile, config.getAcceptedFleetFile(), err)
+	if accepted != nil {
+		err = accepted.CheckSuccessor(chosen)
 	}
+	if err != nil {
+		if !accepted.HasSameStations(chosen) {
+			choice.fileErr = newFieldError("fleet_file", "%s does not follow the fleet that this node has accepted (%s): %w; "+
+				"to undo a change, run gonogo fleet build over the newest fleet file", config.FleetFile, config.getAcceptedFleetFile(), err)
+		}
+		chosen = accepted
+	}
+	if choice.member, err = findMembership(config, chosen); err != nil {
+		choice.unusableErr = errors.Join(choice.fileErr, err)
+	}
+	return choice
+}
+
+// requireFile returns the choice only if fleet_file is not refused.
+func (c fleetChoice) requireFile() (membership, error) {
+	if err := cmp.Or(c.fileErr, c.unusableErr); err != nil {
+		return membership{}, err
+	}
+	return c.member, nil
+}
+
+// errFetchDue means that a start would fetch a fleet file.
+var errFetchDue = errors.New("a start will fetch a fleet file from a relay")
+
+// checkMembership returns what a start would use. It also fails on a file that a start would only log.
+func checkMembership(config *Config) (membership, error) {
+	accepted, _ := fleet.Load(config.getAcceptedFleetFile()) // A start also carries on without it.
+	choice := chooseFleet(config, accepted)
+	if choice.fileErr == nil && choice.unusableErr != nil && len(choice.listRelays(config)) > 0 {
+		return membership{}, fmt.Errorf("%w, because of %s", errFetchDue, choice.unusableErr.Error())
+	}
+	return choice.requireFile()
+}
+
+// LoadFleet returns the fleet that the node of config would run with after a reload.
+func LoadFleet(config *Config) (*fleet.Fleet, error) {
+	member, err := checkMembership(config)
+	return member.fleet, err
 }
 
 // fleetCopy keeps the fleet in use on disk, so that no restart with an older file restores a removed station or a replaced key.

@@ -55,11 +55,7 @@ type bootstrap struct {
 // obtainMembership returns the node's fleet and key at its start, and sets isReloadDue if fleet_file is refused.
 func (d *daemon) obtainMembership(ctx context.Context) (member membership, err error) {
 	accepted := d.fleetCopy.saved
-	if !d.config.Publishing.isEnabled() {
-		member, d.isReloadDue, err = loadStartMembership(&d.config, accepted)
-		return member, err
-	}
-	start := loadSignedStart(&d.config, accepted)
+	start := chooseFleet(&d.config, accepted)
 	if d.isReloadDue = start.fileErr != nil; start.unusableErr == nil {
 		return start.member, nil
 	}

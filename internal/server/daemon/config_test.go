@@ -144,6 +144,6 @@ func TestStationNameKeepsItsSourceText(t *testing.T) {
 func TestUnknownStationNameIsMatchedByKey(t *testing.T) {
 	configs, _ := createFleet(t, 2)
 	configs[1].Station = "s"
-	_, err := loadMembership(&configs[1], nil)
+	_, err := chooseFleet(&configs[1], nil).requireFile()
 	requireErrorText(t, err, `"s" is not in the fleet file .* write station: "s1"`)
 }

@@ -29,27 +29,6 @@ type membership struct {
 	snapshot *fleetsync.Snapshot
 }
 
-// loadMembership fails if the fleet file is older than accepted, which may be nil.
-func loadMembership(config *Config, accepted *fleet.Fleet) (membership, error) {
-	stations, err := loadFleet(config, accepted)
-	if err != nil {
-		return membership{}, err
-	}
-	return findMembership(config, stations)
-}
-
-// loadStartMembership falls back to accepted if the fleet file is older, since the node must still relay and finish its decisions.
-func loadStartMembership(config *Config, accepted *fleet.Fleet) (member membership, isFileRefused bool, err error) {
-	stations, fileErr := loadFleet(config, accepted)
-	if stations == nil {
-		return member, false, fileErr
-	}
-	if member, err = findMembership(config, stations); err != nil {
-		return member, false, errors.Join(fileErr, err)
-	}
-	return member, fileErr != nil, nil
-}
-
 func findMembership(config *Config, stations *fleet.Fleet) (membership, error) {
 	key, err := fleet.LoadPrivateKey(config.KeyFile)
 	if err != nil && stations.FindByName(config.Station) != nil {

@@ -147,7 +147,7 @@ func (d *daemon) reloadMembership() error {
 	if d.driver.publisher != nil {
 		return d.driver.publisher.reloadFiles()
 	}
-	member, err := loadMembership(&d.config, d.driver.GetFleet())
+	member, err := chooseFleet(&d.config, d.driver.GetFleet()).requireFile()
 	if err != nil {
 		return err
 	}

@@ -3,7 +3,6 @@ package daemon
 import (
 	"cmp"
 	"errors"
-	"fmt"
 	"io"
 	"io/fs"
 	"os"
@@ -58,81 +57,51 @@ func findSignedMembership(config *Config, snapshot *fleetsync.Snapshot, accepted
 	return member, err
 }
 
-// signedStart is what a node with publishing finds on its disk.
-type signedStart struct {
-	// member is valid unless unusableErr is set.
-	member      membership
-	unusableErr error
-	// newest is the newest verified revision, or nil.
-	newest *fleetsync.Snapshot
-	// fileErr is why fleet_file is not in use.
-	fileErr error
-}
-
-// loadSignedStart prefers fleet_file, and falls back to accepted, which may be nil.
-func loadSignedStart(config *Config, accepted *fleet.Fleet) (start signedStart) {
+// chooseSignedFleet is chooseFleet with publishing.
+func chooseSignedFleet(config *Config, accepted *fleet.Fleet) (choice fleetChoice) {
 	var held *fleetsync.Snapshot
-	start.unusableErr = newFieldError("fleet_file", "%s is absent, and the node has accepted no fleet file of publishing.signers", cmp.Or(config.FleetFile, "the file"))
+	choice.unusableErr = newFieldError("fleet_file", "%s is absent, and the node has accepted no fleet file of publishing.signers", cmp.Or(config.FleetFile, "the file"))
 	if accepted != nil {
 		history, _ := os.ReadFile(config.getFleetHistoryFile()) // Without it the node only serves longer updates.
 		// A copy from before publishing, or of other signers, still bounds the serial number.
 		held, _ = fleetsync.NewSnapshot(accepted, config.Publishing.parseSigners(), history)
 	}
-	if start.newest, start.fileErr = loadSignedFile(config, held); start.newest == nil {
-		start.unusableErr = cmp.Or(start.fileErr, start.unusableErr)
-		return start
+	if choice.newest, choice.fileErr = loadSignedFile(config, held); choice.newest == nil {
+		choice.unusableErr = cmp.Or(choice.fileErr, choice.unusableErr)
+		return choice
 	}
-	start.member, start.unusableErr = findSignedMembership(config, start.newest, accepted)
-	if start.unusableErr != nil && held != nil && held != start.newest {
+	choice.member, choice.unusableErr = findSignedMembership(config, choice.newest, accepted)
+	if choice.unusableErr != nil && held != nil && held != choice.newest {
 		if member, err := findSignedMembership(config, held, accepted); err == nil {
-			start.member, start.fileErr, start.unusableErr = member, start.unusableErr, nil
+			choice.member, choice.fileErr, choice.unusableErr = member, choice.unusableErr, nil
 		}
 	}
-	return start
+	return choice
 }
 
 // listRelays returns the nodes that may have a usable revision. If a fetch cannot help, it is empty and unusableErr says why.
-func (s *signedStart) listRelays(config *Config) (relays []*fleet.Station) {
+func (c *fleetChoice) listRelays(config *Config) (relays []*fleet.Station) {
+	if !config.Publishing.isEnabled() {
+		return nil
+	}
 	key, err := fleet.LoadPrivateKey(config.KeyFile)
 	if err != nil {
-		s.unusableErr = &fieldError{field: "key_file", cause: err}
+		c.unusableErr = &fieldError{field: "key_file", cause: err}
 	}
-	if err != nil || s.newest == nil && s.fileErr != nil {
+	if err != nil || c.newest == nil && c.fileErr != nil {
 		return nil
 	}
 	if relay := config.Publishing.parseRelay(); relay != nil {
 		relays = append(relays, relay)
 	}
-	if s.newest != nil {
+	if c.newest != nil {
 		// The station has been given a new key or name, or a higher min_serial.
-		public, named := key.DerivePublicKey(), s.newest.Fleet.FindByName(config.Station)
-		for _, station := range s.newest.Fleet.Stations() {
+		public, named := key.DerivePublicKey(), c.newest.Fleet.FindByName(config.Station)
+		for _, station := range c.newest.Fleet.Stations() {
 			if station.PublicKey == public || named != nil && named.ID == station.ID {
-				relays = append(relays, s.newest.ListSources(station.ID)...)
+				relays = append(relays, c.newest.ListSources(station.ID)...)
 			}
 		}
 	}
 	return relays
-}
-
-// errFetchDue means that a start would fetch a fleet file.
-var errFetchDue = errors.New("a start will fetch a fleet file from a relay")
-
-// checkMembership returns what a start would use. It also fails on a file that a start would only log.
-func checkMembership(config *Config) (membership, error) {
-	accepted, _ := fleet.Load(config.getAcceptedFleetFile()) // A start also carries on without it.
-	if !config.Publishing.isEnabled() {
-		return loadMembership(config, accepted)
-	}
-	start := loadSignedStart(config, accepted)
-	if start.fileErr == nil && start.unusableErr != nil && len(start.listRelays(config)) > 0 {
-		return membership{}, fmt.Errorf("%w, because of %s", errFetchDue, start.unusableErr.Error())
-	}
-	return start.member, cmp.Or(start.fileErr, start.unusableErr)
-}
-
-// LoadFleet returns the fleet that the node of config would run with after a reload.
-func LoadFleet(config *Config) (*fleet.Fleet, error) {
-	member, err := checkMembership(config)
-	return member.fleet, err
 }
