@@ -50,11 +50,10 @@ gives the same observation; it does not prove that the run took that path.
 - From reading: `GonogoLevelRefused` rests on a counter in memory, so a crash before the next scrape loses the alert.
 - From reading: one station that stays in contact and never ends its refill makes a centre refuse its exports, with no rows.
 - Simulated: in a few percent of the runs in which a tower falls to a tenth of its rate, a `busy` took 1.1 to 2.8 s. The opening call probably waited for a delay that was a queue.
-- On [starved hosts](decisions/busy-hosts.md#refusals-under-saturation), 79% to 95% of the admitted decisions reached GO, and 48% in one run, at a predicted 99% or more. The proxy was starved too, which no station can measure.
+- On a [saturated machine](decisions/saturated-machine.md), 98% of the admitted decisions reached GO, and 20% to 95% with stolen time. The proxy was starved too, which no station can measure. One run had 4 `infeasible` refusals.
 - With only the stations stopped, for 47% of the time in slices of 60 ms, 59% of the admitted reached GO, and 25 of 32 of those opened at least 5 s after the stops began. With longer stops it was 19% to 57%.
   A guess: the mean host delay leaves out stalls, while a level waits for its slowest member.
 - While a host was saturated, relays still lowered their capacity by up to 96%. The late proxy may explain all of it.
-- The checker knows nothing of stolen time, so a run on a starved host fails for lateness, even with `silent_execution_split` for an alarm that its station raised in time.
 
 ## Seen while testing the action state, the RPC layer and the timing component
 

@@ -1,5 +1,7 @@
 # A busy host is not a slow link
 
+[saturated-machine.md](saturated-machine.md) adds fewer frames and longer cutoffs on a busy host, and stolen time in the checker.
+
 All figures are from real processes: `storm-16s` with 800 stations, 120 requests a second and `load.zipf=0.5`, on a quiet 32-core AMD EPYC virtual machine, with data in memory.
 
 ## Problem

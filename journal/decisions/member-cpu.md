@@ -1,5 +1,7 @@
 # A member's CPU time, memory and flash
 
+Later work on the whole machine is in [saturated-machine.md](saturated-machine.md).
+
 All figures are from real processes on AMD EPYC virtual machines, with data on tmpfs unless stated. CPU time is in ms a second, from `schedstat`.
 
 ## Problem

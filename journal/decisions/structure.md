@@ -59,7 +59,7 @@ checked in place of the one that stations apply. No large deletion is both safe 
 | Delete the keys of disk format 1 from the opening call: `checkFormat1Keys`, the tag in `specRequest`, the second action ID in `store/side_values.go` | 150 | Only once no supported upgrade can bring a format 1 record that is within retention |
 | Run a wired relay without an `Engine`. That removes `wired_relay.go`, `HasCellWorkers`, and the second network loop in `daemon/bootstrap.go` | 150 | The simulator needs a node interface that is smaller than `sim.Engine` |
 | End a live decision at its execution | 130 | It changes the checks of execution times |
-| One way to accept a fleet. `accepted_fleet.go` and `signed_fleet.go` each choose between a file and the accepted copy | 80 | None. An unsigned fleet is a revision without signers |
+| One way to accept a fleet. A start, a reload and a check now share `chooseFleet`, which saved 10 lines. Signed and unsigned files still have a branch each, since an absent or older file is an error only without signers | 80 | Those rules would have to agree |
 | One encoding of a spec for the disk, the feed and control messages. There are four, and a centre's lacks `SettleAt`, `CloseAt` and the extensions | 80 | The old decoders stay for stored data, so the gain is that a new field is added once |
 | One search for a spec, in place of `operations/spec_search.go` and `recovery/lookup.go` | 50 | The proofs of refusals need checking again |
 | A `NodeID` type apart from `fleet.StationID`. 17 packages test `RelayOnly` | 50 | Each use needs a decision. The shared type once let any station send as a cell node |

@@ -9,7 +9,7 @@ const (
 	// A wired relay's spare capacity gives a member at most SpareFramesPerRoundTrip. Four times as many
 	// shorten a level by 3%, and cost 16% more bytes.
 	SpareFramesPerRoundTrip = 12
-	// A link's frames are spacingPerHostDelay times as far apart as a round trip waits for processors. See journal/decisions/busy-hosts.md.
+	// A link's frames are spacingPerHostDelay times as far apart as a round trip waits for processors. See journal/decisions/saturated-machine.md.
 	spacingPerHostDelay = 5
 	// CongestedIntervalScale shows a station that is far over its capacity.
 	CongestedIntervalScale = 4

@@ -20,7 +20,7 @@ const (
 	// stallPollInterval is how often a stalled sync checks whether the fault has ended.
 	stallPollInterval = 10 * time.Millisecond
 	// memoryTimerSlack spares a station two context switches for each sync. They are those of the runtime's monitor thread,
-	// whose job is to notice a sync that blocks, and none does in memory. See journal/decisions/member-cpu.md.
+	// whose job is to notice a sync that blocks, and none does in memory. See journal/decisions/saturated-machine.md.
 	memoryTimerSlack = 100 * time.Millisecond
 )
 
