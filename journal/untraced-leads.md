@@ -87,3 +87,5 @@ Refusals, delays and costs:
 - After a series of stalls of 50 to 350 ms on the path between two real stations, their relay kept a delay of 282 ms for the member while round trips were back at 1 to 10 ms. On a starved host an idle pair answered `infeasible`
   for up to two minutes, which matches `maxSwingLifetime`.
 - Records of real processes still break the checker's rules on late `busy` and on repeats of keys under faults. Only samples were traced, to stated limits.
+- On real processes, after outages at 10% loss, plans with only a risk got a `vote_by` of 90 to 300 s, and an exposure of up to 95 s. In a simulation with frequent outages of single stations, 4e98aa9 has such a tail too: a p99 wait
+  of 18 to 38 s, against 27 to 59 s now, on three seeds with field relays. The guess is that recurring outages count as long fades.

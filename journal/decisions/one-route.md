@@ -109,3 +109,5 @@ The relays' links are full, and a mean frame has 64 bytes, 48 of them headers an
 
 **Behind a NAT.** Seed 73003 of `field` had 7 NO-GO without loss, all in stars. A member behind a NAT contacted the hub only after a level had stalled, and with round trips of 0.75 s the stall and the handshake outlasted the slack.
 It now does so two levels before the hub's first, if the hub has not reached it (`TestStarReachesMembersBehindNATInTime`).
+
+The whole `storm-16s` then had 99.41% and 99.42% GO at a wait of 10.7 s, and with a skew of 2 s 99.30% and 99.34% at 8.8 s (seeds 8101 and 8102). At most 8 of 18,200 requests were refused. The goal was 99.5%.
