@@ -73,6 +73,7 @@ Each file has a problem, the options tried with their numbers, and the choice. A
 - [Resolving an incident](decisions/resolution.md)
 - [When relays report through a root](decisions/root.md)
 - [One layer for control messages](decisions/rpc-layer.md)
+- [2,000 stations on 32 cores](decisions/saturated-machine.md)
 - [The centre's IEC 104 server](decisions/scada.md)
 - [One scheduler for a station's bottleneck](decisions/scheduler.md)
 - [Exit codes, waiting and alerts](decisions/scripts-and-alerts.md)

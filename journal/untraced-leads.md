@@ -74,6 +74,9 @@ Wrong answers and late switches, with no test:
 
 Refusals, delays and costs:
 
+- Simulated: a step of every clock in the fleet gives NO-GO without loss. With one wired relay, one seed refuses requests over 20 s after that relay was last starved. ab612971 does both too.
+- On a starved host, 109 of 2,400 real stations acted as field relays while both wired relays ran.
+- From reading: at a member with a faulty disk, each repeat of a centre's resolution queues another call, with no timeout.
 - On real processes, a `get` that was sent to a paused station was answered with `pending` after the deadline.
 - After outages at 5% to 10% loss, plans with only a risk had `vote_by` up to 300 s, and a GO then waited up to 227 s for its execution. One paired run had a maximum of 95 s, against 16 s at ab612971.
 - A centre that starts with all of 20,000 stations unreachable uses most of a core for 90 s.

@@ -33,6 +33,46 @@ idle ones, gave 96.32% against 99.36%. The 16 s storm has 16 ms to spare in a le
 In the run with machine faults, one machine started 7 s after the load. Its tower then had 2% GO for the whole run. Whether that came from its steal
 time or from measurements taken during the start is not known.
 
+## The storm of 2,000 stations at 8a0b872
+
+"This version" is 8a0b872, which had no `max_skew`, no backup links, and other routes.
+
+Shared virtual machines with real disks and an MTU of 1,500, one run each. The command is in [testbed.md](../../docs/reference/testbed.md#run-on-many-hosts).
+**The hypervisor withheld CPU time** from the 50 machines: in the first run 12% at the median and 47% at most. Their stations were therefore slower than the scenario says.
+
+| Scenario, seed, load | Machines | GO rate | Of admitted | Wait: mean; p99 | Exposure | Splits |
+|---|---|---|---|---|---|---|
+| `storm-16s`, 801, 60 s | 500 of 1 core | 98.48% | 99.25% | 11.0; 16.0 s | 3.2 s | 0 of 17,715 |
+| `storm-16s`, 811, 40 s | 50 of 8 cores | 96.50% | 98.42% | 10.8; 16.0 s | 3.2 s | 0 of 11,868 |
+| The same with release 0.2.0, which had 2 late results | | 95.22% | 95.22% | 16.0; 16.1 s | 8.1 s | 0 of 12,103 |
+| `storm-double`, 812, 30 s | | 94.27% | 98.39% | 13.2; 20.0 s | 4.4 s | 0 of 17,273 |
+| `storm-30s`, 813, 30 s | | 99.93% | 99.93% | 12.5; 22.4 s | 4.6 s | 0 of 8,971 |
+| `short-fades`, 814, 30 s | | 98.54% | 99.37% | 15.4; 24.0 s | 5.2 s | 0 of 8,869 |
+
+The rate follows the machines: commit 67d784a had 99.36% on one set of 50 and 85.08% on another. No more than 500 machines were available.
+
+**Against release 0.2.0.** `storm-16s --set load.zipf=0.5 --set duration=20s`, alternately on the same 50 machines, with seeds 821 to 823:
+
+| | GO rate | Mean wait | Mean exposure | Splits |
+|---|---|---|---|---|
+| 0.2.0, with 1 late result | 97.2%, 96.4%, 93.9% | 16.0 s | 8.1 to 8.3 s | 0 |
+| This version | 95.1%, 86.8%, 82.7% | 10.8 s | 3.1 to 3.2 s | 1 |
+
+Most of that loss is refusals: `min_go` is now 0.9, and was 0.25.
+
+**Machine faults.** In `storm --set duration=75s --seed 831` on the 50 machines, one lost power for 8 s, one was paused for 6 s, one was
+partitioned for 6 s, one had a slow disk for 15 s, and one was replaced after 82 s without power. Each runs a whole tower.
+
+| | GO rate | Of unaffected | Wait: mean; p99 | Saved splits | Execution splits |
+|---|---|---|---|---|---|
+| This version, 22,618 requests | 80.28% | 89.55% | 12.2; 20.0 s | 22 | 265, none silent |
+| 0.2.0 on other machines, 22,559 requests | 88.18% | 99.96% | 20 s | 10 | 320, none silent |
+
+**`gonogo check` fails this run.** One machine started 7 s late, and its tower had 2% GO. On that machine and two others without a declared fault,
+6 refusals took longer than 1.25 s and one result came 0.26 s after the deadline.
+At a0e9858 the same faults and a late start pass `gonogo check` on one machine of 32 cores, with 7 towers, 280 stations, 42 decisions a second and data in memory.
+Six of those towers have a fault, and 46.8% of the decisions reach GO.
+
 ## The regional storm on real disks
 
 **The question.** One machine of 32 cores runs the storm's loaded area, 1,200 stations on tmpfs, within half a point of the simulator. It cannot hold the fleet: a station with a
