@@ -112,5 +112,7 @@ At 68b2f875, one run each. The half fleet has half of the stations, towers, rela
 Of the requests that reached GO in the simulator, and whose members' machines all lost under 30%, 96.6% to 98.2% did so in each band of each run, against 90.8% to 98.1% in the first attempt. They waited 0.6 to 3.6 s longer.
 Above 30% it was 12% to 91%. The bands ignore the relays' machines, which lost up to 41%. Requests after the power loss had 84% to 87%, and those before it 76% to 89%, so its cost is below this noise.
 
-**The question is half answered.** Real disks and 2,500 stations on a relay broke no promise, with or without the power loss. Whether the fleet comes within 1 point and 1 s of the simulator needs machines that get their time.
+**The question is half answered.** The passes above rest on a rule that excused lateness in seconds with stolen time, which I then removed: it had turned failing runs into passes.
+Without it both full runs fail, each with 3 late results, and with 57 and 3 late `busy` answers. No other rule failed. The half fleet was not checked again.
+Whether the fleet comes within 1 point and 1 s of the simulator needs machines that get their time.
 A relay still used 0.92 to 0.97 cores over the whole run, idle time included, so reusing predictions gained less than the 0.6 that I had extrapolated. The largest held 1.1 GB.

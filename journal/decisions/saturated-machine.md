@@ -89,3 +89,5 @@ allocation (1.5%), and one system call less for each reading of the clock (1%). 
 Runs with 4% to 14% stolen time had 48% to 66% GO, so no figure of a saturated virtual machine means much without it. The runner now records the longest time stolen from one core in each second.
 Above the tolerance of 0.25 s the checker treats that second as a pause of the host, warns, and marks no decision as affected. The proxy's lateness would cover stopped processes too, but the stations' own load causes it, and must excuse nothing.
 Two runs with 35% and 53% stolen time had 5% GO and no violation. Only 20% and 61% of their admitted decisions reached GO, so **stalls of that size still cost GO.**
+
+That excuse was later removed, and only the warning stays: see [the runs on many machines](many-machines.md#the-regional-storm-on-real-disks). The runs above were checked with it.

@@ -17,16 +17,15 @@ import (
 // Collector reduces entries to a few dozen bytes for each member of each decision. It judges
 // nothing until Check, so parts and stations may arrive in any order. The zero value is ready.
 type Collector struct {
-	mutex         sync.Mutex
-	header        *history.Header
-	parts         []*part
-	defects       []Violation
-	requests      map[int]*request
-	decisions     map[decision.ID]*decisionState
-	reasons       []decision.Reason
-	faults        []Fault
-	losses        []lossRecord
-	stolenSamples []stolenSample
+	mutex     sync.Mutex
+	header    *history.Header
+	parts     []*part
+	defects   []Violation
+	requests  map[int]*request
+	decisions map[decision.ID]*decisionState
+	reasons   []decision.Reason
+	faults    []Fault
+	losses    []lossRecord
 	// restartTimes, readyTimes and diskReadTimes are by station.
 	restartTimes, readyTimes, diskReadTimes map[int][]time.Duration
 	counters                                counters
@@ -57,12 +56,12 @@ type part struct {
 	host         int
 	stationCount int
 	// start is the time of the header, and last that of the latest entry.
-	start, last                 time.Duration
-	isEnded                     bool
-	isRejected                  bool
-	hasOnlyDisks                bool
-	hasTraffic                  bool
-	lastTrafficAt, lastHealthAt time.Duration
+	start, last   time.Duration
+	isEnded       bool
+	isRejected    bool
+	hasOnlyDisks  bool
+	hasTraffic    bool
+	lastTrafficAt time.Duration
 }
 
 // Append implements history.Sink.
@@ -119,10 +118,6 @@ func (p *part) Append(entry *history.Entry) {
 		p.addLoss(entry)
 	case history.KindHealth:
 		c.counters.addHealth(entry.Health)
-		if stolenTime := entry.Health.StolenTime; stolenTime > 0 {
-			c.stolenSamples = append(c.stolenSamples, stolenSample{interval{p.lastHealthAt, entry.Time}, p.host, stolenTime})
-		}
-		p.lastHealthAt = entry.Time
 	case history.KindUsage:
 		c.counters.addUsage(entry.Station, p.stationCount, entry.Usage)
 	}
@@ -144,7 +139,7 @@ func (c *Collector) addHeader(p *part, entry *history.Entry) {
 		return
 	}
 	p.host, p.stationCount, p.start, p.last = entry.Header.Host, len(c.header.Stations), entry.Time, entry.Time
-	p.hasOnlyDisks, p.lastHealthAt = entry.Header.HasOnlyDisks, entry.Time
+	p.hasOnlyDisks = entry.Header.HasOnlyDisks
 	c.counters.machine.MemoryFileSystem = c.counters.machine.MemoryFileSystem || entry.Header.MemoryFileSystem
 	c.parts = append(c.parts, p)
 }

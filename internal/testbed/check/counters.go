@@ -15,7 +15,7 @@ type Traffic struct {
 type Machine struct {
 	history.Health
 	MemoryFileSystem bool
-	// StolenSampleCount is the number of samples whose stolen time counts as a pause.
+	// StolenSampleCount is the number of samples whose stolen time exceeds DefaultTolerance. They excuse nothing.
 	StolenSampleCount int
 }
 
@@ -63,4 +63,7 @@ func (c *counters) addHealth(health *history.Health) {
 	sum.CPU = max(sum.CPU, health.CPU)
 	sum.MaxNodeRSS = max(sum.MaxNodeRSS, health.MaxNodeRSS)
 	sum.MaxNodePSS = max(sum.MaxNodePSS, health.MaxNodePSS)
+	if health.StolenTime > DefaultTolerance {
+		sum.StolenSampleCount++
+	}
 }

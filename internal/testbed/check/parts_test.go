@@ -96,13 +96,10 @@ func TestParts(t *testing.T) {
 		"power loss flips a GO": {
 			parts{host0, host1[:len(host1)-1], newRestart(decision.StatusAbstained)}, newFault(check.HostPowerLoss, 1, "21s", 0), []check.Rule{check.RuleOutcomeFlipped},
 		},
-		"replaced disk":                    {parts{host0, newRestart(decision.StatusUnknown)}, newFault(check.HostReplaceDisk, 1, "1s", 0), nil},
-		"undeclared pause":                 {parts{newPart(0, 0, noGo), lateHost1}, nil, []check.Rule{check.RuleLateResult}},
-		"stolen time":                      {parts{newPart(0, 0, noGo), addStolenTime(lateHost1, 22*second, second)}, nil, nil},
-		"stolen time within the tolerance": {parts{newPart(0, 0, noGo), addStolenTime(lateHost1, 22*second, check.DefaultTolerance)}, nil, late},
-		"stolen time long before":          {parts{newPart(0, 0, noGo), addStolenTime(lateHost1, 2*second, second)}, nil, late},
-		"stolen time on another host":      {parts{addStolenTime(newPart(0, 0, noGo), 22*second, second), lateHost1}, nil, late},
-		"pause":                            {parts{newPart(0, 0, noGo), lateHost1}, newFault(check.HostPause, 1, "15s", 10*second), nil},
+		"replaced disk":    {parts{host0, newRestart(decision.StatusUnknown)}, newFault(check.HostReplaceDisk, 1, "1s", 0), nil},
+		"undeclared pause": {parts{newPart(0, 0, noGo), lateHost1}, nil, []check.Rule{check.RuleLateResult}},
+		"stolen time":      {parts{newPart(0, 0, noGo), addStolenTime(lateHost1, 22*second, second)}, nil, late},
+		"pause":            {parts{newPart(0, 0, noGo), lateHost1}, newFault(check.HostPause, 1, "15s", 10*second), nil},
 	} {
 		t.Run(name, func(t *testing.T) {
 			assertRules(t, checkCollector(t, collectParts(test.parts...), test.faults...), test.expected...)

@@ -134,44 +134,16 @@ func (c *checker) convertHostFaults(hostFaults []resolvedHostFault, hosts []host
 	return faults
 }
 
-// stolenSample is a history.Health of host with a StolenTime.
-type stolenSample struct {
-	interval
-	host       int
-	stolenTime time.Duration
-}
-
-// findStolenSpans returns, by host, when more time was stolen than the tolerance covers. Any of the host's processes may
-// have been paused then. That is no fault of the scenario, so it marks no decision as affected.
-func (c *checker) findStolenSpans(hostCount int) [][]interval {
-	spansByHost := make([][]interval, hostCount)
-	for _, sample := range c.stolenSamples {
-		if sample.stolenTime <= c.result.Tolerance {
-			continue
-		}
-		c.result.Machine.StolenSampleCount++
-		if spans := spansByHost[sample.host]; len(spans) > 0 && spans[len(spans)-1].end == sample.start {
-			spans[len(spans)-1].end = sample.end
-		} else {
-			spansByHost[sample.host] = append(spans, sample.interval)
-		}
-	}
-	return spansByHost
-}
-
 func (c *checker) buildTimelines(hosts []hostRecord) {
 	c.timelines = make([]timeline, len(c.header.Stations))
 	c.faultScope = faultScope{spansByStation: make([][]faultSpan, len(c.header.Stations)), lossSpans: c.findLossSpans()}
-	stationsByTower, stolenSpans := map[string][]int{}, c.findStolenSpans(len(hosts))
+	stationsByTower := map[string][]int{}
 	for index, station := range c.header.Stations {
 		stationsByTower[station.Tower] = append(stationsByTower[station.Tower], index)
 		t := &c.timelines[index]
 		t.end, t.diskReads = hosts[station.Host].end, slices.Sorted(slices.Values(c.diskReadTimes[index]))
 		for _, gap := range hosts[station.Host].gaps {
 			t.episodes = append(t.episodes, episode{interval: gap, condition: unrecorded})
-		}
-		for _, span := range stolenSpans[station.Host] {
-			t.episodes = append(t.episodes, episode{interval: span, condition: paused})
 		}
 	}
 	for index, fault := range c.result.Faults {

@@ -313,8 +313,8 @@ func (r *Report) addWarnings(result *check.Result) {
 			formatCount(m.KernelDrops), formatCount(m.LateDatagrams), history.LateThreshold, m.MaxLatenessMs, formatCount(r.Datagrams))
 	}
 	if count := result.Machine.StolenSampleCount; count > 0 {
-		warn("In %s, a hypervisor withheld a core for over %v. Those count as pauses of the host, which excuse late results, executions and alarms.",
-			formatPlural(count, "one-second sample"), result.Tolerance)
+		warn("In %s, a hypervisor withheld a core for over %v. That can make results, executions and alarms late.",
+			formatPlural(count, "one-second sample"), check.DefaultTolerance)
 	}
 	if r.Machine != nil && r.Machine.MemoryFileSystem {
 		warn("Data directories were on a memory file system, so this run says nothing about durability or sync time.")

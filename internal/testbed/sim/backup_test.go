@@ -141,11 +141,15 @@ fleet: {stations: 6, towers: 2, tower_rate: 316kbit, wired_relays: 1, queue: 224
 network: {loss: 0}
 load: {rate: [{at: 0s, rate: 82}, {at: 2s, rate: 223}, {at: 5s, rate: 82}], group_size: {min: 2, max: 6}, spread: 1, vote_delay: 291ms, rounds: 106}
 faults: [{kind: tower_outage, at: 7s, for: 40s}]`
-	for _, test := range []struct {
-		text string
-		seed int
-	}{{surge, 6}, {surge, 10}, {surge, 15}, {surge, 20}, {narrowTowers, 1}, {narrowTowers, 2}} {
-		require.Empty(t, checkRun(t, Config{World: expandScenario(t, test.text, fmt.Sprint("seed=", test.seed))}).Violations, "seed %d", test.seed)
+	for seed := 1; seed <= 20; seed++ {
+		text := surge
+		if seed <= 2 {
+			text = narrowTowers
+		}
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			require.Empty(t, checkRun(t, Config{World: expandScenario(t, text, fmt.Sprint("seed=", seed))}).Violations)
+		})
 	}
 }
 
