@@ -19,6 +19,8 @@ type Decision struct {
 	// CreatedAt is on the monotonic clock.
 	CreatedAt   time.Duration
 	IsRestarted bool
+	// IsEarliest means that the request asked for earliest execution. Only the initiator knows it, until a restart.
+	IsEarliest bool
 
 	station     *Station
 	participant Participant
@@ -29,6 +31,9 @@ type Decision struct {
 
 // GetRandom returns the station's source of jitter.
 func (d *Decision) GetRandom() *rand.Rand { return d.station.random }
+
+// HasBackups reports whether any station of the fleet has a backup link.
+func (d *Decision) HasBackups() bool { return d.station.hasBackups }
 
 // DrawThreshold draws K for the decision's rounds.
 func (d *Decision) DrawThreshold() (protocol.Level, error) {
@@ -45,6 +50,15 @@ func (d *Decision) Save() {
 // Commit fixes the outcome as GO. It is reported when the member closes.
 func (d *Decision) Commit() { d.setOutcome(protocol.OutcomeGo, protocol.GroupUncertain) }
 
+// GetExecuteTime returns the time of execution, as an offset from CreatedAt.
+func (d *Decision) GetExecuteTime() time.Duration { return d.Spec.Deadline - d.Skew }
+
+// SetExecuteTime moves the execution before the deadline. It must precede Commit, which saves it.
+func (d *Decision) SetExecuteTime(offset time.Duration) {
+	d.Skew = d.Spec.Deadline - offset.Truncate(time.Millisecond)
+	d.Threshold, d.Level = 1, 1 // A view shows Skew only for a record that has reached a threshold.
+}
+
 // Abort fixes the outcome as NO-GO, when no member can have GO. It is reported once it is saved.
 func (d *Decision) Abort() { d.setOutcome(protocol.OutcomeNoGo, protocol.GroupAllNoGo) }
 
@@ -55,10 +69,19 @@ func (d *Decision) setOutcome(outcome protocol.Outcome, group protocol.Group) {
 	}
 }
 
-// Send sends message to the member at index to, through the member at index via if the two differ.
+// Send sends message to the member at index to. It goes through a wired relay if the fleet has any, and
+// otherwise through the member at index via.
 func (d *Decision) Send(to, via int, message Message) {
 	outgoing := packet{source: d.Spec.Members[d.Self], destination: d.Spec.Members[to], spec: d.Spec, Message: message}
-	d.station.sendDatagram(d.Spec.Members[via], outgoing.encode())
+	nextHop := d.Spec.Members[via]
+	if len(d.station.wiredRelays) > 0 {
+		relayOwner := outgoing.destination
+		if message.Route&routeReply != 0 {
+			relayOwner = outgoing.source
+		}
+		nextHop = d.station.getWiredRelay(relayOwner, message.Route)
+	}
+	d.station.sendPacket(nextHop, &outgoing)
 }
 
 func (d *Decision) close() {
@@ -77,10 +100,14 @@ func (d *Decision) close() {
 
 // step returns the time of the next step.
 func (d *Decision) step(now time.Duration) time.Duration {
-	closeAt, deadline := d.CreatedAt+d.Spec.CloseAt, d.CreatedAt+d.Spec.Deadline
-	wakeAt := deadline
+	participantWakeAt := clock.Never
+	if now < d.CreatedAt+d.GetExecuteTime()-closeLead {
+		participantWakeAt = d.participant.Step(now) // It may call SetExecuteTime.
+	}
+	deadline := d.CreatedAt + d.GetExecuteTime()
+	closeAt, wakeAt := deadline-closeLead, deadline
 	if now < closeAt {
-		wakeAt = min(d.participant.Step(now), closeAt)
+		wakeAt = min(participantWakeAt, closeAt)
 	} else if !d.isClosed {
 		d.close()
 	}

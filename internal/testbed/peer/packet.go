@@ -14,6 +14,7 @@ import (
 type Message struct {
 	Kind   uint8
 	Values [3]uint64
+	Route  Route
 	// HasSpec adds the spec, which creates the decision at a receiver that does not have it.
 	HasSpec bool
 }
@@ -29,7 +30,7 @@ func (p *packet) encode() []byte {
 	out := append(make([]byte, session.Overhead, 64), p.spec.ID[:]...)
 	out = binary.AppendUvarint(out, uint64(p.source))
 	out = binary.AppendUvarint(out, uint64(p.destination))
-	out = append(out, p.Kind)
+	out = append(out, p.Kind, uint8(p.Route))
 	for _, value := range p.Values {
 		out = binary.AppendUvarint(out, value)
 	}
@@ -45,7 +46,7 @@ func decodePacket(payload []byte) (p packet, isValid bool) {
 	p.spec.ID = decision.ID(reader.ReadFixed(len(decision.ID{})))
 	p.source = fleet.StationID(reader.ReadUvarint(uint64(fleet.MaxStationID)))
 	p.destination = fleet.StationID(reader.ReadUvarint(uint64(fleet.MaxStationID)))
-	p.Kind = reader.ReadUint8()
+	p.Kind, p.Route = reader.ReadUint8(), Route(reader.ReadUint8())
 	for i := range p.Values {
 		p.Values[i] = reader.ReadUvarint(math.MaxUint64)
 	}

@@ -1,5 +1,5 @@
 // Package peer runs a comparison protocol in the simulator, in place of the engine. It supplies what
-// such protocols share: records, batched syncs, timers, results and execution at the deadline.
+// such protocols share: records, batched syncs, timers, routes, results and execution.
 //
 // Datagrams are padded by the engine's encryption overhead, but are not encrypted and need no
 // handshake. There is no planner and no admission control.
@@ -48,6 +48,9 @@ type Station struct {
 	timers         clock.Queue[*Decision]
 	output         engine.Output
 
+	fleetRoutes
+	keepaliveAt time.Duration
+
 	// unsaved waits for the next batch. writing corresponds to batch.Records while isSyncing.
 	unsaved, writing []*Decision
 	batch            decision.Batch
@@ -68,6 +71,7 @@ func NewStation(now clock.Now, config engine.Config, newParticipant func(*Decisi
 	s := &Station{
 		config: config, newParticipant: newParticipant, random: rand.New(rand.NewChaCha8(seed)),
 		decisions: map[decision.ID]*Decision{}, lostBefore: config.Recovered.LostBefore,
+		fleetRoutes: getFleetRoutes(config.Fleet),
 	}
 	if config.Recovered.DiskLost {
 		s.lostBefore, s.isLostTimeUnsaved = now.Wall, true
@@ -139,6 +143,7 @@ func (s *Station) openDecision(now clock.Now, request decision.Request) (decisio
 	}
 	spec.ID = decision.NewID(now.Wall, s.config.Self, suffix)
 	d := s.addDecision(now, decision.Record{Spec: spec}, false)
+	d.IsEarliest = request.Timing == decision.TimingEarliest
 	d.Save()
 	return spec.ID, s.applyVote(now, spec.ID, request.Vote)
 }
@@ -186,14 +191,14 @@ func (s *Station) applyVote(now clock.Now, id decision.ID, vote protocol.Vote) e
 	return nil
 }
 
-// ReceiveOn implements sim.Engine. A comparison protocol uses only primary links.
+// ReceiveOn implements sim.Engine.
 func (s *Station) ReceiveOn(now clock.Now, _ fleet.UplinkID, _ netip.AddrPort, payload []byte) {
 	received, isValid := decodePacket(payload)
 	if !isValid {
 		return
 	}
 	if received.destination != s.config.Self {
-		s.sendDatagram(received.destination, slices.Clone(payload))
+		s.sendPacket(received.destination, &received)
 		return
 	}
 	d := s.decisions[received.spec.ID]
@@ -201,17 +206,15 @@ func (s *Station) ReceiveOn(now clock.Now, _ fleet.UplinkID, _ netip.AddrPort, p
 		if !received.HasSpec || s.isLost(received.spec.ID) || now.ToMono(received.spec.ID.CreatedAt())+received.spec.CloseAt <= now.Mono {
 			return
 		}
+		// A decision that executed early is finished before its CloseAt.
+		if _, isFinished, err := s.config.Archive.FindRecord(received.spec.ID); isFinished || err != nil {
+			return
+		}
 		d = s.addDecision(now, decision.Record{Spec: received.spec}, false)
 	}
 	if sender, isMember := d.Spec.FindMember(received.source); isMember && !d.isClosed {
 		d.participant.Receive(sender, received.Message)
 		s.scheduleStep(d, now.Mono)
-	}
-}
-
-func (s *Station) sendDatagram(to fleet.StationID, payload []byte) {
-	if station := s.config.Fleet.FindByID(to); station != nil {
-		s.output.Datagrams = append(s.output.Datagrams, engine.Datagram{Peer: to, Address: station.Address, Payload: payload})
 	}
 }
 
@@ -233,9 +236,10 @@ func (s *Station) Advance(now clock.Now) engine.Output {
 		}
 		return call.IsDone
 	})
+	keepaliveAt := s.sendKeepalives(now.Mono)
 	output := s.output
 	s.output = engine.Output{}
-	output.WakeAt = s.timers.GetNextTime()
+	output.WakeAt = min(s.timers.GetNextTime(), keepaliveAt)
 	switch {
 	case s.isSyncing || len(s.unsaved) == 0 && !s.isLostTimeUnsaved:
 	case now.Mono < s.nextSyncAt:
@@ -307,7 +311,7 @@ func (s *Station) Get(_ clock.Now, id decision.ID) (decision.View, error) {
 // ConfirmExecute implements sim.Engine.
 func (s *Station) ConfirmExecute(now clock.Now, id decision.ID) bool {
 	d := s.decisions[id]
-	if d == nil || now.Mono > d.CreatedAt+d.Spec.Deadline+decision.ExecuteWindow {
+	if d == nil || now.Mono > d.CreatedAt+d.GetExecuteTime()+decision.ExecuteWindow {
 		return false
 	}
 	d.Execution = decision.ExecutionExecuted

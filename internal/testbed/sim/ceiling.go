@@ -67,6 +67,9 @@ func (s *Simulation) newIdealRun(script *scenario.Decision, id decision.ID, faul
 	r := &idealRun{script: script, submittedAt: s.loadStart + script.At, members: make([]idealMember, len(script.Members))}
 	// Without a plan or a requested risk, the highest risk that a station accepts gives the highest GO rate.
 	r.rounds = cmp.Or(script.Rounds, int(math.Ceil(1/cmp.Or(script.MaxRisk, s.config.Settings.RiskCeiling))))
+	if !s.config.Protocol.HasBound() {
+		r.rounds, r.threshold = 1, 1 // Such a protocol needs only that every member learns of every vote.
+	}
 	timeout := script.Deadline
 	for index, station := range script.Members {
 		m := &r.members[index]

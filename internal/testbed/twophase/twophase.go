@@ -1,9 +1,13 @@
 // Package twophase is two-phase commit with retries and a deadline, for comparison in the simulator.
 //
 // The initiator coordinates. Votes and outcomes are synced before they are sent. Every request is
-// repeated until it is answered, through another member if the direct path stays silent. A member
-// in doubt asks the others (cooperative termination), and a restarted member resumes. The one
-// departure from the textbook is forced by the deadline: a member still in doubt then decides NO-GO.
+// repeated until it is answered, also over backup links and a second wired relay. Without wired relays
+// it also goes through another member if the direct path stays silent. A member in doubt asks the
+// others (cooperative termination), and a restarted member resumes.
+//
+// The commit names the time of execution: the deadline, or with earliest execution announceTime
+// later. The one departure from the textbook is forced by that time: a member still in doubt then
+// decides NO-GO. There is no max_skew.
 package twophase
 
 import (
@@ -20,15 +24,27 @@ const (
 	// retryInterval is a little above the round trip between two radio links.
 	retryInterval = 300 * time.Millisecond
 	queryInterval = 2 * time.Second
+	// announceTime allows nine attempts. It is about gonogo's exposure in a storm.
+	announceTime = 3 * time.Second
 	// directAttempts unanswered requests are followed by direct and forwarded ones in turn.
 	directAttempts = 4
+	// singleRouteAttempts unanswered requests are followed by ones with a copy for each pair of links, through the other wired relay.
+	singleRouteAttempts = 2
 	// The retry interval doubles after more attempts than random loss explains, so that requests
 	// to a dark tower do not fill their senders' links.
 	attemptsPerBackoff = 10
 	maxBackoffCount    = 2
 )
 
-// Message kinds. Values[0] is the index of the member that the answer goes through.
+// listLinkChoices returns the pairs of links between two members.
+func listLinkChoices(d *peer.Decision) []peer.Route {
+	if !d.HasBackups() {
+		return []peer.Route{0}
+	}
+	return []peer.Route{0, peer.RouteFromBackup, peer.RouteToBackup, peer.RouteFromBackup | peer.RouteToBackup}
+}
+
+// Message kinds. Values[0] is the index of the member that the answer goes through. Values[1] of a commit is the time of execution.
 const (
 	kindPrepare = iota
 	kindYes
@@ -56,9 +72,17 @@ func getOutcomeKind(d *peer.Decision) uint8 {
 	return kindAbort
 }
 
-func answerQuery(d *peer.Decision, from int) {
+func newRequest(d *peer.Decision, kind uint8, replyVia int, route peer.Route) peer.Message {
+	request := peer.Message{Kind: kind, Values: [3]uint64{uint64(replyVia)}, Route: route}
+	if kind == kindCommit {
+		request.Values[1] = uint64(d.GetExecuteTime().Milliseconds())
+	}
+	return request
+}
+
+func answerQuery(d *peer.Decision, from int, query peer.Message) {
 	if d.Saved.Outcome != protocol.OutcomeNone {
-		d.Send(from, from, peer.Message{Kind: getOutcomeKind(d), Values: [3]uint64{uint64(from)}})
+		d.Send(from, from, newRequest(d, getOutcomeKind(d), from, query.Route.Reverse()))
 	}
 }
 
@@ -69,31 +93,41 @@ func addJitter(d *peer.Decision, interval time.Duration) time.Duration {
 type coordinator struct {
 	*peer.Decision
 	yes, acknowledged protocol.MemberSet
-	isAnnouncing      bool
-	attemptCount      int
-	retryAt           time.Duration
+	// voteRoutes holds the route back to each member whose YES has arrived.
+	voteRoutes   [protocol.MaxMembers]peer.Route
+	isAnnouncing bool
+	attemptCount int
+	retryAt      time.Duration
 }
 
 func (c *coordinator) Receive(from int, message peer.Message) {
 	switch message.Kind {
 	case kindYes:
 		c.yes |= protocol.OnlyMember(from)
+		c.voteRoutes[from] = message.Route.Reverse()
 	case kindAbort:
 		c.acknowledged |= protocol.OnlyMember(from)
 		c.Abort()
 	case kindAcknowledge:
 		c.acknowledged |= protocol.OnlyMember(from)
 	case kindQuery:
-		answerQuery(c.Decision, from)
+		answerQuery(c.Decision, from, message)
 	}
 }
 
 func (c *coordinator) Step(now time.Duration) time.Duration {
 	all := protocol.AllMembers(len(c.Spec.Members))
-	// Half of the time is kept for announcing the outcome: a later commit risks a split.
-	if now >= c.CreatedAt+c.Spec.CloseAt/2 {
+	// This much is kept for announcing the outcome: a later commit risks a split.
+	reservedTime := c.Spec.CloseAt / 2
+	if c.IsEarliest {
+		reservedTime = min(reservedTime, announceTime)
+	}
+	if now >= c.CreatedAt+c.Spec.CloseAt-reservedTime {
 		c.Abort()
-	} else if c.yes == all && c.Vote == protocol.VoteYes {
+	} else if c.yes == all && c.Vote == protocol.VoteYes && c.Outcome == protocol.OutcomeNone {
+		if c.IsEarliest {
+			c.SetExecuteTime(now - c.CreatedAt + reservedTime)
+		}
 		c.Commit()
 	}
 	if c.Saved.Outcome != protocol.OutcomeNone && !c.isAnnouncing {
@@ -123,7 +157,15 @@ func (c *coordinator) sendRequests(recipients protocol.MemberSet, kind uint8) {
 				via, replyVia = other, other
 			}
 		}
-		c.Send(to, via, peer.Message{Kind: kind, Values: [3]uint64{uint64(replyVia)}, HasSpec: !c.yes.Has(to)})
+		request := newRequest(c.Decision, kind, replyVia, c.voteRoutes[to])
+		request.HasSpec = !c.yes.Has(to)
+		c.Send(to, via, request)
+		if c.attemptCount >= singleRouteAttempts {
+			for _, links := range listLinkChoices(c.Decision) {
+				request.Route = c.voteRoutes[to] ^ peer.RouteSecondaryRelay ^ links
+				c.Send(to, via, request)
+			}
+		}
 	}
 }
 
@@ -131,31 +173,41 @@ type cohort struct {
 	*peer.Decision
 	isReplyDue bool
 	replyVia   int
-	queryAt    time.Duration
+	replyRoute peer.Route
+	// executeAt is the time of execution that a commit has named, or zero.
+	executeAt time.Duration
+	queryAt   time.Duration
 }
 
 func (c *cohort) Receive(from int, message peer.Message) {
 	switch message.Kind {
 	case kindCommit:
-		c.Commit()
+		c.executeAt = time.Duration(message.Values[1]) * time.Millisecond
 	case kindAbort:
 		c.Abort()
 	case kindQuery:
-		answerQuery(c.Decision, from)
+		answerQuery(c.Decision, from, message)
 		return
 	}
 	if via := int(message.Values[0]); from == c.Initiator && via != c.Self {
-		c.isReplyDue, c.replyVia = true, via
+		c.isReplyDue, c.replyVia, c.replyRoute = true, via, message.Route.Reverse()
 	}
 }
 
 func (c *cohort) Step(now time.Duration) time.Duration {
+	if c.executeAt != 0 && c.Outcome == protocol.OutcomeNone {
+		if now >= c.CreatedAt+c.executeAt {
+			return clock.Never // The commit came too late.
+		}
+		c.SetExecuteTime(c.executeAt)
+		c.Commit()
+	}
 	if c.Saved != c.Durable || c.Vote == protocol.VoteNone && c.Outcome == protocol.OutcomeNone {
 		return clock.Never
 	}
 	if c.isReplyDue {
 		c.isReplyDue = false
-		c.Send(c.Initiator, c.replyVia, peer.Message{Kind: c.getReplyKind()})
+		c.Send(c.Initiator, c.replyVia, peer.Message{Kind: c.getReplyKind(), Route: c.replyRoute})
 	}
 	if c.Outcome != protocol.OutcomeNone {
 		return clock.Never
@@ -163,7 +215,9 @@ func (c *cohort) Step(now time.Duration) time.Duration {
 	if now >= c.queryAt {
 		if c.queryAt != 0 || c.IsRestarted {
 			other := (c.Self + 1 + c.GetRandom().IntN(len(c.Spec.Members)-1)) % len(c.Spec.Members)
-			c.Send(other, other, peer.Message{Kind: kindQuery})
+			for _, links := range listLinkChoices(c.Decision) {
+				c.Send(other, other, peer.Message{Kind: kindQuery, Route: links})
+			}
 		}
 		c.queryAt = now + addJitter(c.Decision, queryInterval)
 	}
