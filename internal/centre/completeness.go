@@ -1,10 +1,12 @@
 package centre
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
 
+	"github.com/pelham-grid/gonogo/client"
 	"github.com/pelham-grid/gonogo/internal/centre/database"
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
 	"github.com/pelham-grid/gonogo/internal/domain/fleet"
@@ -28,9 +30,10 @@ func (c *Centre) StartRefill() error {
 
 // deliveryState sorts the stations that may hold undelivered decisions of a time range.
 type deliveryState struct {
-	// refilling have yet to repeat what the database has lost, and behind are in contact, or may be, with a backlog.
+	// refilling have yet to repeat what the database has lost. behind have a backlog, or fell silent unobserved and so may have one.
 	refilling, behind []string
-	silentCount       int
+	// silentBehindCount is about behind, and silentCount about the stations in neither list.
+	silentBehindCount, silentCount int
 	// hasSilentRefill means that waiting will not end the refill.
 	hasSilentRefill bool
 	// hasContact is about all stations, whatever the range.
@@ -41,7 +44,7 @@ type deliveryState struct {
 
 func (c *Centre) readDeliveryState(now time.Time, from, before decision.ID) deliveryState {
 	state, contacts, refills := deliveryState{since: now}, c.contacts.takeReading(), c.db.ListRefills()
-	stations := c.GetFleet().Stations()
+	stations, alarms := c.GetFleet().Stations(), c.db.GetStationAlarms()
 	for index := range stations {
 		station := &stations[index]
 		if station.IsCentre {
@@ -49,12 +52,15 @@ func (c *Centre) readDeliveryState(now time.Time, from, before decision.ID) deli
 		}
 		last, _ := c.db.FindStation(station.ID)
 		isSilent := contacts.isSilentWithin(station.ID, 0)
+		silentAt := cmp.Or(alarms[database.StationAlarmKey{Station: station.ID, Type: client.AlarmSilent}].RaisedAt, now)
 		state.hasContact = state.hasContact || !isSilent
 		switch {
 		case !before.IsZero() && !last.ResumeFrom.Before(before.CreatedAt()):
 			continue
 		case from.CreatedAt().Before(refills[station.ID]):
 			state.refilling, state.hasSilentRefill = append(state.refilling, station.Name), state.hasSilentRefill || isSilent
+		case isSilent && from.CreatedAt().Before(silentAt) && hasFallenSilentUnobserved(&last, silentAt):
+			state.behind, state.silentBehindCount = append(state.behind, station.Name), state.silentBehindCount+1
 		case isSilent:
 			state.silentCount++
 			continue
@@ -68,6 +74,12 @@ func (c *Centre) readDeliveryState(now time.Time, from, before decision.ID) deli
 	return state
 }
 
+// hasFallenSilentUnobserved reports whether the database lacks part of the time from a station's last contact until silentAt.
+// The centre was down then, or its disk has been rolled back and has lost reports. The two look the same.
+func hasFallenSilentUnobserved(station *database.Station, silentAt time.Time) bool {
+	return !station.LastContact.IsZero() && silentAt.Sub(station.LastContact) > silenceTimeout+minPause
+}
+
 func (s *deliveryState) describeRange() string {
 	if s.since.UnixMilli() <= 0 {
 		return "decisions of any age may be missing"
@@ -76,7 +88,7 @@ func (s *deliveryState) describeRange() string {
 }
 
 // CheckHistory fails if the centre has reason to think that it lacks a decision with an ID from from to below before, which is
-// zero for no limit. A silent station is no such reason by itself: a large fleet always has some, and the other members report.
+// zero for no limit. A station that it saw fall silent is no such reason: a large fleet always has some, and the other members report.
 // The error wraps decision.ErrHistorySweepPending if waiting may end it.
 func (c *Centre) CheckHistory(from, before decision.ID) error {
 	now := c.config.ReadClock()
@@ -99,7 +111,7 @@ func (c *Centre) CheckHistory(from, before decision.ID) error {
 	}
 	incomplete := &incompleteError{cause: cause}
 	switch {
-	case !state.hasContact || state.hasSilentRefill || c.db.GetFault() != nil || c.db.IsShortOfSpace():
+	case !state.hasContact || state.hasSilentRefill || state.silentBehindCount >= protocol.MinMembers || c.db.GetFault() != nil || c.db.IsShortOfSpace():
 	case len(state.refilling) > 0:
 		incomplete.pending = ErrRefilling
 	default:

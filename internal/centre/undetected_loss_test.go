@@ -51,29 +51,87 @@ func TestExportInANewFleetWaitsForTheHolderDespiteACentresListing(t *testing.T) 
 	}
 }
 
-func TestKnownIssueExportAtARolledBackCentreLacksDecisionsOfSilentStations(t *testing.T) {
+// rollBackCentre restores a snapshot of the first centre's disk in place. s3 and s4 have made a decision since, and are cut off.
+// s1 and s2 have restarted, so no receipt shows the loss. The snapshot follows silence in which s3 and s4 were cut off too.
+func (f *virtualFleet) rollBackCentre(silence time.Duration) (node *virtualNode, disk *vfs.MemFS) {
+	node, disk = f.nodes[4], vfs.NewCrashableMem()
+	reachable, cutOff := f.stations[:2], f.stations[2:]
+	f.startCentreOnDisk(node, disk)
+	f.runFor(time.Minute)
+	for _, station := range cutOff {
+		station.cutLink(silence)
+	}
+	f.runFor(silence)
+	snapshot := disk.CrashClone(vfs.CrashCloneCfg{})
+	f.runFor(silence)
+	f.openDecision(cutOff[0], buildOrder(cutOff...))
+	f.runFor(orderDuration + 20*time.Second)
+	require.Equal(f.t, 1, node.countListedDecisions(), "decisions before the rollback")
+	for index := range 2 {
+		cutOff[index].cutLink(time.Hour)
+		reachable[index].startProcess()
+	}
+	f.startCentreOnDisk(node, snapshot)
+	return node, snapshot
+}
+
+func (n *virtualNode) countListedDecisions() int {
+	views, err := n.centre.List(n.fleet.t.Context(), decision.ID{}, 10, false)
+	require.NoError(n.fleet.t, err)
+	return len(views)
+}
+
+func TestExportAtARolledBackCentreFailsUntilTheSilentStationsReturn(t *testing.T) {
 	runVirtualFleet(t, 4, func(f *virtualFleet) {
-		node, disk := f.nodes[4], vfs.NewCrashableMem()
+		node, disk := f.rollBackCentre(0)
+		// The second start finds the alarms of the silent stations on its disk.
+		for range 2 {
+			for range 480 {
+				require.Error(t, node.centre.CheckHistory(decision.ID{}, decision.ID{}), "at %v", f.getNow().Mono)
+				f.runFor(250 * time.Millisecond)
+			}
+			err := node.centre.CheckHistory(decision.ID{}, decision.ID{})
+			require.ErrorContains(t, err, "2 stations (s3,s4)")
+			require.NotErrorIs(t, err, decision.ErrHistoryCheckPending)
+			require.NoError(t, node.centre.CheckHistory(decision.GetLowestID(time.Now().Add(-time.Minute)), decision.ID{}), "a range after the rollback")
+			f.startCentreOnDisk(node, disk.CrashClone(vfs.CrashCloneCfg{}))
+		}
+		for _, station := range f.stations {
+			station.cutLink(0)
+		}
+		f.runFor(time.Minute)
+		require.NoError(t, node.centre.CheckHistory(decision.ID{}, decision.ID{}), "after their return")
+		require.Equal(t, 1, node.countListedDecisions(), "decisions after their return")
+	})
+}
+
+func TestStationsThatWereSilentBeforeARestartOfTheCentreFailNoExport(t *testing.T) {
+	runVirtualFleet(t, 5, func(f *virtualFleet) {
+		node, disk := f.nodes[5], vfs.NewCrashableMem()
 		f.startCentreOnDisk(node, disk)
 		f.runFor(time.Minute)
-		snapshot := disk.CrashClone(vfs.CrashCloneCfg{})
-		reachable, cutOff := f.stations[:2], f.stations[2:]
-		f.openDecision(cutOff[0], buildOrder(cutOff...))
-		f.runFor(orderDuration + 20*time.Second)
-		countDecisions := func() int {
-			views, err := node.centre.List(t.Context(), decision.ID{}, 10, false)
-			require.NoError(t, err)
-			return len(views)
-		}
-		require.Equal(t, 1, countDecisions(), "decisions before the rollback")
-		for index := range 2 {
-			cutOff[index].cutLink(time.Hour)
-			reachable[index].startProcess()
-		}
-		f.startCentreOnDisk(node, snapshot)
+		f.stations[3].stopProcess()
+		f.stations[4].stopProcess()
+		f.runFor(time.Minute)
+		saved := disk.CrashClone(vfs.CrashCloneCfg{})
+		// One station alone is no group.
+		f.stations[2].stopProcess()
+		f.runFor(time.Minute)
+		f.stations[0].startProcess()
+		f.stations[1].startProcess()
+		f.startCentreOnDisk(node, saved)
+		f.runFor(time.Minute)
+		require.NoError(t, node.centre.CheckHistory(decision.ID{}, decision.ID{}))
+	})
+}
+
+// The centre has the same disk and messages as if those stations had stayed dead.
+func TestKnownIssueExportAtARolledBackCentreLacksDecisionsOfStationsThatWereSilentInTheSnapshot(t *testing.T) {
+	runVirtualFleet(t, 4, func(f *virtualFleet) {
+		node, _ := f.rollBackCentre(time.Minute)
 		f.runFor(2 * time.Minute)
 		var violation error
-		if node.centre.CheckHistory(decision.ID{}, decision.ID{}) == nil && countDecisions() == 0 {
+		if node.centre.CheckHistory(decision.ID{}, decision.ID{}) == nil && node.countListedDecisions() == 0 {
 			violation = errors.New("the export succeeds without a decision that the centre had stored")
 		}
 		testutil.RequireKnownIssue(t, violation)

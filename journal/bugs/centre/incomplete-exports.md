@@ -38,3 +38,17 @@ A station that is new in an old fleet with no centre therefore cannot export unt
 
 **A damaged header block** stopped the start. The centre now opens read-only. Rebuilding the header was not attempted: the sequence key that would replace it is usually in the same block, and
 the log of operations is replayed by that sequence.
+
+## A rollback in place
+
+A centre whose disk was rolled back, and which met only restarted stations, exported 0 of 1 decisions with exit code 0. It cannot tell a rollback from its own downtime, so the rule covers both.
+
+| Option | Result |
+|---|---|
+| Treat each start as a copy | One restarted station would start a refill of the fleet, and one dead station would then fail every export |
+| Stations save their receipts | Needs a new field in reports, and a write at each station for each acknowledgement |
+| Remember which stations have not reported since the start | A second start forgets them, since they are silent before it |
+| **A station that fell silent while the centre was not recording counts as having a backlog** | Chosen. It follows from saved state: its `silent` alarm was raised more than 33 s after its last contact. Two such stations fail an export whose range starts before the alarm |
+
+The cost: if two stations die while a centre is down, its exports of that time fail, after their rows, until one returns or leaves the fleet file.
+Stations that were already silent in the snapshot remain a known issue: the centre has the same disk and messages as if they had stayed dead.
