@@ -20,9 +20,6 @@ const (
 	maxSpecWait = time.Hour
 )
 
-// ErrRefilling is wrapped by the error of CheckHistory during a refill that will end by itself.
-var ErrRefilling = fmt.Errorf("the refill is in progress: %w", decision.ErrHistorySweepPending)
-
 // StartRefill records that the database lacks reports which the centre once had. It must follow SaveNames.
 func (c *Centre) StartRefill() error {
 	return c.writer.updateDatabase(func(t *database.Transaction) { t.StartRefill(c.config.Self) })
@@ -110,11 +107,7 @@ func (c *Centre) CheckHistory(from, before decision.ID) error {
 		cause = fmt.Sprintf("it has yet to fetch the members and the action of decision %s", id)
 	}
 	incomplete := &incompleteError{cause: cause}
-	switch {
-	case !state.hasContact || state.hasSilentRefill || state.silentBehindCount >= protocol.MinMembers || c.db.GetFault() != nil || c.db.IsShortOfSpace():
-	case len(state.refilling) > 0:
-		incomplete.pending = ErrRefilling
-	default:
+	if state.hasContact && !state.hasSilentRefill && state.silentBehindCount < protocol.MinMembers && c.db.GetFault() == nil && !c.db.IsShortOfSpace() {
 		incomplete.pending = decision.ErrHistorySweepPending
 	}
 	return incomplete

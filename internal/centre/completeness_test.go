@@ -1,15 +1,22 @@
 package centre_test
 
 import (
+	"context"
+	"log/slog"
+	"net/http"
+	"net/http/httptest"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/pelham-grid/gonogo/client"
 	"github.com/pelham-grid/gonogo/internal/base/testutil"
-	"github.com/pelham-grid/gonogo/internal/centre"
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
 	"github.com/pelham-grid/gonogo/internal/domain/fleet"
+	"github.com/pelham-grid/gonogo/internal/server/access"
+	"github.com/pelham-grid/gonogo/internal/server/api"
 )
 
 func TestReplacedDatabaseIsIncompleteUntilEveryStationHasRefilledIt(t *testing.T) {
@@ -31,10 +38,12 @@ func TestReplacedDatabaseIsIncompleteUntilEveryStationHasRefilledIt(t *testing.T
 				require.ErrorIs(t, replaced.CheckHistory(decision.ID{}, decision.ID{}), decision.ErrHistoryCheckPending, "before any report")
 
 				f.runFor(20 * time.Second)
-				require.ErrorIs(t, replaced.CheckHistory(decision.ID{}, decision.ID{}), centre.ErrRefilling, "before any station is silent")
+				err := replaced.CheckHistory(decision.ID{}, decision.ID{})
+				require.ErrorIs(t, err, decision.ErrHistorySweepPending, "before any station is silent")
+				require.ErrorContains(t, err, "new or restored")
 				f.runFor(70 * time.Second)
 				require.NoError(t, intact.CheckHistory(decision.ID{}, decision.ID{}), "silent stations alone")
-				err := replaced.CheckHistory(decision.ID{}, decision.ID{})
+				err = replaced.CheckHistory(decision.ID{}, decision.ID{})
 				require.ErrorContains(t, err, "2 stations (s3,s4)")
 				require.NotErrorIs(t, err, decision.ErrHistoryCheckPending)
 				require.NoError(t, replaced.CheckHistory(decision.GetLowestID(time.Now().Add(-time.Minute)), decision.ID{}), "a range after the loss")
@@ -80,5 +89,34 @@ func TestListShowsMembersOfADecisionWhoseInitiatorTheFleetFileLacks(t *testing.T
 			}
 		}
 		require.Len(t, views, 1)
+	})
+}
+
+// streamRecorder takes the write deadlines of an export.
+type streamRecorder struct{ *httptest.ResponseRecorder }
+
+func (streamRecorder) SetWriteDeadline(time.Time) error { return nil }
+
+func TestExportHasItsRowsWhileAStationNeverEndsItsRefill(t *testing.T) {
+	runVirtualFleet(t, 3, func(f *virtualFleet) {
+		id := f.openDecision(f.stations[0], buildOrder(f.stations...))
+		f.runFor(orderDuration + 20*time.Second)
+		f.stations[2].isReadStalled = true
+		node, logger := f.nodes[3], slog.New(slog.DiscardHandler)
+		f.startCentre(node)
+		f.runFor(2 * time.Minute)
+		server, err := api.NewServer(api.Config{Backend: node.centre, Hub: api.NewHub(time.Now), Guard: access.NewGuard(logger, access.NewDefaultToken(testToken)), Logger: logger})
+		require.NoError(t, err)
+		request, response := httptest.NewRequestWithContext(f.t.Context(), http.MethodGet, "/v1/export", nil), streamRecorder{httptest.NewRecorder()}
+		request.Header.Set("Authorization", "Bearer "+testToken)
+		var abort any
+		f.runCall(func(context.Context) {
+			defer func() { abort = recover() }()
+			server.Handler.ServeHTTP(response, request)
+		})
+		rows, failure, _ := strings.Cut(response.Body.String(), client.ExportFailurePrefix)
+		require.Contains(t, rows, id.String())
+		require.Contains(t, failure, "1 stations (s3)")
+		require.Equal(t, http.ErrAbortHandler, abort)
 	})
 }

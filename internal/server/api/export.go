@@ -15,7 +15,6 @@ import (
 	"github.com/danielgtaylor/huma/v2"
 
 	"github.com/pelham-grid/gonogo/client"
-	"github.com/pelham-grid/gonogo/internal/centre"
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
 )
 
@@ -77,10 +76,6 @@ func (s *server) writeExport(ctx context.Context, header http.Header, output *bu
 		}
 	}
 	gapErr := s.waitForHistoryGap(ctx, &selected)
-	if errors.Is(gapErr, centre.ErrRefilling) {
-		// A later export will be whole, and this one would take the disk from the refill.
-		return s.checkHistory(&selected, gapErr)
-	}
 	// Formatting takes longer than reading, so blocks are formatted in parallel while the next ones are read.
 	blocks := make(chan chan exportBlock, maxQueuedExportBlocks)
 	ctx, cancel := context.WithCancel(ctx)

@@ -52,3 +52,9 @@ A centre whose disk was rolled back, and which met only restarted stations, expo
 
 The cost: if two stations die while a centre is down, its exports of that time fail, after their rows, until one returns or leaves the fleet file.
 Stations that were already silent in the snapshot remain a known issue: the centre has the same disk and messages as if they had stayed dead.
+
+## A refill that never ends
+
+An export that had waited its minute during a refill was refused with no rows, since a later one would be whole. With one station in contact whose disk reads hang, no later one was.
+The refusal is removed: every export now writes its rows and then fails with the cause. Refusing only for two or more stations would leave the same defect with two.
+The cost is that an export can read the disk during a long refill, which was not measured.
