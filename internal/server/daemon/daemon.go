@@ -209,6 +209,7 @@ func (d *daemon) waitUnlessStopped(ctx context.Context, done <-chan struct{}) bo
 func (d *daemon) serveUntilStopped(ctx context.Context) error {
 	var workers sync.WaitGroup
 	failures := make(chan error, 3)
+	stopFaultCounters := d.startFaultCounters(&workers)
 	stopTrafficMeter := d.startTrafficMeter(&workers)
 	workers.Go(func() { failures <- fmt.Errorf("receive datagrams: %w", d.driver.runReceiver(d.driver.socket)) })
 	workers.Go(func() { failures <- fmt.Errorf("wait for the timer: %w", d.driver.runTimer()) })
@@ -253,6 +254,7 @@ func (d *daemon) serveUntilStopped(ctx context.Context) error {
 	stopCentre()
 	stopTrafficMeter()
 	d.driver.stop()
+	stopFaultCounters()
 	stopBackup()
 	err = errors.Join(err, d.closeSockets())
 

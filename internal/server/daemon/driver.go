@@ -60,6 +60,8 @@ type driver struct {
 	mutex       sync.Mutex
 	engine      *engine.Engine
 	controllers controllerCheck
+	// refusedLevelCount is the part of the engine's count that metrics has.
+	refusedLevelCount uint64
 	// calls has, for each call in progress, the channel that closes at its end.
 	calls                            map[*engine.Call]chan struct{}
 	isDraining, isDrained, isStopped bool
@@ -99,6 +101,10 @@ func (d *driver) callEngineAheadOfQueue(input func(now clock.Now) error) error {
 	}
 	if output.UnsavedAlarms != nil {
 		d.unsavedAlarms.storeAlarms(*output.UnsavedAlarms)
+	}
+	if count := d.engine.CountRefusedLevels(); count != d.refusedLevelCount {
+		d.metrics.faults.addCounts(faultCounts{RefusedLevels: count - d.refusedLevelCount})
+		d.refusedLevelCount = count
 	}
 	d.PublishEvents(output.Events)
 	for _, event := range output.CentreEvents {

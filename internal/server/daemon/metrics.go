@@ -16,17 +16,17 @@ const metricPrefix = "gonogo_"
 // metrics counts only what events, datagrams and disk operations already show, so it reveals no
 // live threshold.
 type metrics struct {
-	registry            *prometheus.Registry
-	outcomes            *prometheus.CounterVec
-	events              map[decision.EventType]prometheus.Counter
-	uncertain           prometheus.Counter
-	cancelled           prometheus.Counter
-	splitBudget         prometheus.Counter
-	resultConflicts     prometheus.Counter
-	unrecordedConflicts prometheus.Counter
-	syncErrors          prometheus.Counter
-	syncDuration        prometheus.Histogram
-	isReloadOK          prometheus.Gauge
+	registry        *prometheus.Registry
+	outcomes        *prometheus.CounterVec
+	events          map[decision.EventType]prometheus.Counter
+	uncertain       prometheus.Counter
+	cancelled       prometheus.Counter
+	splitBudget     prometheus.Counter
+	resultConflicts prometheus.Counter
+	faults          faultCounters
+	syncErrors      prometheus.Counter
+	syncDuration    prometheus.Histogram
+	isReloadOK      prometheus.Gauge
 	// syncStartedAt is relative to createdAt, and zero between syncs.
 	syncStartedAt atomic.Int64
 	createdAt     time.Time
@@ -54,12 +54,12 @@ func newMetrics() *metrics {
 			decision.EventReconciled:  newCounter("reconciled_total", "Uncertain decisions that turned out unanimous."),
 			decision.EventUnsaved:     newCounter("unsaved_total", "Decisions whose outcome was not on disk at the deadline."),
 		},
-		uncertain:           newCounter("uncertain_total", "Decisions that ended without proof that the group agrees."),
-		cancelled:           newCounter("cancelled_total", "Decisions that a member cancelled."),
-		splitBudget:         newCounter("split_budget_total", "Sum of the split bounds of the decisions with an outcome."),
-		resultConflicts:     newCounter("conflicting_results_total", "Results that were refused because they contradict the saved result or outcome."),
-		unrecordedConflicts: newCounter("unrecorded_conflicting_results_total", "Conflicting results for a decision whose record is lost or has expired."),
-		syncErrors:          newCounter("sync_errors_total", "Disk writes that failed."),
+		uncertain:       newCounter("uncertain_total", "Decisions that ended without proof that the group agrees."),
+		cancelled:       newCounter("cancelled_total", "Decisions that a member cancelled."),
+		splitBudget:     newCounter("split_budget_total", "Sum of the split bounds of the decisions with an outcome."),
+		resultConflicts: newCounter("conflicting_results_total", "Results that were refused because they contradict the saved result or outcome."),
+		faults:          faultCounters{unsaved: make(chan struct{}, 1)},
+		syncErrors:      newCounter("sync_errors_total", "Disk writes that failed."),
 		syncDuration: factory.NewHistogram(prometheus.HistogramOpts{
 			Name: "sync_duration_seconds", Help: "Time to write and sync one batch.", Buckets: prometheus.ExponentialBuckets(0.00025, 2, 16),
 		}),
@@ -117,6 +117,6 @@ func (m *metrics) finishSync(err error) {
 
 func (m *metrics) countConflictingResult(hasRecord bool) {
 	if m.resultConflicts.Inc(); !hasRecord {
-		m.unrecordedConflicts.Inc()
+		m.faults.addCounts(faultCounts{UnrecordedConflicts: 1})
 	}
 }

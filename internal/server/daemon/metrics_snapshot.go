@@ -80,7 +80,7 @@ func (c snapshotCollector) Collect(out chan<- prometheus.Metric) {
 
 	sendLinkMetrics(out, &status)
 
-	counters := status.Counters
+	counters, faults := status.Counters, d.metrics.faults.getCounts()
 	sendCounter("opened_total", counters.Opened, "Decisions opened here.")
 	sendCounter("busy_total", counters.Busy, "Requests refused as busy.")
 	sendCounter("infeasible_total", counters.Infeasible, "Requests refused as infeasible.")
@@ -90,7 +90,8 @@ func (c snapshotCollector) Collect(out chan<- prometheus.Metric) {
 	sendCounter("datagrams_invalid_total", counters.DatagramsInvalid, "Datagrams refused as malformed, unauthenticated or replayed.")
 	sendCounter("datagrams_unknown_version_total", counters.DatagramsUnknownVersion, "Datagrams with an unknown wire version.")
 	sendCounter("specs_rejected_total", counters.SpecsRejected, "Proposals that did not unseal, as when fleet files differ.")
-	sendCounter("levels_refused_total", counters.LevelsRefused, "Received levels that the saved level proves false.")
+	sendCounter("levels_refused_total", faults.RefusedLevels, "Received levels that the saved level proves false, across restarts.")
+	sendCounter("unrecorded_conflicting_results_total", faults.UnrecordedConflicts, "Conflicting results for a decision whose record is lost or has expired, across restarts.")
 	sendCounter("udp_send_errors_total", d.socket.sendErrors.Load(), "Datagrams that the kernel refused to send.")
 	sendCounter("log_lines_dropped_total", c.logs.droppedLines.Load(), "Log lines dropped because standard error was blocked.")
 	if cells := status.Cells; cells.CellCount > 0 {

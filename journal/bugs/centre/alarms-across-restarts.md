@@ -18,7 +18,7 @@
 | The other alarms about decisions | Counted from the unfinished records from the first scrape on |
 | Alerts about a node's present state | Measured again after a start. `GonogoReloadFailed` holds for an older fleet file; other bad files prevent the start or have their own alert |
 | A centre's alerts about stations | Restored from its database. They are absent while the centre is down, which `GonogoDown` reports |
-| `GonogoLevelRefused` | Not changed. Prometheus keeps it for a day once scraped, but a crash before that scrape loses it |
+| `GonogoLevelRefused` | It read a counter in memory, so a crash before the next scrape lost it. See [below](#counters-that-no-record-shows) |
 
 **One table.** `domain/alarm` replaced the centre's type and set, the station's set, a struct of counts, the metric's labels, the log's messages and the page's texts. It adds about as many
 lines as it removes, since the texts moved into it.
@@ -27,3 +27,16 @@ The file of [unsaved alarms](../station/execute-after-unsaved.md) was meant to g
 Writing it with `durable.ReplaceFile` saved 6 lines, and hung the engine under a fault that stalls every sync of the process.
 
 **The page.** The map skipped a redraw when a tower fell silent and its stations were red already. "Showing 6 of 4 not ready, 5 no controller" lacked the total.
+
+## Counters that no record shows
+
+`levels_refused_total` and `unrecorded_conflicting_results_total` raise a critical alert for one event, and a restart set both to 0.
+
+| Option | Result |
+|---|---|
+| A mark in the decision's record | A new disk format, and the second counter is about decisions with no record |
+| Add them to `traffic.json` | It is saved every 10 minutes |
+| Poll the engine's status each second | A wake-up in every idle station |
+| **`faults.json`, written at each change, at most once a second** | Chosen. The counters continue across restarts, so the alert rules are unchanged |
+
+A crash within that write, or during a disk fault, still loses the increase. No correct peer sends an impossible level, so the test lowers the driver's copy of the engine's count.
