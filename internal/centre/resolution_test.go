@@ -1,13 +1,18 @@
 package centre_test
 
 import (
+	"runtime"
 	"strings"
 	"testing"
+	"time"
+	"weak"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/pelham-grid/gonogo/client"
+	"github.com/pelham-grid/gonogo/internal/base/clock"
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
+	"github.com/pelham-grid/gonogo/internal/station/engine"
 )
 
 func makeResolveRequest(second, third client.Result) client.ResolveRequest {
@@ -74,4 +79,37 @@ func TestReportThatContradictsAManualResultIsANewAlarm(t *testing.T) {
 	record.Failed = 0b110
 	s.saveRecord(record, 2, 3)
 	s.waitForAlarms(t, "2 failed [Station <3>]")
+}
+
+func TestRepeatsOfAResolutionDoNotAccumulateAtAStalledDisk(t *testing.T) {
+	runVirtualFleet(t, 2, func(f *virtualFleet) {
+		stalled := f.stations[1]
+		stalled.result = decision.ResultFailed
+		id := f.openDecision(f.stations[0], buildOrder(f.stations...))
+		f.runFor(orderDuration + 10*time.Second)
+		stalled.extraSyncTime, stalled.maxEndedCallCount = 5*time.Minute, 0
+		f.resolveDecision(f.nodes[2], id, 0, false)
+		stalled.extraSyncTime = 0
+		f.runFor(6 * time.Minute)
+		require.NotNil(t, stalled.disk.records[id].Resolution, "saved resolution")
+		// Each of the two centres repeats its call after 2.4 s, and a call lasts 6 s.
+		require.LessOrEqual(t, stalled.maxEndedCallCount, 6, "calls that waited for the sync")
+	})
+}
+
+func TestAbandonedCallIsFreedWhileASyncIsStalled(t *testing.T) {
+	runVirtualFleet(t, 2, func(f *virtualFleet) {
+		stalled := f.stations[1]
+		id := f.openDecision(f.stations[0], buildOrder(f.stations...))
+		f.runFor(orderDuration + 10*time.Second)
+		stalled.extraSyncTime = time.Hour
+		var abandoned weak.Pointer[engine.Call]
+		stalled.scheduleInput(0, func(now clock.Now) { abandoned = weak.Make(stalled.engine.ReportResult(now, id, decision.ResultFailed)) })
+		f.runFor(apiTimeout)
+		require.False(t, abandoned.Value().IsDone, "end of the call before its sync")
+		stalled.scheduleInput(0, func(now clock.Now) { stalled.engine.AbandonCall(now, abandoned.Value()) })
+		f.runFor(time.Minute)
+		runtime.GC()
+		require.True(t, abandoned.Value() == nil, "the engine still holds the call")
+	})
 }

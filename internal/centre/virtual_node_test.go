@@ -46,6 +46,8 @@ type virtualNode struct {
 	isReadStalled bool
 	// eventCounts covers all processes of the node.
 	eventCounts map[decision.EventType]int
+	// maxEndedCallCount is the most calls that one Advance has ended.
+	maxEndedCallCount int
 	// result is what the controller reports after each execute.
 	result decision.Result
 	// operateEquipment, unless nil, precedes that report.
@@ -122,6 +124,7 @@ func (n *virtualNode) handleOutput(output engine.Output) {
 	for index := range output.Events {
 		n.handleEvent(&output.Events[index])
 	}
+	n.maxEndedCallCount = max(n.maxEndedCallCount, len(output.Calls))
 	for _, call := range output.Calls {
 		if done, isAwaited := n.awaitedCalls[call]; isAwaited {
 			done <- call

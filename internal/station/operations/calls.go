@@ -132,6 +132,7 @@ func (s *Service) runCall(now clock.Now, call *Call) {
 func (s *Service) AbandonCall(now clock.Now, call *Call) {
 	if !call.IsDone {
 		s.endCall(now, call)
+		s.ResumeCalls() // That removes it from the queue, also while no sync ends.
 	}
 }
 

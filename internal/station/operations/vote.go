@@ -96,14 +96,3 @@ func (s *Service) ReportResult(now clock.Now, id decision.ID, result decision.Re
 		return conflict, err
 	})
 }
-
-// Resolve records an operator's resolution. The call ends once that is on disk.
-func (s *Service) Resolve(now clock.Now, id decision.ID, resolution *decision.Resolution) *Call {
-	if resolution.HasSwitched() {
-		s.observeSwitch(id)
-	}
-	return s.startWrite(now, id, func(now clock.Now) (refusal, err error) {
-		s.live.Refresh(now, id)
-		return nil, s.Reconciler.Resolve(s.CorrectClock(now), id, resolution)
-	})
-}

@@ -12,3 +12,10 @@ With the first change alone, the member answered from the result of its earlier 
 **Cost.** Such a member is in `undelivered` until it has fetched the decision.
 
 **Tests.** `TestActionScripts/alarms/no_record`, and `TestActionScripts/alarms/partner_is_down` for a lookup of the catch-up, which the first fix left out.
+
+## Calls that accumulated at a stalled disk
+
+A centre repeats a resolution until the member has saved it, and each repeat waited for the sync with no timeout. With two centres and a stall of 5 minutes, 251 calls were waiting on the virtual clock.
+A call now ends after 6 s and leaves its write queued, so at most 6 wait for one decision. A limit on all of a station's calls would have let resolutions keep out pings and reads.
+
+The same stall kept each call that an API client had abandoned, since only the end of a sync cleared the list. Abandoning a call now does so.
