@@ -138,7 +138,7 @@ type Decision struct {
 	Outcome   Outcome   `json:"outcome" enum:"pending,go,no_go,abstained,unsaved,recovering,unknown,expired"`
 
 	Reason        Reason         `json:"reason,omitempty" enum:"threshold_reached,vetoed,cancelled,refused,duplicate,cloned,key_revoked,no_local_vote,votes_missing,unreachable,below_threshold,no_controller,restarted,clock_offset,risk_above_ceiling,unsupported,draining,overloaded,recovered_from_group,disk_lost" doc:"Why this station has its outcome."`
-	HeldUpBy      []string       `json:"held_up_by,omitempty" doc:"The member that vetoed or cancelled, or those that the last level was waiting for."`
+	HeldUpBy      []string       `json:"held_up_by,omitempty" doc:"The member that vetoed or cancelled, or those that the last level was waiting for, as seen from the other members."`
 	Note          string         `json:"note,omitempty" doc:"The reason that the member in held_up_by gave."`
 	MissingVotes  []string       `json:"missing_votes,omitempty" doc:"While pending: the members whose yes has not reached this station."`
 	Unreachable   []string       `json:"unreachable,omitempty" doc:"While pending: the members that are known to be unreachable."`

@@ -1,11 +1,15 @@
 package centre_test
 
 import (
+	"fmt"
+	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/pelham-grid/gonogo/client"
+	"github.com/pelham-grid/gonogo/internal/base/testutil"
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
 	"github.com/pelham-grid/gonogo/internal/domain/protocol"
 )
@@ -21,4 +25,48 @@ func TestReasonOfASplitBelongsToItsOutcome(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, []any{client.OutcomeGo, client.GroupSplit, client.Reason(decision.ReasonThresholdReached), client.Reason(decision.ReasonBelowThreshold)},
 		[]any{d.Outcome, d.Group, d.Reason, d.MemberStates[2].Reason})
+}
+
+// The reports and their times are those of an equally short outage of the other members.
+func TestKnownIssueShortOutageOfTheInitiatorNamesTheOtherMembers(t *testing.T) {
+	runVirtualFleet(t, 5, func(f *virtualFleet) {
+		initiator, request := f.stations[0], buildOrder(f.stations...)
+		request.Deadline, request.VoteTime, request.CancelTime = 6*time.Second, time.Second, new(3*time.Second)
+		f.runFor(20 * time.Second)
+		id := f.openDecision(initiator, request)
+		f.runFor(time.Until(id.CreatedAt().Add(initiator.disk.records[id].Spec.CommitAt - time.Second)))
+		initiator.cutLink(4 * time.Second)
+		f.runFor(time.Minute)
+		view := f.getView(f.centres[0], id)
+		require.Equal(t, decision.StatusNoGo, view.Status)
+		var violation error
+		if slices.Contains(view.HeldUpBy, f.stations[1].row.ID) {
+			violation = fmt.Errorf("held_up_by is %v, and only station 1 was cut off", view.HeldUpBy)
+		}
+		testutil.RequireKnownIssue(t, violation)
+	})
+}
+
+func TestKnownIssueStationThatIsRestoredToBeforeItsCancellationShowsYes(t *testing.T) {
+	runVirtualFleet(t, 3, func(f *virtualFleet) {
+		station, id := f.stations[2], f.openDecision(f.stations[0], buildOrder(f.stations...))
+		f.runFor(time.Second)
+		backup := station.disk.clone()
+		require.NoError(t, f.tryCancel(station, id))
+		f.runFor(time.Minute)
+		require.Equal(t, protocol.VoteNo, f.getView(station, id).Vote, "vote before the restore")
+		require.Equal(t, protocol.VoteNo, f.getView(f.centres[0], id).Members[2].Vote, "vote at the centre")
+		f.nodes[3].cutLink(30 * time.Second)
+		f.nodes[4].cutLink(30 * time.Second)
+		station.disk = backup
+		station.startProcess()
+		f.runFor(time.Minute)
+		view := f.getView(station, id)
+		require.Equal(t, protocol.GroupAllNoGo, view.Group)
+		var violation error
+		if view.Vote == protocol.VoteYes {
+			violation = fmt.Errorf("the vote is %s after the restore, with the outcome %s and the reason %s", view.Vote, view.Status, view.Reason)
+		}
+		testutil.RequireKnownIssue(t, violation)
+	})
 }

@@ -121,9 +121,9 @@ func (s *Summary) explainOutcome() (decision.Reason, protocol.MemberSet) {
 			return reason, members
 		}
 	}
-	// With no report from the time of a cut, only the size of a side suggests that it was the one cut off.
+	// With no report from the time of a cut, either side may be the one that was cut off.
 	hasTimelyReport := s.firstTimeouts.connected != 0 || !s.firstTimeouts.firstAt.IsZero() && !s.areFirstTimeoutsLate()
-	if isTimeout(s.Reason) && !hasTimelyReport && 2*heldUpBy.Count() >= len(s.States) {
+	if isTimeout(s.Reason) && !hasTimelyReport {
 		return s.Reason, 0
 	}
 	return s.Reason, heldUpBy
