@@ -5,6 +5,7 @@ package centre
 import (
 	"context"
 	"log/slog"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -30,7 +31,9 @@ const (
 	// startupNotificationsPerSecond spreads the handshakes of 2,000 stations over 4 s.
 	startupNotificationsPerSecond = 500
 	startupNotificationInterval   = 2 * time.Second
-	pruneInterval                 = time.Hour
+	// maxUnansweredGreetings bounds the handshakes that are repeated. It covers a whole fleet of 2,000 stations.
+	maxUnansweredGreetings = 2048
+	pruneInterval          = time.Hour
 	// diskCheckInterval of a storm's reports takes a few megabytes.
 	diskCheckInterval = time.Second
 )
@@ -130,10 +133,18 @@ func (c *Centre) Run(ctx context.Context) {
 }
 
 // greetStations tells each station that has not reported of the start, until it answers or counts as silent.
+// It ends at maxUnansweredGreetings, and the remaining stations find the centre with their next heartbeat.
 func (c *Centre) greetStations(ctx context.Context) {
+	var unanswered []fleet.StationID
 	calls := rate.NewLimiter(startupNotificationsPerSecond, 1)
 	for _, station := range c.GetFleet().Stations() {
+		if len(unanswered) == maxUnansweredGreetings {
+			if unanswered = slices.DeleteFunc(unanswered, c.contacts.takeReading().hasRecentContact); len(unanswered) == maxUnansweredGreetings {
+				return
+			}
+		}
 		if !station.IsCentre && !c.contacts.hasRecentContact(station.ID) && calls.Wait(ctx) == nil {
+			unanswered = append(unanswered, station.ID)
 			c.UseRPC(func(now clock.Now, endpoint *rpc.Endpoint) {
 				// If the endpoint is full, the station's next heartbeat finds the centre.
 				_, _ = endpoint.Start(now, rpc.Call{Kind: rpc.KindCentreStart, Peers: []fleet.StationID{station.ID}, RetryInterval: startupNotificationInterval, Timeout: silenceTimeout})

@@ -220,3 +220,24 @@ func TestPageFillsTheGroupFromTheCatalogueAndShowsEquipment(t *testing.T) {
 	require.Eventually(t, func() bool { return f.lastSpec.Load() != nil }, time.Minute, 10*time.Millisecond)
 	require.Equal(t, []fleet.StationID{7, 9}, f.lastSpec.Load().Members)
 }
+
+// The centre has the same disk and messages as in TestNewDiskFillsInNoGroupWhileAnotherCanBeSilent, where a group would be wrong.
+func TestKnownIssueNewDiskFillsInNoGroupWhileTwoStationsAreDead(t *testing.T) {
+	runVirtualFleet(t, 4, func(f *virtualFleet) {
+		node := f.nodes[len(f.nodes)-1]
+		for index := range 2 {
+			f.stations[index].reportEquipment(newEquipmentReport(1))
+		}
+		f.runFor(20 * time.Second)
+		f.stations[2].stopProcess()
+		f.stations[3].stopProcess()
+		node.replaceDisk()
+		f.startCentre(node)
+		require.NoError(t, node.centre.SaveNames())
+		f.runFor(5 * time.Minute)
+		listed := node.centre.Stations.Catalogue.ListActions(f.fleet, client.CatalogueRequest{Action: "close tie 00", Limit: 10})
+		require.Len(t, listed.Actions, 1)
+		_, violation := catalogue.FindGroup("close tie 00", listed)
+		testutil.RequireKnownIssue(t, violation)
+	})
+}
