@@ -4,8 +4,10 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"sync/atomic"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
 	"github.com/pelham-grid/gonogo/internal/base/testutil"
@@ -101,4 +103,33 @@ func TestArchiveNeverWritesIntoReplacementDirectory(t *testing.T) {
 	files, err := os.ReadDir(archivePath)
 	require.NoError(t, err)
 	require.Zero(t, len(files), "file count in the replacement")
+}
+
+// statHookFS runs afterStat once, after the next Stat of a segment of the log.
+type statHookFS struct {
+	vfs.FS
+	afterStat atomic.Pointer[func()]
+}
+
+func (f *statHookFS) Stat(path string) (vfs.FileInfo, error) {
+	info, err := f.FS.Stat(path)
+	if filepath.Base(filepath.Dir(path)) == logName {
+		if hook := f.afterStat.Swap(nil); hook != nil {
+			(*hook)()
+		}
+	}
+	return info, err
+}
+
+func TestDirectoryThatIsMovedDuringAWriteIsNotCreatedAgain(t *testing.T) {
+	fs := &statHookFS{FS: vfs.Default}
+	options := Options{Directory: filepath.Join(t.TempDir(), "data"), Station: testStation, FS: fs}
+	store, _ := openManualStore(t, options)
+	defer store.Close()
+	writeRecords(t, store, makeRecord(0, false))
+	fs.afterStat.Store(new(func() { require.NoError(t, os.Rename(options.Directory, options.Directory+".moved")) }))
+	_ = store.Write(&decision.Batch{Records: makeRecords(1, 2, false)}) // The frame is in the moved log, so either result is true.
+	require.DirExists(t, options.Directory+".moved")
+	require.NoDirExists(t, options.Directory)
+	require.ErrorIs(t, store.Write(&decision.Batch{Records: makeRecords(2, 3, false)}), kv.ErrDirectoryLost, "the next Write")
 }

@@ -200,7 +200,7 @@ func (s *Store) writePayload(isCheckpoint bool) error {
 	if err := s.guard.VerifyPath(s.log.segments[s.log.active].path); err != nil {
 		return err
 	}
-	return s.marker.update(s.log, isCheckpoint)
+	return s.marker.update(s.log, isCheckpoint, s.guard)
 }
 
 // verifyDirectory requires writeMutex.

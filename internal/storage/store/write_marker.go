@@ -232,10 +232,14 @@ func (k *markerKeeper) reuse(log *writeAheadLog) error {
 }
 
 // update fails only if the marker of an earlier frame may stay.
-func (k *markerKeeper) update(log *writeAheadLog, isCheckpoint bool) error {
+func (k *markerKeeper) update(log *writeAheadLog, isCheckpoint bool, guard kv.Guard) error {
 	// Without a marker, an earlier write has removed it: the first one, and each after an error, is a checkpoint.
 	if k.current == nil && (!isCheckpoint || k.isUnsupported) || k.current != nil && k.current.advanceCounter(log.last.sequence) {
 		return nil
+	}
+	// The counter also fails in a directory that has just been moved away, and replace would create that again.
+	if err := guard.VerifyPaths(); err != nil {
+		return err
 	}
 	cause := k.replace(log)
 	if cause == nil || k.reuse(log) == nil {
