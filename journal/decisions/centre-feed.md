@@ -163,3 +163,15 @@ The limit is 2% of the storm's bytes for each centre. Simulated, `gonogo sim sto
 
 These overstate the feed: a run with a centre lasts 25 s longer, until the last reports arrive, and keepalives go on meanwhile. Extending the
 run with no centre by 6.4 s added 1.9 MB. At that rate the 25 s are 7.3 MB, which leaves 1.4% for each centre in both runs.
+
+## Greetings that nobody answers
+
+A centre that started with 20,000 unreachable stations repeated a handshake with each. Half of its CPU time was in sending those, and a fifth in the garbage collector.
+It now stops greeting once 2,048 stations have not answered, which changes nothing in a fleet of 2,000. The others find it with their next heartbeat.
+
+| One real process on a loaded host, three runs of each side by side | CPU time in the first 120 s |
+|---|---|
+| Greet every station | 71, 72 and 75 s |
+| At most 2,048 unanswered | 23, 23 and 24 s |
+
+What remains is about 0.15 cores while all are silent, mostly for comparing 20,000 open alarms with the saved ones twice a second. That was left as it is.
