@@ -46,6 +46,8 @@ func (t *Transaction) findConnectedMembers(spec *decision.Spec) (connected proto
 // firstTimeoutReports has the first members to report a timeout. Each side of a cut names the other, and only the time
 // of their reports shows which side still had a link.
 type firstTimeoutReports struct {
+	// isRecorded is false until the first timeout, and stays so if an earlier release stored that.
+	isRecorded bool
 	firstAt time.Time
 	// stations is immutable.
 	stations []fleet.StationID
@@ -55,6 +57,9 @@ type firstTimeoutReports struct {
 }
 
 func (r *firstTimeoutReports) codeFields(c *codec.Coder) {
+	if c.IsDecoding() {
+		r.isRecorded = true
+	}
 	c.Time(&r.firstAt)
 	codec.Slice(c, &r.stations, protocol.MaxMembers, func(station *fleet.StationID) { codec.Unsigned(c, station, uint64(fleet.MaxStationID)) })
 	codec.Unsigned(c, &r.heldUpBy, math.MaxUint64)
@@ -63,8 +68,8 @@ func (r *firstTimeoutReports) codeFields(c *codec.Coder) {
 
 func (r *firstTimeoutReports) observeEntry(now time.Time, station fleet.StationID, entry *feed.Entry) {
 	isInWindow := r.firstAt.IsZero() || now.Sub(r.firstAt).Abs() <= firstReportWindow
-	if isInWindow && isTimeout(entry.Own.Reason) && !entry.IsReplay && !slices.Contains(r.stations, station) && len(r.stations) < protocol.MaxMembers {
-		*r = firstTimeoutReports{cmp.Or(r.firstAt, now), append(slices.Clip(r.stations), station), selectShorterList(r.heldUpBy, entry.HeldUpBy), r.connected}
+	if r.isRecorded && isInWindow && isTimeout(entry.Own.Reason) && !entry.IsReplay && !slices.Contains(r.stations, station) && len(r.stations) < protocol.MaxMembers {
+		*r = firstTimeoutReports{true, cmp.Or(r.firstAt, now), append(slices.Clip(r.stations), station), selectShorterList(r.heldUpBy, entry.HeldUpBy), r.connected}
 	}
 }
 
@@ -82,6 +87,9 @@ func selectShorterList(a, b protocol.MemberSet) protocol.MemberSet {
 }
 
 func (s *Summary) mergeCause(entry *feed.Entry) {
+	if !isTimeout(s.Reason) && isTimeout(entry.Own.Reason) {
+		s.firstTimeouts.isRecorded = true
+	}
 	if isTimeout(s.Reason) && isTimeout(entry.Own.Reason) {
 		s.Reason, s.HeldUpBy, s.Note = selectLater(reasonOrder, s.Reason, entry.Own.Reason), selectShorterList(s.HeldUpBy, entry.HeldUpBy), max(s.Note, entry.Note)
 		return
@@ -121,9 +129,9 @@ func (s *Summary) explainOutcome() (decision.Reason, protocol.MemberSet) {
 			return reason, members
 		}
 	}
-	// With no report from the time of a cut, either side may be the one that was cut off.
+	// With no report from the time of a cut, either side may be the one that was cut off. What an earlier release stored stays.
 	hasTimelyReport := s.firstTimeouts.connected != 0 || !s.firstTimeouts.firstAt.IsZero() && !s.areFirstTimeoutsLate()
-	if isTimeout(s.Reason) && !hasTimelyReport {
+	if isTimeout(s.Reason) && s.firstTimeouts.isRecorded && !hasTimelyReport {
 		return s.Reason, 0
 	}
 	return s.Reason, heldUpBy

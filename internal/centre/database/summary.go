@@ -99,7 +99,7 @@ func (s *Summary) codeFields(c *codec.Coder) {
 	}
 	c.Flags(&s.IsOverdue)
 	codec.Slice(c, &s.Alarms, maxAlarms, func(occurrence *Alarm) { occurrence.codeFields(c) })
-	if !s.firstTimeouts.firstAt.IsZero() || c.HasInput() {
+	if s.firstTimeouts.isRecorded || c.HasInput() {
 		s.firstTimeouts.codeFields(c)
 	}
 }

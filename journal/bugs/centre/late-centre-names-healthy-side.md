@@ -29,6 +29,9 @@ Five stations on the virtual clock were cut in 256 ways: 8 sets of members, alon
 A cut of s4 and s5 gives the same reports as one of s1 to s3 together, so no rule gets both right. The centre now names nobody, and the two test cases that expected s4 and s5 expect nobody.
 A member that reports its own restart or drain is still named, and each station keeps its own view.
 
+An independent model's upgrade from 4e98aa9 showed that such a rule also hid the list in stored summaries, which have no times of reports. A summary now notes whether
+this release took its first timeout, and any other keeps its list (`TestSummaryOfAnEarlierReleaseKeepsItsHeldUpBy`).
+
 **What remains.** The 26 are all outages of 4 s on the initiator's side, in decisions of 6 s, whose reports arrive in time. Naming only members with a gap in their heartbeats would also
 name nobody after every short fade, so it was not built. The field's description now says that it is the view of the other members.
 `TestKnownIssueShortOutageOfTheInitiatorNamesTheOtherMembers` shows the case.
