@@ -104,7 +104,9 @@ func TestAbandonedCallIsFreedWhileASyncIsStalled(t *testing.T) {
 		f.runFor(orderDuration + 10*time.Second)
 		stalled.extraSyncTime = time.Hour
 		var abandoned weak.Pointer[engine.Call]
-		stalled.scheduleInput(0, func(now clock.Now) { abandoned = weak.Make(stalled.engine.ReportResult(now, id, decision.ResultFailed)) })
+		stalled.scheduleInput(0, func(now clock.Now) {
+			abandoned = weak.Make(stalled.engine.ReportResult(now, id, decision.ResultFailed))
+		})
 		f.runFor(apiTimeout)
 		require.False(t, abandoned.Value().IsDone, "end of the call before its sync")
 		stalled.scheduleInput(0, func(now clock.Now) { stalled.engine.AbandonCall(now, abandoned.Value()) })

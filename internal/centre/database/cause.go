@@ -48,7 +48,7 @@ func (t *Transaction) findConnectedMembers(spec *decision.Spec) (connected proto
 type firstTimeoutReports struct {
 	// isRecorded is false until the first timeout, and stays so if an earlier release stored that.
 	isRecorded bool
-	firstAt time.Time
+	firstAt    time.Time
 	// stations is immutable.
 	stations []fleet.StationID
 	heldUpBy protocol.MemberSet
