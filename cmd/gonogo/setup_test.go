@@ -116,3 +116,12 @@ func TestFleetCheckFindsStationsThatCannotReachEachOther(t *testing.T) {
 		requireCommand(t, test.dualStackCode, "", "fleet", "check", list+".fleet", "--dual-stack")
 	}
 }
+
+func TestFleetBuildRefusesTowersThatDifferOnlyInLetterCase(t *testing.T) {
+	for tower, exitCode := range map[string]int{"north": 0, "North": exitCodeFailure} {
+		list := filepath.Join(t.TempDir(), "list.csv")
+		require.NoError(t, os.WriteFile(list, fmt.Appendf(nil, "name,address,public_key,tower\na,192.0.2.1:1,%064x,north\nb,192.0.2.2:1,%064x,%s\n", 1, 2, tower), 0o600))
+		expected := map[int]string{0: "towers 1", exitCodeFailure: `line 3: tower "North" differs from "north" only in letter case`}[exitCode]
+		requireCommand(t, exitCode, expected, "fleet", "build", list, "--out", list+".fleet")
+	}
+}

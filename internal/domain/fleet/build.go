@@ -3,6 +3,7 @@ package fleet
 import (
 	"io"
 	"math"
+	"strings"
 )
 
 const kilometresPerDegree = 111.195
@@ -35,12 +36,29 @@ func Build(list io.Reader, previous *Fleet) (f *Fleet, ignoredColumns []string, 
 		previous = &Fleet{lineage: lineage{nextID: 1}}
 	}
 	checkUsableKeys(stations, &t.problems)
+	checkTowerSpellings(stations, &t.problems)
 	assignIDs(stations, previous)
 	if f, err = assemble(stations, &t.problems); err != nil {
 		return nil, nil, err
 	}
 	f.lineage = f.deriveLineage(previous)
 	return f, t.ignoredColumns, nil
+}
+
+// checkTowerSpellings applies only to Build, so that the fleet file of an earlier release still loads.
+func checkTowerSpellings(stations []Station, problems *problemList) {
+	spellings := map[string]string{}
+	check := func(index, column int, name string) {
+		if first, isKnown := spellings[strings.ToLower(name)]; !isKnown {
+			spellings[strings.ToLower(name)] = name
+		} else if first != name {
+			problems.addCell(index, column, "%s %q differs from %q only in letter case; use one spelling, or give two towers distinct names", columnNames[column], name, first)
+		}
+	}
+	for index := range stations {
+		check(index, columnTower, stations[index].Tower.Name)
+		check(index, columnBackupTower, stations[index].Backup.Tower.Name)
+	}
 }
 
 // projectLocations replaces (longitude, latitude) with kilometres east and north of the fleet's

@@ -32,3 +32,9 @@ Files of earlier releases all have serial number 0. Between two of them `next_id
 A file built afresh shows as a key with another ID. Two builds can move a key legitimately, so that check applies only to equal or adjacent serial numbers.
 
 The list's 65 generated variants gave no silent misreading: 41 the same file, 18 an error with the line and the cause, and 6 the changed text.
+
+## One tower in two spellings
+
+An independent model wrote `North` in one row and `north` in the others. `fleet build` made two towers with no message, which doubled the planned capacity and changed the relays.
+It now refuses names of towers that differ only in letter case. Merging them would rename a tower of a running fleet unasked, and a check at loading would refuse the files of earlier releases.
+Other misspellings, such as `north.`, cannot be told from another tower.
