@@ -44,6 +44,8 @@ type controller struct {
 	cancelledIDs sync.Map
 	// recoveringIDs holds the holders that the station could not describe when this process started.
 	recoveringIDs sync.Map
+	// recoveredIDs holds the decisions for which endRecoveredPulses has started.
+	recoveredIDs sync.Map
 	// stream is nil until the station has answered.
 	stream     atomic.Pointer[client.Stream]
 	schedule   operationSchedule
@@ -203,6 +205,7 @@ func (c *controller) handleEvent(ctx context.Context, event client.Event, stream
 		c.schedule.markFinished(decision.ID)
 	}
 	c.restoration.adoptRecoveredDecision(event, logger)
+	c.endRecoveredPulses(ctx, decision, logger)
 	if err := c.interlocks.Update(decision); err != nil {
 		return err
 	}

@@ -2,6 +2,7 @@ package control
 
 import (
 	"context"
+	"log/slog"
 	"maps"
 	"sync"
 	"time"
@@ -60,6 +61,31 @@ func (c *controller) endUnrecordedPulses(ctx context.Context) (stop func()) {
 	return func() {
 		cancel()
 		ends.Wait()
+	}
+}
+
+// endRecoveredPulses ends the pulses of a GO with no result that the station recovers after rebuildState. Both have lost their
+// record of its commands, so no operation covers it.
+func (c *controller) endRecoveredPulses(ctx context.Context, decision client.Decision, logger *slog.Logger) {
+	mayHaveCommanded := decision.Outcome == client.OutcomeGo && !decision.Test && decision.Result == "" && decision.Execution != client.ExecutionMissed
+	if !mayHaveCommanded || decision.Reason != client.ReasonRecovered || !decision.CreatedAt.Before(c.file.getSnapshot().RebuiltAt) {
+		return
+	}
+	if _, hasStarted := c.recoveredIDs.LoadOrStore(decision.ID, true); hasStarted {
+		return
+	}
+	action, _ := c.switchgear.findAction(decision.ID, decision.Action) // An unknown action has no equipment.
+	for name, target := range action.Set {
+		device := &deviceOperation{Device: c.switchgear.devices[name], name: name, target: target, isOutputSet: true, mayArriveUntil: time.Now().Add(maxCommandDelay)}
+		c.tasks.Go(func() error {
+			for isStopped := false; device.isPulsing() && !isStopped; isStopped = sleep(ctx, retryInterval) != nil {
+				c.waitForOtherWindows(ctx, []string{name}, maxReadBackDeferral)
+				if err := c.endCommand(ctx, device, equipment.Priority{}, ""); err != nil {
+					logger.Warn("cannot end the pulse", "equipment", name, "error", err)
+				}
+			}
+			return nil
+		})
 	}
 }
 

@@ -49,6 +49,35 @@ func TestDecisionThatIsRecoveredAfterTheRebuildGetsItsInterlockOnce(t *testing.T
 	})
 }
 
+func TestPulseOfADecisionThatIsRecoveredAfterTheRebuildIsEnded(t *testing.T) {
+	for name, test := range map[string]struct {
+		edit          func(*client.Decision)
+		expectedIsSet bool
+	}{
+		"no result": {func(*client.Decision) {}, false},
+		"resolved":  {func(d *client.Decision) { d.Resolution = &client.Resolution{} }, false},
+		"NO-GO":     {func(d *client.Decision) { d.Outcome = client.OutcomeNoGo }, true},
+		"test":      {func(d *client.Decision) { d.Test = true }, true},
+		"reported":  {func(d *client.Decision) { d.Result = client.ResultSwitched }, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runSubstation(t, "50ms", func(t *testing.T, s *substation) {
+				s.server.updateState(func(state *serverState) { state.units[1].coils[1] = true })
+				require.NoError(t, s.restoration.rebuildState(s.ctx))
+				decision := client.Decision{
+					ID: "close 1", Action: "close 1", CreatedAt: scriptedTime.Add(-time.Minute),
+					Outcome: client.OutcomeGo, Reason: client.ReasonRecovered, Execution: client.ExecutionUnknown,
+				}
+				test.edit(&decision)
+				require.NoError(t, s.handleEvent(s.ctx, client.Event{Type: client.EventDecided, Decision: decision}, client.StreamState{}))
+				time.Sleep(time.Minute)
+				require.Equal(t, test.expectedIsSet, s.server.getUnit(1).coils[1])
+				require.Zero(t, s.server.getUnit(1).commandCount)
+			})
+		})
+	}
+}
+
 func TestRecoveredAlarmIsReleasedOnlyByAGoThatFollowedItBeforeTheLoss(t *testing.T) {
 	for name, test := range map[string]struct {
 		action               string
