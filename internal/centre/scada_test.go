@@ -433,6 +433,64 @@ func TestConcurrentActionOfTheGroupDoesNotMakeARepeatANewOrder(t *testing.T) {
 	})
 }
 
+func TestCommandIsRefusedAfterACancellationThatNoReportHasYet(t *testing.T) {
+	runScadaFleet(t, func(f scadaFleet) {
+		m := f.connectMaster(f.startServer(0))
+		f.stations[1].vote = protocol.VoteNo
+		m.sendRequests(newSelectAndExecute(asdu.DoubleOn)...)
+		m.requireResponses(confirmed, confirmed, notSwitched)
+		restore := f.dropReports()
+		require.NoError(t, f.tryCancel(f.stations[2], f.findLatestDecision().Spec.ID))
+		f.stations[1].vote = protocol.VoteYes
+		m.sendRequests(newSelectAndExecute(asdu.DoubleOn)...)
+		m.requireResponses(refused, refused)
+		restore()
+		f.requireExecutionCount(0)
+		f.runFor(time.Minute)
+		m.sendRequests(newSelectAndExecute(asdu.DoubleOn)...)
+		m.requireResponses(confirmed, confirmed, terminated)
+	})
+}
+
+// With max_skew, the centre's execute_at is the latest time, which can follow every result.
+func TestReverseActionRightAfterAnEarlySwitchPermitsTheCommand(t *testing.T) {
+	runScadaFleet(t, func(f scadaFleet) {
+		m := f.connectMaster(f.startServer(0))
+		request := decision.Request{Members: []string{"s1", "s2", "s3"}, Action: "close tie", Timing: decision.TimingEarliest, MaxSkew: decision.MaxSkewLimit}
+		closeID := f.openDecision(f.centres[0], request)
+		for deadline := time.Now().Add(time.Minute); f.stations[0].getView(closeID).Confirmation != decision.ConfirmationCompleted; f.runFor(100 * time.Millisecond) {
+			require.True(t, time.Now().Before(deadline), "the decision has not completed")
+		}
+		request.Action = "open tie"
+		openID := f.openDecision(f.centres[0], request)
+		f.runFor(15 * time.Second)
+		closed := f.getView(f.centres[0], closeID)
+		require.Less(t, openID.CreatedAt(), closed.ExecuteAt())
+		m.requireLastValue(openState, scada.StateSwitched)
+		m.sendRequests(newSelectAndExecute(asdu.DoubleOn)...)
+		m.requireResponses(confirmed, confirmed, terminated)
+	})
+}
+
+// The state of the action's previous decision would say that every member has switched.
+func TestStatePointIsInvalidAfterACommandWhoseDecisionIsUnknown(t *testing.T) {
+	runScadaFleet(t, func(f scadaFleet) {
+		m := f.connectMaster(f.startServer(0))
+		for _, state := range []asdu.DoubleState{asdu.DoubleOn, asdu.DoubleOff} {
+			m.sendRequests(newSelectAndExecute(state)...)
+			m.requireResponses(confirmed, confirmed, terminated)
+		}
+		// The first member opens the decision, and is cut off before its reply.
+		f.stations[0].cutAfterOpening = 2 * time.Minute
+		m.sendRequests(newSelectAndExecute(asdu.DoubleOn)...)
+		m.requireResponses(confirmed, confirmed, notSwitched)
+		values := m.listValues(closeState)
+		require.Equal(t, "3 IV", values[len(values)-1], values)
+		f.runFor(3 * time.Minute)
+		m.requireLastValue(closeState, scada.StateNoGo)
+	})
+}
+
 // A paused centre, or one behind a network outage, receives the execute and the end of the connection together.
 func TestExecuteOfAClosedConnectionOpensNothing(t *testing.T) {
 	runScadaFleet(t, func(f scadaFleet) {

@@ -1,6 +1,7 @@
 package scada
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -70,6 +71,25 @@ func (p *actionPoint) fetchHistory(ctx context.Context, members *group, namedIDs
 	return found, otherGoOpenedAt, err
 }
 
+// checkCancellation refuses a command if the newest of views is a NO-GO of the last repeatPeriod, and was cancelled. It asks a
+// quorum, since a cancellation succeeds before any report has it.
+func (p *actionPoint) checkCancellation(ctx context.Context, views history) error {
+	if now := p.server.readClock(); len(views) == 0 || classifyView(&views[0], now) != StateNoGo || now.Sub(views[0].ChangedAt) >= repeatPeriod {
+		return nil
+	}
+	status, err := p.server.centre.ReadAction(ctx, views[0].Spec.ID)
+	if err != nil {
+		return fmt.Errorf("cannot tell whether decision %s was cancelled: %w", views[0].Spec.ID, err)
+	} else if len(status.Cancellations) > 0 {
+		return newCancelledError(views[0].Spec.ID)
+	}
+	return nil
+}
+
+func newCancelledError(id decision.ID) error {
+	return fmt.Errorf("decision %s was cancelled in the last %v, and this may be a repeat", id, repeatPeriod)
+}
+
 func (h history) hasDecision(id decision.ID) bool {
 	return slices.ContainsFunc(h, func(view decision.View) bool { return view.Spec.ID == id })
 }
@@ -121,6 +141,19 @@ func findEndTime(view *decision.View) time.Time {
 	return slices.MaxFunc(times, time.Time.Compare)
 }
 
+// findExecutionTime returns a time by which every member of a completed decision had executed. With max_skew, the last result can precede ExecuteAt.
+func findExecutionTime(view *decision.View) time.Time {
+	var latest time.Time
+	for _, member := range view.Members {
+		if member.ResultAt.IsZero() || member.ResultAt.After(view.ExecuteAt()) {
+			return view.ExecuteAt()
+		} else if member.ResultAt.After(latest) {
+			latest = member.ResultAt
+		}
+	}
+	return cmp.Or(latest, view.ExecuteAt())
+}
+
 // evaluateCommand returns the decision that a command joins, or why it is refused. With neither, the command opens a decision.
 func (h history) evaluateCommand(now, otherGoOpenedAt time.Time) (joined *decision.View, refusal error) {
 	for index := range h {
@@ -135,10 +168,10 @@ func (h history) evaluateCommand(now, otherGoOpenedAt time.Time) (joined *decisi
 		case state.needsResolution():
 			refusal = fmt.Errorf("decision %s has to be resolved first", view.Spec.ID)
 		// An action that was opened before the execution ran beside this one, so it has other devices and cannot have reversed it.
-		case state == StateSwitched && !otherGoOpenedAt.After(view.ExecuteAt()) && now.Sub(view.ExecuteAt()) < repeatPeriod:
+		case state == StateSwitched && !otherGoOpenedAt.After(findExecutionTime(view)) && now.Sub(view.ExecuteAt()) < repeatPeriod:
 			refusal = fmt.Errorf("decision %s has switched in the last %v, so this may be a repeat", view.Spec.ID, repeatPeriod)
 		case state == StateNoGo && view.CancelledBy != "" && now.Sub(view.ChangedAt) < repeatPeriod:
-			refusal = fmt.Errorf("decision %s was cancelled in the last %v, and this may be a repeat", view.Spec.ID, repeatPeriod)
+			refusal = newCancelledError(view.Spec.ID)
 		}
 	}
 	if joined != nil {

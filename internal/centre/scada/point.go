@@ -117,7 +117,7 @@ func (p *actionPoint) planCommand(ctx context.Context, master *Master) (plan com
 		case !slices.ContainsFunc(states, func(state centre.MemberActionState) bool { return !state.IsInPosition }):
 			return plan, fmt.Errorf("%d of %d members answer, and none has a device out of position, so this may be a repeat", len(states), len(members.ids))
 		default:
-			return commandPlan{request: p.buildRequest(master, members, states[0]), basis: states[0]}, nil
+			return commandPlan{request: p.buildRequest(master, members, states[0]), basis: states[0]}, p.checkCancellation(ctx, views)
 		}
 	}
 	return plan, errTimedOut

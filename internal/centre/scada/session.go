@@ -230,8 +230,12 @@ func (s *session) terminateCommand(request *asdu.ASDU, point *actionPoint, start
 	}
 	s.logger.Info("terminated a command", "action", point.Action.Action, "decision", id.String(), "state", state)
 	// The master learns the state before the termination.
-	if !id.IsZero() && point.statePoint != nil {
-		point.statePoint.observeDecision(id)
+	if point.statePoint != nil {
+		if id.IsZero() {
+			point.statePoint.recordUnansweredCommand(started.startedAt)
+		} else {
+			point.statePoint.observeDecision(id)
+		}
 		point.statePoint.updateState(s.serverCtx)
 		s.sendValues(asdu.CauseSpontaneous)
 	}

@@ -12,8 +12,12 @@ import (
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
 )
 
-// groupInterval is that of the checks for a change of an action's group.
-const groupInterval = 5 * time.Second
+const (
+	// groupInterval is that of the checks for a change of an action's group.
+	groupInterval = 5 * time.Second
+	// clockMargin covers an initiator whose clock is behind the centre's.
+	clockMargin = time.Second
+)
 
 // statePoint shows the State of one action. It searches the history only when the group changes, and otherwise follows events.
 type statePoint struct {
@@ -29,6 +33,15 @@ type statePoint struct {
 	// followed has the relevant decisions of searchedGroup, which is nil after an error.
 	followed      history
 	searchedGroup *group
+	// unansweredAt is the start of the last command whose decision was not found, or zero.
+	unansweredAt time.Time
+}
+
+// recordUnansweredCommand makes the point invalid until it has a decision that may be that command's, or a later one.
+func (p *statePoint) recordUnansweredCommand(startedAt time.Time) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.unansweredAt = startedAt
 }
 
 // observeView takes a decision with the action's text. It never blocks.
@@ -62,7 +75,7 @@ func (p *statePoint) followState(ctx context.Context) {
 	}
 }
 
-// updateState returns StateNone if the point is invalid.
+// updateState returns StateNone if the history cannot be read.
 func (p *statePoint) updateState(ctx context.Context) State {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
@@ -72,7 +85,8 @@ func (p *statePoint) updateState(ctx context.Context) State {
 	}
 	server := p.action.server
 	state := p.followed.findState(server.readClock())
-	server.setValue(asdu.IOA(p.action.State), pointValue{isValid: err == nil, number: int16(state)})
+	isCurrent := p.unansweredAt.IsZero() || len(p.followed) > 0 && p.unansweredAt.Sub(p.followed[0].Spec.ID.CreatedAt()) < clockMargin
+	server.setValue(asdu.IOA(p.action.State), pointValue{isValid: err == nil && isCurrent, number: int16(state)})
 	return state
 }
 

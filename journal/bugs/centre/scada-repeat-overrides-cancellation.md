@@ -1,0 +1,17 @@
+# A SCADA repeat switched an action that had just been cancelled
+
+**Found by.** An independent model's [check of the equipment path](../../decisions/equipment-check.md), on real processes at b329a390.
+
+**Symptom.** An operator cancelled a master's decision at a member or at the other centre. The master repeated its command within 0.1 s of the
+cancellation's success, a new decision opened, and every breaker got its command.
+
+**Cause.** The refusal for 30 s read `cancelled_by` from the centre's reports. A cancellation succeeds once a quorum has saved it, and the reports follow later.
+
+**Fix.** Within 30 s of a NO-GO, a command first asks a quorum for the action's cancellations. With no quorum it is refused.
+
+**Alternatives.** Reading the reason `cancelled` would have covered both observed cases, but not a cancellation that follows a veto. The cancellation's own
+time would also cover one that comes long after the NO-GO, but that time is by another node's clock, and no rule depends on it.
+
+**Cost.** One round for the select and one for the execute, in those 30 s.
+
+**Test.** `TestCommandIsRefusedAfterACancellationThatNoReportHasYet`.

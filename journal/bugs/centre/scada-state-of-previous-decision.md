@@ -1,0 +1,26 @@
+# A failed SCADA command left the state "every member has switched"
+
+**Found by.** An independent model's [check of the equipment path](../../decisions/equipment-check.md), on real processes at b329a390.
+
+**Symptom.** The member that was asked to open the decision lost its disk before it answered. After 40 s the master got a negative termination,
+and the state point of "open tie" was a valid 3 while the tie was closed.
+
+**Cause.** The centre had no new decision, so the point kept the state of the action's previous one.
+
+**Fix.** The point is invalid from that termination until the centre has a decision from the command's time or later.
+
+**Alternatives.** State 6 would say that commands are refused until a resolution, and there is no decision to resolve.
+
+**Cost.** If the request opened nothing, the point stays invalid until the action's next decision or the centre's restart.
+
+**Test.** `TestStatePointIsInvalidAfterACommandWhoseDecisionIsUnknown`.
+
+## A command was refused after its reverse
+
+**Symptom.** With `max_skew`, an action completed, its reverse was opened at once and completed, and the action's command was then refused for 30 s as a repeat.
+
+**Cause.** Only an action that was opened after the execution counts as a reversal. The centre's `execute_at` is the latest time, up to 2 s after an early switch.
+
+**Fix.** The last member's result counts, if that is earlier.
+
+**Test.** `TestReverseActionRightAfterAnEarlySwitchPermitsTheCommand`.
