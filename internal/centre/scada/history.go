@@ -1,7 +1,6 @@
 package scada
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -141,17 +140,15 @@ func findEndTime(view *decision.View) time.Time {
 	return slices.MaxFunc(times, time.Time.Compare)
 }
 
-// findExecutionTime returns a time by which every member of a completed decision had executed. With max_skew, the last result can precede ExecuteAt.
+// findExecutionTime returns ExecuteAt, or an earlier result. With max_skew, ExecuteAt is only the latest time.
 func findExecutionTime(view *decision.View) time.Time {
-	var latest time.Time
+	earliest := view.ExecuteAt()
 	for _, member := range view.Members {
-		if member.ResultAt.IsZero() || member.ResultAt.After(view.ExecuteAt()) {
-			return view.ExecuteAt()
-		} else if member.ResultAt.After(latest) {
-			latest = member.ResultAt
+		if !member.ResultAt.IsZero() && member.ResultAt.Before(earliest) {
+			earliest = member.ResultAt
 		}
 	}
-	return cmp.Or(latest, view.ExecuteAt())
+	return earliest
 }
 
 // evaluateCommand returns the decision that a command joins, or why it is refused. With neither, the command opens a decision.

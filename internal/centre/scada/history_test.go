@@ -9,6 +9,18 @@ import (
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
 )
 
+func TestReverseActionCountsBeforeEveryMemberHasReportedItsResultTime(t *testing.T) {
+	executeAt := time.Date(2030, 1, 1, 0, 0, 0, 0, time.UTC)
+	switched := history{{
+		Spec: decision.Spec{ID: decision.GetLowestID(executeAt)}, Status: decision.StatusGo, Confirmation: decision.ConfirmationCompleted,
+		Members: []decision.MemberState{{}, {ResultAt: executeAt.Add(-time.Second)}},
+	}}
+	for reverseLead, expectsRefusal := range map[time.Duration]bool{500 * time.Millisecond: false, 1500 * time.Millisecond: true} {
+		_, refusal := switched.evaluateCommand(executeAt.Add(10*time.Second), executeAt.Add(-reverseLead))
+		require.Equal(t, expectsRefusal, refusal != nil, reverseLead)
+	}
+}
+
 func TestRefusedDecisionReplacesOnlyAStateThatHadEnded(t *testing.T) {
 	openedAt := time.Date(2030, 1, 1, 0, 0, 0, 0, time.UTC)
 	switched := decision.View{

@@ -21,6 +21,6 @@ and the state point of "open tie" was a valid 3 while the tie was closed.
 
 **Cause.** Only an action that was opened after the execution counts as a reversal. The centre's `execute_at` is the latest time, up to 2 s after an early switch.
 
-**Fix.** The last member's result counts, if that is earlier.
+**Fix.** The first member's result counts, if that is earlier. A first fix took the last result, and failed on real processes: `completed` reaches a centre before every member's time does.
 
-**Test.** `TestReverseActionRightAfterAnEarlySwitchPermitsTheCommand`.
+**Test.** `TestReverseActionRightAfterAnEarlySwitchPermitsTheCommand`, `TestReverseActionCountsBeforeEveryMemberHasReportedItsResultTime`.
