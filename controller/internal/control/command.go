@@ -45,6 +45,8 @@ type deviceOperation struct {
 	mayArriveUntil time.Time
 	// unprovenAfter is then the end of the window, until a reading inside it shows that the device has moved.
 	unprovenAfter time.Time
+	// wasInterrupted means that an earlier process may have sent the command, and that nothing shows when it arrives.
+	wasInterrupted bool
 	// isUncheckedRequirement means that the action only requires target, and that no check in the window has shown it.
 	isUncheckedRequirement bool
 	// violation is then set by the first reading of another position, and is final.
@@ -98,7 +100,7 @@ func (c *controller) operateEquipment(ctx context.Context, pending operation, ex
 		// The previous process may have sent the commands of an operation that a restart has interrupted.
 		device.isOutputSet = isSet && !pending.IsReadOnly && execute.Type != client.EventExecute
 		if device.isOutputSet && device.EstimateLoad("").Address != "" {
-			device.mayArriveUntil = time.Now().Add(maxCommandDelay)
+			device.mayArriveUntil, device.wasInterrupted = time.Now().Add(maxCommandDelay), true
 		}
 		devices = append(devices, device)
 		defer c.switchgear.latchedCommands.Delete(device)

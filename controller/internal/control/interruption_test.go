@@ -81,6 +81,34 @@ func TestShutdownDoesNotMakeATimelyCommandLate(t *testing.T) {
 	})
 }
 
+// restartWithHeldCommand returns the record of an operation whose process crashed right after it sent a command, which takes
+// effect after delay. The next process starts after downtime.
+func (s *substation) restartWithHeldCommand(delay, downtime time.Duration) operation {
+	interrupted := operation{DecisionID: "close 1", Action: "close 1"}
+	s.file.update(func(saved *state) { saved.Operations[interrupted.DecisionID] = interrupted })
+	time.AfterFunc(delay, func() { s.server.updateState(func(state *serverState) { state.units[1].position = addressClosed }) })
+	time.Sleep(downtime)
+	require.NoError(s.t, s.operateEquipment(s.ctx, interrupted, client.Event{}, s.logger))
+	current, _ := s.file.findOperation(interrupted.DecisionID)
+	return current
+}
+
+func TestDeviceThatStartsToMoveAfterARestartMayBeLate(t *testing.T) {
+	for delay, expected := range map[time.Duration]bool{100 * time.Millisecond: false, 4 * time.Second: true} {
+		t.Run(delay.String(), func(t *testing.T) {
+			runSubstation(t, "50ms", func(t *testing.T, s *substation) {
+				require.Equal(t, expected, s.restartWithHeldCommand(delay, 300*time.Millisecond).IsLate)
+			})
+		})
+	}
+}
+
+func TestKnownIssueCommandThatActsLateWhileTheControllerIsDownCountsAsTimely(t *testing.T) {
+	runSubstation(t, "50ms", func(t *testing.T, s *substation) {
+		require.False(t, s.restartWithHeldCommand(4*time.Second, 5*time.Second).IsLate, "the known issue is fixed: invert this test, and remove its entry")
+	})
+}
+
 func TestNextProcessKnowsOfAnUnansweredCommand(t *testing.T) {
 	runSubstation(t, "50ms", func(t *testing.T, s *substation) {
 		s.acceptAction("close 1")

@@ -157,6 +157,9 @@ func (c *controller) readDevice(ctx context.Context, device *deviceOperation, is
 	c.switchgear.states.recordReading(device.name, state, false)
 	if (state.Position == device.target || state.Position == "") && time.Now().Before(device.unprovenAfter) {
 		device.unprovenAfter = time.Time{}
+	} else if device.wasInterrupted && state.Position != device.target && state.Position != "" {
+		// The device has yet to move, and this process cannot tell whether the window is still open.
+		device.unprovenAfter = now
 	}
 	if device.isInPosition = state.Position == device.target; device.isInPosition {
 		c.recordCommandResult(device, true)

@@ -15,3 +15,19 @@
 **Test.** `TestUnconfirmedTimeOfACommandIsRecorded`.
 
 **A further test of the fix.** An independent model's test of 1f8f3af got a false `unconfirmed` from SIGTERM inside the window. The first question to the station now outlasts a shutdown. `TestShutdownDoesNotMakeATimelyCommandLate`.
+
+## A crash before the command's timeout
+
+**Found by.** An independent model's [check of the equipment path](../../decisions/equipment-check.md), on real processes at b329a390, with both protocols.
+
+**Symptom.** A gateway held a command for 4 s, and the controller was killed 0.25 s after sending it. The next process read the new position, and the decision completed with a switch 2 s after the window.
+
+**Cause.** A command is recorded as unanswered only at its timeout.
+
+**Fix.** If the next process reads a device in its old position, it withholds `switched`.
+
+**Cost.** A crash during the travel of a device that shows no intermediate position raises `unconfirmed`.
+
+**Still open.** If the device moves before the next process reads it, nothing shows when. Only the alarm at every crash, rejected above, would cover that.
+
+**Test.** `TestDeviceThatStartsToMoveAfterARestartMayBeLate`, `TestKnownIssueCommandThatActsLateWhileTheControllerIsDownCountsAsTimely`.
