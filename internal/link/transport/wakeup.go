@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"cmp"
 	"math/bits"
 	"time"
 )
@@ -20,6 +21,9 @@ type wakeup struct {
 	// keepaliveLimit, unless zero, replaces a longer Role.Keepalive for good. Only an idle modem could show that it is
 	// no longer needed, and a decision that met that modem would be late.
 	keepaliveLimit time.Duration
+	// awakeTimeout is the timeout of the last late trial if that met a wake-up, and else zero. Wake-ups lengthen
+	// the path's timeout, which would hide the next ones.
+	awakeTimeout time.Duration
 }
 
 // wakeupTrial follows the first frame after an idle time, which is zero if there is no trial.
@@ -70,6 +74,7 @@ func (l *Link) MayNeedWakeup(now time.Duration) bool {
 // startTrial precedes a frame that asks for a prompt acknowledgement.
 func (w *wakeup) startTrial(trial wakeupTrial) {
 	if trial.idleTime >= minModemIdleTime/2 {
+		trial.timeout = min(trial.timeout, cmp.Or(w.awakeTimeout, trial.timeout))
 		w.trial = trial
 	}
 }
@@ -98,7 +103,9 @@ func (w *wakeup) recordAck(now, sentAt, hostDelay time.Duration, largest, arrive
 	}
 	trial.hasArrived = trial.hasArrived || arrived>>(largest-trial.counter)&1 != 0
 	if trial.isLate && sentAt >= trial.sentAt+trial.answerTime {
-		isShortened = trial.answerTime-(now-sentAt) > minWakeupTime && w.recordLateAnswer()
+		if w.awakeTimeout = 0; trial.answerTime-(now-sentAt) > minWakeupTime {
+			w.awakeTimeout, isShortened = trial.timeout, w.recordLateAnswer()
+		}
 		*trial = wakeupTrial{}
 	}
 	return isShortened

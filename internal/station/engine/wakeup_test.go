@@ -80,21 +80,34 @@ func TestKeepalivesKeepModemsAwake(t *testing.T) {
 	for _, test := range modemCases {
 		t.Run(fmt.Sprintf("%v after %v", test.wakeupTime, test.idleTimeout), func(t *testing.T) {
 			t.Parallel()
-			f, cells := startUniformFleet(t, 1, 8, 2)
-			members := []int{cells[0][2], cells[0][3], cells[1][2]}
-			request := f.buildShortestRequest(members...)
-			request.Deadline = f.findShortestDeadline(members[0], request) + 300*time.Millisecond
-			datagramCount := f.setModems(test.idleTimeout, test.wakeupTime)
-			f.advance(2 * time.Minute)
-			*datagramCount = 0
-			f.advance(time.Minute)
-			// Each of the 7 links has a keepalive and its answer at most twice in each idleTimeout.
-			require.LessOrEqual(t, *datagramCount, int(7*2*2*time.Minute/test.idleTimeout), "the idle datagrams of a minute")
-			for idleTime := range 8 {
-				f.advance(time.Duration(idleTime) * time.Second)
-				f.requireGo(request, members)
-			}
+			requireAwakeModems(t, 1, test.idleTimeout, test.wakeupTime)
 		})
+	}
+}
+
+// A wake-up that lengthened the link's timeout would hide the next ones, if they are not much longer than a round trip.
+func TestRepeatedShortWakeupsAreNoticed(t *testing.T) {
+	testutil.SkipIfShort(t)
+	t.Parallel()
+	for seed := 2; seed <= 9; seed++ {
+		requireAwakeModems(t, seed, 2500*time.Millisecond, 400*time.Millisecond)
+	}
+}
+
+func requireAwakeModems(t *testing.T, seed int, idleTimeout, wakeupTime time.Duration) {
+	f, cells := startUniformFleet(t, seed, 8, 2)
+	members := []int{cells[0][2], cells[0][3], cells[1][2]}
+	request := f.buildShortestRequest(members...)
+	request.Deadline = f.findShortestDeadline(members[0], request) + 300*time.Millisecond
+	datagramCount := f.setModems(idleTimeout, wakeupTime)
+	f.advance(2 * time.Minute)
+	*datagramCount = 0
+	f.advance(time.Minute)
+	// Each of the 7 links has a keepalive and its answer at most twice in each idleTimeout.
+	require.LessOrEqual(t, *datagramCount, int(7*2*2*time.Minute/idleTimeout), "the idle datagrams of a minute")
+	for idleTime := range 8 {
+		f.advance(time.Duration(idleTime) * time.Second)
+		f.requireGo(request, members)
 	}
 }
 
