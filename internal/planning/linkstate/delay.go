@@ -57,6 +57,9 @@ type linkDelay struct {
 	ownExcess float64
 	history   delayHistory
 	swing     delaySwing
+	// A round trip with referenceExcess ended at referenceAt. Later ones show whether that delay is sustained.
+	referenceAt     time.Duration
+	referenceExcess float64
 	// recentExcesses holds the excess of the newest round trips, disturbed or not.
 	recentExcesses [recentSampleCount]float64
 	// quietSlowCount is the number of further round trips for which recentExcesses holds one of a slow link at a quiet relay.
@@ -186,7 +189,7 @@ func (m *delayMeter) recordRoundTrip(now clock.Now, l *transport.Link, sample tr
 	copy(delay.recentExcesses[1:], delay.recentExcesses[:])
 	delay.recentExcesses[0] = excess
 	if !m.isCongested() && sample.IsQuiet {
-		if isNew := delay.updateSwing(now.Mono, class, deviation, tolerance.Seconds()); isNew && l.GetRole().IsInCell {
+		if isNew := delay.updateSwing(now.Mono, sample.Elapsed, class, deviation, tolerance.Seconds()); isNew && l.GetRole().IsInCell {
 			m.probeUntil = now.Mono + probingTime // Keepalives are too rare to show its fall.
 		}
 	} else if m.isCongested() && delay.swing.lifetime == 0 {

@@ -20,6 +20,8 @@ type delaySwing struct {
 	// The peak last grew by riseStepRatio, to risePeak, riseTime after startedAt.
 	risePeak            float64
 	startedAt, riseTime time.Duration
+	// sustained is the highest delay above floor that round trips have had for half of their own time.
+	sustained float64
 	// noise is how far above floor the usual jitter reaches.
 	noise float64
 	// meanChange is the mean difference of consecutive round trips, as a share of the peak.
@@ -29,20 +31,23 @@ type delaySwing struct {
 }
 
 // addSample takes the seconds of a round trip beyond its nominal time. Up to usualLimit above usual, they start no swing.
-func (w *delaySwing) addSample(now time.Duration, seconds, usual, usualLimit float64) {
+// sustainedSeconds is the part of them that a round trip had too that ended well before.
+func (w *delaySwing) addSample(now time.Duration, seconds, sustainedSeconds, usual, usualLimit float64) {
 	age := now - w.highAt
 	if w.peak == 0 || age > max(w.lifetime, maxReturnTime) {
 		*w = delaySwing{}
 		if excess := seconds - usual; excess > usualLimit {
-			*w = delaySwing{floor: usual, peak: excess, lowest: excess, highAt: now, risePeak: excess, startedAt: now}
+			*w = delaySwing{floor: usual, peak: excess, lowest: excess, highAt: now, risePeak: excess, startedAt: now, sustained: sustainedSeconds - usual}
 		}
 		return
 	}
 	excess := seconds - w.floor
+	w.sustained = max(w.sustained, sustainedSeconds-w.floor)
 	switch {
 	case excess >= highPeakRatio*w.peak:
 		if w.lowest < lowPeakRatio*w.peak {
 			w.extendLifetime(returnLifetimeRatio * age)
+			w.startedAt, w.riseTime = now, 0
 		}
 		if excess > riseStepRatio*w.risePeak {
 			w.risePeak, w.riseTime = excess, now-w.startedAt
@@ -63,8 +68,8 @@ func (w *delaySwing) addSample(now time.Duration, seconds, usual, usualLimit flo
 }
 
 func (w *delaySwing) extendLifetime(lifetime time.Duration) {
-	// The link's history covers jitter, and shows sooner that it has ended.
-	if w.meanChange < maxSwingChange {
+	// The link's history covers jitter, and shows sooner that it has ended. A stall delays one round trip, and not each.
+	if w.meanChange < maxSwingChange && w.sustained >= lowPeakRatio*w.peak {
 		w.pastPeak, w.lifetime = w.peak, min(max(w.lifetime, lifetime), maxSwingLifetime)
 	}
 }
@@ -86,7 +91,7 @@ func (w *delaySwing) getExcess(now time.Duration, classMean float64) float64 {
 
 // updateSwing takes the link's newest round trip, which was sent by a station without a queue of its own. It reports
 // whether that starts a possible swing.
-func (d *linkDelay) updateSwing(now time.Duration, class moments, deviation, tolerance float64) (hasStarted bool) {
+func (d *linkDelay) updateSwing(now, elapsed time.Duration, class moments, deviation, tolerance float64) (hasStarted bool) {
 	// A slow swing soon raises the mean and the deviation of the class, but not the difference of consecutive samples.
 	usual := class.mean
 	if len(d.history.samples) >= historyLength/4 {
@@ -94,8 +99,16 @@ func (d *linkDelay) updateSwing(now time.Duration, class moments, deviation, tol
 	}
 	d.swing.addChange(d.recentExcesses[0] - d.recentExcesses[1])
 	hadPeak := d.swing.peak > 0
+	// The frames that one stall has held arrive together.
+	excess, sustained, isSeparate := d.recentExcesses[0], usual, now-elapsed/2 >= d.referenceAt
+	if isSeparate {
+		sustained = class.mean + min(excess, d.referenceExcess)
+	}
+	if isSeparate || highPeakRatio*excess > d.referenceExcess {
+		d.referenceAt, d.referenceExcess = now, excess
+	}
 	// One slow round trip is jitter.
-	d.swing.addSample(now, class.mean+min(d.recentExcesses[0], d.recentExcesses[1]), usual, tolerance+outlierDeviations*deviation)
+	d.swing.addSample(now, class.mean+min(excess, d.recentExcesses[1]), sustained, usual, tolerance+outlierDeviations*deviation)
 	d.swing.noise = jitterDeviations * deviation
 	return !hadPeak && d.swing.peak > 0
 }
