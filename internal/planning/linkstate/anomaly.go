@@ -147,9 +147,9 @@ func (s *Monitor) reviewRelay(now clock.Now, cell *placement.Cell, reported []wi
 		isWitnessFast := max(delay.history.getJitterExcess(class), delay.history.median-class.mean, findMedian(slices.Clone(delay.recentExcesses[:]))) < anomaly.Delay.Seconds()
 		relayDelay := &s.ensurePeer(cell.Relay.ID).delay
 		isRelaySlower := isWitnessFast && relayDelay.isSlow()
-		if isRelaySlower && delay.usualAt < relayDelay.firstOutlierAt {
-			// Keepalives can all fall into the troughs of a delay that swings, so the witness must be fast while the relay is slow.
-			witness.Probe(now)
+		if isRelaySlower && !relayDelay.isSlowerThan(delay) {
+			relay.Announce(now)
+			witness.Announce(now)
 			isRelaySlower = false
 		}
 		if witness.IsSteady(now.Mono) && (anomaly.IsUnreachable || isRelaySlower) {

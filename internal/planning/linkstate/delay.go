@@ -53,6 +53,8 @@ type linkDelay struct {
 	firstOutlierAt, lastOutlierAt time.Duration
 	// usualAt is the time of the last sample that was no outlier.
 	usualAt time.Duration
+	// comparedAt is when a round trip to another station of the peer's cell was last fast at the time of an outlier.
+	comparedAt time.Duration
 	// ownExcess is the part of the outliers that lasted while another link of the cell had no queue.
 	ownExcess float64
 	history   delayHistory
@@ -72,6 +74,15 @@ type linkDelay struct {
 // that an outage has held.
 func (d *linkDelay) isSlow() bool {
 	return d.outlierCount > 0 && d.lastOutlierAt-d.firstOutlierAt >= max(minSlowTime, clock.FromSeconds(d.firstExcess))
+}
+
+// isSlowerThan reports whether the current outliers have coincided with a far shorter round trip of other. Samples from
+// different times could be the peak and the trough of a delay that both links have.
+func (d *linkDelay) isSlowerThan(other *linkDelay) bool {
+	if (other.usualAt-d.lastOutlierAt).Abs() <= clock.FromSeconds(d.excess)+monitorPeriod && other.recentExcesses[0] < d.excess/4 {
+		d.comparedAt = d.lastOutlierAt
+	}
+	return d.comparedAt >= d.firstOutlierAt
 }
 
 // getRecentExcess returns the constant delay that covers the newest round trips of a link that was slow among them, or zero.

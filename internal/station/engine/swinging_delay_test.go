@@ -55,6 +55,36 @@ func TestSwingingDelayGivesNoNoGo(t *testing.T) {
 	}
 }
 
+// With these seeds the initiator has a fast round trip to the secondary relay shortly before or after a slow one to the relay.
+func TestSwingingDelayReplacesNoRelay(t *testing.T) {
+	testutil.SkipIfShort(t)
+	t.Parallel()
+	for _, seed := range []int{30, 65, 98, 120, 132} {
+		require.Equal(t, 10, countGoUnderSwingingDelay(t, seed, 100*time.Millisecond, 200*time.Millisecond, 1.5), "the number of GO decisions of seed %d", seed)
+	}
+}
+
+// The path is a queue that grows under load, and drains at once in every few seconds.
+func TestPlansRecoverSoonAfterShortStalls(t *testing.T) {
+	t.Parallel()
+	const loadTime, stallPeriod, maxStallTime = 25 * time.Second, 4 * time.Second, 900 * time.Millisecond
+	for seed := 1; seed <= 5; seed++ {
+		f, cells := startUniformFleet(t, seed, 2, 1)
+		request := f.buildShortestRequest(cells[0]...)
+		before := f.findShortestDeadline(cells[0][1], request)
+		startedAt := f.Now()
+		f.hooks.OnSend = func(now time.Duration, _ sim.Datagram) sim.Verdict {
+			stallTime := clock.Scale(maxStallTime, float64((now-startedAt).Truncate(stallPeriod)+stallPeriod)/float64(loadTime+stallPeriod))
+			return sim.Verdict{Delay: max(stallTime-(now-startedAt)%stallPeriod, 0)}
+		}
+		f.scheduleTraffic(loadTime, 100*time.Millisecond, cells[0]...)
+		f.advance(loadTime)
+		f.hooks.OnSend = nil
+		f.advance(10 * time.Second)
+		require.Less(t, f.findShortestDeadline(cells[0][1], request), 3*before/2, "the shortest deadline of seed %d, 10 s after the last stall", seed)
+	}
+}
+
 // countNoGoUnderSawtooth opens a decision with the shortest deadline every 3 s, in one period of a delay that rises for
 // a minute on every link and then falls at once.
 func countNoGoUnderSawtooth(t *testing.T, seed, periodIndex int) (noGoCount, admittedCount int) {
