@@ -25,6 +25,8 @@ type failover struct {
 	relay *relay
 	// missing is as of the last reviewCoverage, and unreachable is the part of it that no relay forwards.
 	missing, unreachable protocol.MemberSet
+	// missingAt is when a member was last missing.
+	missingAt time.Duration
 	// probedAt is when the relay last probed the stations that a level was waiting for.
 	probedAt time.Duration
 }
@@ -85,6 +87,9 @@ func (f *failover) reviewCoverage(now clock.Now) {
 		}
 	}
 	f.missing = r.getAwaited() &^ covered &^ r.getCover()
+	if f.missing != 0 {
+		f.missingAt = now.Mono
+	}
 	for _, owner := range r.peers {
 		if orphans := f.missing & owner.getAssigned() &^ forwarded; orphans != 0 {
 			f.handleOrphans(now, owner, orphans, hasLostPeer)

@@ -227,9 +227,10 @@ func (r *relay) getMemberValue(now clock.Now) wire.Value {
 	}
 }
 
-// recordLevelTime follows the creation of a level. Only one that waited for no period shows what the links allow.
+// recordLevelTime follows the creation of a level. Only one that waited for no period and for no missing member shows what
+// the links allow. Plans have slack for an outage, and must not expect it at every level.
 func (r *relay) recordLevelTime(now clock.Now) {
-	if r.pacer.Hub != 0 || r.pacer.Period > 0 || r.released == 0 || r.state.Level != r.released+1 {
+	if r.pacer.Hub != 0 || r.pacer.Period > 0 || r.released == 0 || r.state.Level != r.released+1 || r.failover.missingAt > r.releasedAt {
 		return
 	}
 	// A longer stall is a fault, and says little about the next decision.
