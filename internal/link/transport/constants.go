@@ -108,6 +108,8 @@ const (
 	// Such silences recur once minRecurringSilences have ended without a restart, counted with recurrenceHalfLife.
 	minRecurringSilences = 2.5
 	recurrenceHalfLife   = 5 * time.Minute
+	// The silence of a wired relay's whole tower is an outage after minTowerOutageTime, since the relay's own link has no fades.
+	minTowerOutageTime = 500 * time.Millisecond
 	// coldLoss is assumed until minLossSamples frames have a known fate. Assuming a bad link costs a
 	// few copies; assuming a good one costs deadlines.
 	coldLoss       = 0.1

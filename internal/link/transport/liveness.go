@@ -217,3 +217,14 @@ func (t *Transport) IsCellSilent(now time.Duration) bool {
 	}
 	return overdueCount >= minSilentLinkCount
 }
+
+// isTowerUnanswered reports whether minSilentLinkCount members of a wired relay have stopped answering since it last heard any.
+func (t *Transport) isTowerUnanswered(now time.Duration) bool {
+	silentCount := 0
+	for _, l := range t.links {
+		if l.role.IsInCell && now >= l.liveness.overdueAt && l.liveness.silentSince >= t.silentSince-l.GetTimeout() {
+			silentCount++
+		}
+	}
+	return t.self.ID.IsCell() && silentCount >= minSilentLinkCount
+}

@@ -10,7 +10,7 @@ import (
 func (l *Link) receiveFrame(now clock.Now, from arrival, counter uint64, frame *wire.Frame, wireBytes int) {
 	t := l.transport
 	if from.path == 0 && l.sharesStationOutage() {
-		if now.Mono-t.silentSince > outageTime+l.paths.active.roundTrip {
+		if silence := now.Mono - t.silentSince - l.paths.active.roundTrip; silence > outageTime || silence > minTowerOutageTime && t.isTowerUnanswered(now.Mono) {
 			t.outageEndAt = now.Mono
 		}
 		t.silentSince = clock.Never

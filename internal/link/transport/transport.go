@@ -120,7 +120,7 @@ type Transport struct {
 	searchedAt time.Duration
 
 	// silentSince is since when the station has waited for an acknowledgement and received nothing on any
-	// primary path. outageEndAt is when such a silence of more than outageTime last ended.
+	// primary path. outageEndAt is when such a silence last ended that was an outage.
 	silentSince, outageEndAt time.Duration
 
 	// receiveDelay is that of SetReceiveDelay, and lastFrames holds the frames of the last Transmit.
