@@ -100,3 +100,18 @@ All of these changes together, on further new seeds. The sweep of `surge` and th
 | `tight` | 8 | 85.08% | 85.07% |
 | `past-congestion` | 3 | 91.6% | 91.5% |
 | `clean-links-16s`, `dark-tower`, `past-fades`, `rare-fades`, `surge-loss` | 3 each | | The same rates |
+
+## Other seeds
+
+**A relay was replaced under a swing** in 5 of 150 seeds. Its round trip had met a peak, and that to the secondary relay a trough a second later, so plans left the delay out. Both links are now probed together,
+and the fast round trip must end within the slow one's excess and 250 ms of it, with under a quarter of that excess. None of 150 seeds fails. `TestSwingingDelayReplacesNoRelay`.
+
+**A wake-up of 400 ms was missed** in 9 of 25 seeds, and requests were refused. The guess was a repeated acknowledgement. In fact the first wake-ups had raised the link's timeout, against which the next was not late.
+
+| Attempt | Result |
+|---|---|
+| Round trips that a modem may have held do not enter the timeout | None of 150 seeds fails. But timeouts followed new jitter later, and `TestJitterThatKeepsOrderIsNoCongestion` had NO-GO in 3 of 160 further runs |
+| Trials keep the timeout from before a wake-up, until a prompt answer | 3 of 60 seeds fail: another link's keepalive can make one answer prompt |
+| Until a late answer shows a slow path (kept) | None of 100, and none of 244 runs with that jitter. `TestRepeatedShortWakeupsAreNoticed` |
+
+With a wake-up of 1 s, 1 of 100 seeds still sends more keepalives than the test allows.
