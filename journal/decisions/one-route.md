@@ -111,3 +111,4 @@ The relays' links are full, and a mean frame has 64 bytes, 48 of them headers an
 It now does so two levels before the hub's first, if the hub has not reached it (`TestStarReachesMembersBehindNATInTime`).
 
 The whole `storm-16s` then had 99.41% and 99.42% GO at a wait of 10.7 s, and with a skew of 2 s 99.30% and 99.34% at 8.8 s (seeds 8101 and 8102). At most 8 of 18,200 requests were refused. The goal was 99.5%.
+Of the 104 decisions that seed 8101 loses, 4 are refusals and 100 are NO-GO of admitted ones, at a mean prediction of 99.35%. Large groups have 98.57% GO and the worst tower 95.85%, so a lower `min_go` would gain nothing.
