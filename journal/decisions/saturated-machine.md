@@ -68,6 +68,21 @@ The forecast changes no deadline and refuses nothing. It is not in the advertise
 The proxy is still up to 100 to 150 ms late. A worker wakes stations, which the kernel then queues on the worker's core, so a long iteration ran for 13 ms and waited for 47.
 No station can tell that from its links, and the remaining refusals come in bursts. Passing the lateness on as a receive timestamp was not tried.
 
+## A punctual proxy makes it worse
+
+I expected that the proxy's lateness caused the refusals, and that removing it would raise the GO rate. Three variants of b329a390 ran `storm-wired.yaml` alternately, for 60 s with the seeds 12002 to 12004.
+The first run had 1.8% stolen time, and the others at most 0.2%. CPU time is from `/proc/PID/stat` between 15 and 55 s.
+
+| Variant | GO, % | Of the admitted | Mean wait, s | Datagrams over 10 ms late; worst | CPU time: stations + wired relays + runner | Violations |
+|---|---|---|---|---|---|---|
+| Unchanged | 73.1, 96.8, 75.0 | 98.7, 99.2, 93.0 | 9.9, 7.5, 8.7 | 7% to 16%; 356 ms | 10.1 + 1.9 + 2.7 | 0 |
+| Workers without `LockOSThread`, so that a preemption needs no second thread | 90.8, 79.2, 82.4 | 98.3, 96.2, 98.1 | 8.8, 8.1, 8.6 | 9% to 13%; 282 ms | 10.4 + 2.1 + 2.7 | 0 |
+| The runner and the wired relays with `SCHED_RR` (`chrt -r 1 gonogo run`) | 53.5, 64.8, 47.0 | 86.6, 90.2, 85.8 | 11.1, 10.9, 11.3 | Under 0.05%; 36 ms | 8.6 + 3.3 + 3.9 | 371, 259, 365 |
+
+Neither change was kept. The first is within the range of the unchanged runs. The second removes the lateness, but the runner and the relays then take 7.2 of the 16 ms in place of 4.6, probably because their batches are smaller.
+The stations get the rest, and miss their deadlines: 699 violations were `late_result`, 286 `slow_busy` and 10 `execute_missing`. `SCHED_IDLE` above failed in the same way.
+**The machine lacks the CPU time, and priorities only choose who waits.** The lateness is still passed to the stations as link delay, and the report warns of it.
+
 ## A member's CPU time
 
 Variants ran side by side in one fleet of 1,400 or 2,000, with 200 or more stations each.
