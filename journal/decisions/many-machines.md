@@ -116,3 +116,9 @@ Above 30% it was 12% to 91%. The bands ignore the relays' machines, which lost u
 Without it both full runs fail, each with 3 late results, and with 57 and 3 late `busy` answers. No other rule failed. The half fleet was not checked again.
 Whether the fleet comes within 1 point and 1 s of the simulator needs machines that get their time.
 A relay still used 0.92 to 0.97 cores over the whole run, idle time included, so reusing predictions gained less than the 0.6 that I had extrapolated. The largest held 1.1 GB.
+
+## The final code, on small machines
+
+**The question.** Does the final code carry all 20,000 stations within 1 point and 1 s of the simulator, and pass `gonogo check` when a relay's machine loses power? One machine lacks the memory.
+The earlier runs left that open, since machines of 8 cores lost up to 67% of their time. In the storm of 2,000 stations, machines of one core had done better than those of eight.
+So this attempt uses about the same number of cores in 100 machines of 2 cores and 8 GB, with five towers each, and 8 of 4 cores for the wired relays.
