@@ -58,7 +58,8 @@ def add_two_phase(*cases):
 CASES_BY_SECTION = {
     "regional": add_two_phase("scenarios/large/regional-storm.yaml", "scenarios/large/regional-storm-backup.yaml"),
     "storm": [STORM, *add_two_phase(STORM + NO_SKEW), STORM + NO_WIRED_RELAYS, *add_two_phase(STORM + NO_WIRED_RELAYS + NO_SKEW)],
-    "faults": [*add_two_phase(STEADY_FAULTS + " --set load.max_skew=2s"), STEADY_FAULTS + " --set load.execution=fixed" + TWO_PHASE],
+    "faults": [*add_two_phase("scenarios/large/hurricane.yaml", STEADY_FAULTS + " --set load.max_skew=2s"),
+               STEADY_FAULTS + " --set load.execution=fixed" + TWO_PHASE],
     "risk": [format_risk_case(options, rounds) for options, *_ in RISK_CURVES.values() for rounds in ROUNDS] + [RISK_TWO_PHASE],
     "dark": add_two_phase(*(format_dark_case(options, count) for options, _ in DARK_CURVES.values() for count in DARK_TOWER_COUNTS)),
     "cost": ["scenarios/large/quiet-day.yaml", "everyday --set fleet.stations=200 --set fleet.towers=5 --set load.rate=1.4"],
