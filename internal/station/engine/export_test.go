@@ -6,6 +6,8 @@ import (
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
 	"github.com/pelham-grid/gonogo/internal/domain/protocol"
 	"github.com/pelham-grid/gonogo/internal/link/wire"
+	"github.com/pelham-grid/gonogo/internal/station/live"
+	"github.com/pelham-grid/gonogo/internal/station/node"
 )
 
 // These methods let a test stand in for the route of a live decision.
@@ -50,4 +52,14 @@ func (e *Engine) ExtendUnsentSpec(id decision.ID, extensions codec.Fields, isSea
 		m.Latest.Spec.Extensions = extensions
 		offer.Seals, _ = e.live.SealThreshold(&m.Latest)
 	}
+}
+
+// ResealUnsentOffer gives the member with memberIndex the seal that an initiator with the fleet and sessions of sealer would make.
+func (e *Engine) ResealUnsentOffer(id decision.ID, memberIndex int, sealer *node.Node) error {
+	m := e.live.Get(id)
+	seals, err := live.NewSet(sealer, nil).SealThreshold(&m.Latest)
+	if err == nil {
+		m.GetUnsentOffer().Seals[memberIndex] = seals[memberIndex]
+	}
+	return err
 }

@@ -1,6 +1,8 @@
 package engine_test
 
 import (
+	"crypto/rand"
+	"errors"
 	"fmt"
 	"slices"
 	"testing"
@@ -9,11 +11,15 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pelham-grid/gonogo/internal/base/clock"
+	"github.com/pelham-grid/gonogo/internal/base/testutil"
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
 	"github.com/pelham-grid/gonogo/internal/domain/fleet"
+	"github.com/pelham-grid/gonogo/internal/link/mux"
+	"github.com/pelham-grid/gonogo/internal/link/session"
 	"github.com/pelham-grid/gonogo/internal/overlay/rpc"
 	"github.com/pelham-grid/gonogo/internal/station/engine"
 	"github.com/pelham-grid/gonogo/internal/station/feed"
+	"github.com/pelham-grid/gonogo/internal/station/node"
 	"github.com/pelham-grid/gonogo/internal/testbed/sim"
 )
 
@@ -86,4 +92,46 @@ func TestRevokedCentreKeyGivesNoOrderThroughALaggingRelay(t *testing.T) {
 			})
 		}
 	}
+}
+
+// The initiator and the relay have the previous fleet, so the holder of the revoked key gets a valid seal, and its vote counts.
+func TestMemberWithTheRevisionHasNoGoOnTheVoteOfARevokedKey(t *testing.T) {
+	for name, revoke := range revocations {
+		for _, wiredCount := range []int{0, 2} {
+			t.Run(fmt.Sprint(name, ", wired relays: ", wiredCount), func(t *testing.T) {
+				f := startFleetFrom(t, fmt.Sprint("stations: 6, towers: 1, wired_relays: ", wiredCount), nil)
+				_, others := f.splitByRole()
+				initiator, revoked, updated := others[0], others[1], others[2]
+				f.setFleet(editFleet(t, f.GetFleet(), func(stations []fleet.Station) []fleet.Station { return revoke(stations, revoked) }), updated)
+				id := f.decide(initiator, revoked, updated)
+				require.Empty(t, f.executeTimes[id], "executions")
+				f.requireNoGo(initiator, id, decision.ReasonVotesMissing, updated)
+				f.requireExecuted(f.decide(initiator, updated), initiator, updated)
+			})
+		}
+	}
+}
+
+// All honest members have the new key, so the holder of the old one cannot open its seal, and the unchanged program stays out.
+// A valid seal stands for a modified program that votes without the threshold.
+func TestKnownIssueLaggingRelayCountsTheVoteOfARevokedKeyThatIgnoresItsSeal(t *testing.T) {
+	f := startFleet(t, 6, nil)
+	_, others := f.splitByRole()
+	initiator, revoked, updated := others[0], others[1], others[2]
+	f.setFleet(editFleet(t, f.GetFleet(), func(stations []fleet.Station) []fleet.Station { return revocations["re-keyed"](stations, revoked) }), initiator, updated)
+	require.Empty(t, f.executeTimes[f.decide(initiator, revoked, updated)], "executions with the unchanged program")
+
+	sessions, err := session.New(f.world.Stations[initiator].ID, f.world.Stations[initiator].Key, f.GetFleet(), rand.Reader)
+	require.NoError(t, err)
+	var id decision.ID
+	f.callEngine(initiator, func(now clock.Now, e *engine.Engine) {
+		id = e.Open(now, f.buildRequest(initiator, revoked, updated)).ID
+		require.NoError(t, e.ResealUnsentOffer(id, 1, &node.Node{Fleet: f.GetFleet(), Sessions: mux.New(sessions)}))
+	})
+	f.advance(testDeadline + decision.ExecuteWindow)
+	var violation error
+	if f.countEvents(updated, id, decision.EventExecute) > 0 {
+		violation = errors.New("a member with the revision has executed on the vote of the revoked key")
+	}
+	testutil.RequireKnownIssue(t, violation)
 }

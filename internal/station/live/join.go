@@ -15,16 +15,17 @@ import (
 // maxCreationLead rejects a decision from a clock so far ahead that it would hold memory for long.
 const maxCreationLead = time.Minute
 
-// digestSpec returns what a threshold's seal is bound to. It includes the members' names, so that
-// stations whose fleet files give one ID to different names cannot decide together.
+// digestSpec returns what a threshold's seal is bound to. It includes the members' names and public keys, so that
+// stations whose fleet files differ in either cannot decide together. A lagging initiator and relay would otherwise pass the
+// vote of a revoked key to a member that has the revision.
 func (s *Set) digestSpec(spec *decision.Spec) (digest [sha256.Size]byte, ok bool) {
-	encoded := spec.AppendBody(append(make([]byte, 0, 1024), spec.ID[:]...))
+	encoded := spec.AppendBody(append(make([]byte, 0, 4096), spec.ID[:]...))
 	for _, id := range spec.Members {
 		station := s.Fleet.FindByID(id)
 		if station == nil {
 			return digest, false
 		}
-		encoded = codec.AppendBytes(encoded, []byte(station.Name))
+		encoded = append(codec.AppendBytes(encoded, []byte(station.Name)), station.PublicKey[:]...)
 	}
 	return sha256.Sum256(encoded), true
 }

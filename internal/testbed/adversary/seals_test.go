@@ -23,7 +23,8 @@ func (r *run) computeSeals(threshold protocol.Level) (seals []wire.Seal) {
 	require.NoError(r.t, err)
 	encoded := r.spec.AppendBody(slices.Clone(r.spec.ID[:]))
 	for _, member := range r.spec.Members {
-		encoded = codec.AppendBytes(encoded, []byte(r.GetFleet().FindByID(member).Name))
+		station := r.GetFleet().FindByID(member)
+		encoded = append(codec.AppendBytes(encoded, []byte(station.Name)), station.PublicKey[:]...)
 	}
 	digest := sha256.Sum256(encoded)
 	for _, member := range r.spec.Members {
