@@ -29,7 +29,9 @@ func failAtTimeout(elapsed time.Duration, err error) error {
 func (r *Round) JudgePreparation(previous decision.ID, lineage decision.Lineage, allowsShorthand bool, elapsed time.Duration) (listed []decision.CancellationID, err error) {
 	obstacle := r.State.FindOpeningObstacle(&lineage)
 	attempt, isFound := r.State.FindAttempt(previous)
-	if allowsShorthand && isFound && len(obstacle.Cancellations) > 0 && len(r.State.listUnlisted(attempt.Listed)) == 1 && attempt.Endings&^EndedAsCancelled == 0 {
+	// A further cancellation that the caller names counts even if the round has not found it.
+	isOnlyCancellation := len(r.State.listUnlisted(attempt.Listed)) == 1 && len(lineage.Listed) <= len(attempt.Listed)
+	if allowsShorthand && isFound && len(obstacle.Cancellations) > 0 && isOnlyCancellation && attempt.Endings&^EndedAsCancelled == 0 {
 		if !holdsForAll(attempt.Members, r.hasReplied) {
 			return nil, failAtTimeout(elapsed, obstacle.NewConflict())
 		}
