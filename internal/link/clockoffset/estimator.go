@@ -73,6 +73,8 @@ type peerClock struct {
 	// own is the peer's clock. reference is the median that it reported if hasQuorum, else own.
 	own, reference epochRange
 	hasQuorum      bool
+	// widening is how much the own pauses have added to the width of own and reference.
+	widening time.Duration
 	// isCell means that the sample is from a cell node of a wired relay.
 	isCell bool
 	// holdUntil is nonzero if own and reference are from before a delayed sample.
@@ -102,7 +104,7 @@ func (c *peerClock) holdIfDelayed(last *peerClock) {
 	holdUntil := cmp.Or(last.holdUntil, c.sampledAt+maxHoldTime)
 	if c.hasQuorum == last.hasQuorum && c.pausedTime-last.pausedTime <= minChange && c.own.getDistance(own) == 0 && c.reference.getDistance(reference) == 0 &&
 		c.reference.getWidth() > delayedWidthRatio*reference.getWidth() && c.sampledAt < holdUntil {
-		c.own, c.reference, c.holdUntil = own, reference, holdUntil
+		c.own, c.reference, c.widening, c.holdUntil = own, reference, last.widening, holdUntil
 	}
 }
 
@@ -174,12 +176,13 @@ func (e *Estimator) AddSample(now clock.Now, peer fleet.StationID, sample Sample
 	isCell := peer.IsCell()
 	peer = peer.GetProcess()
 	epoch := time.Duration(sample.UnixMillis)*time.Millisecond - now.Mono
+	var widening time.Duration
 	if e.ackedSentAt[peer] <= e.pauseShownAt {
-		roundTrip += e.getLatestPause().Duration // The sample may have waited through the pause, which the own clock has not counted.
+		widening = e.getLatestPause().Duration // The sample may have waited through the pause, which the own clock has not counted.
 	}
-	own := epochRange{epoch, epoch + roundTrip}.widen(roundingSlack)
+	own := epochRange{epoch, epoch + roundTrip + widening}.widen(roundingSlack)
 	next := peerClock{
-		peer: peer, isCell: isCell, domain: e.getDomain(peer), sentAt: e.ackedSentAt[peer], sampledAt: now.Mono, own: own, hasQuorum: sample.MinOffsetMillis < sample.MaxOffsetMillis,
+		widening: widening, peer: peer, isCell: isCell, domain: e.getDomain(peer), sentAt: e.ackedSentAt[peer], sampledAt: now.Mono, own: own, hasQuorum: sample.MinOffsetMillis < sample.MaxOffsetMillis,
 		reference: epochRange{
 			own.low - time.Duration(sample.MaxOffsetMillis)*time.Millisecond,
 			own.high - time.Duration(sample.MinOffsetMillis)*time.Millisecond,
@@ -373,8 +376,9 @@ func (e *Estimator) GetChangeTime(now clock.Now) time.Duration {
 	defer e.mutex.Unlock()
 	epoch := getEpoch(now)
 	reference, _ := e.getReference(now)
-	// A pause widens the reference, and only the narrow one that follows lets the peers correct their timers.
-	hasReferenceChanged := reference.getDistance(e.changedReference) > minChange || reference.low-e.changedReference.low > minDatingGain
+	// A pause widens the reference, and only the narrow one that follows lets the peers correct their timers and check their clocks.
+	narrowing := max(reference.low-e.changedReference.low, e.changedReference.high-reference.high)
+	hasReferenceChanged := reference.getDistance(e.changedReference) > minChange || narrowing > minDatingGain
 	if (epoch-e.changedEpoch).Abs() > minChange || hasReferenceChanged || e.pausedTime-e.changedPausedTime > minChange {
 		e.changedAt, e.changedEpoch, e.changedPausedTime, e.changedReference = now.Mono, epoch, e.pausedTime, reference
 	} else if reference.getWidth() < e.changedReference.getWidth() {

@@ -64,7 +64,17 @@ func (e *Estimator) addPause(duration time.Duration) {
 	for index := range e.peers {
 		e.peers[index].own.high += duration
 		e.peers[index].reference.high += duration
+		e.peers[index].widening += duration
 	}
+}
+
+// HasWidenedSampleOf reports whether a pause of this station has left the sample of peer wide enough to hide a wrong clock.
+// Only the acknowledgement of a later frame replaces it, and an idle link has none for up to two keepalive periods.
+func (e *Estimator) HasWidenedSampleOf(peer fleet.StationID) bool {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	c := e.findPeer(peer.GetProcess())
+	return c != nil && c.widening > minDatingGain
 }
 
 // takeReportedPause keeps a peer's report apart from e.pausedTime, which would otherwise feed back into itself. last may be nil.

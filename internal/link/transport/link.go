@@ -80,6 +80,8 @@ type exchange struct {
 	fateCounter       uint64
 	hasFate, wasLost  bool
 	advertAt, clockAt time.Duration
+	// hasWidenedSample makes the link ask for a clock sample after each acknowledgement, until one is narrow.
+	hasWidenedSample bool
 	// clockNeededSince is when the peer was first heard, or heard again after clockSilence.
 	clockNeededSince time.Duration
 	// These are the send times of the newest acknowledged frame, and of the newest one with a clock sample.

@@ -212,6 +212,9 @@ func (l *Link) receiveAck(now clock.Now, from arrival, frame *wire.Frame, wireBy
 		}
 		l.paths.recordReport(now.Mono, &frame.Paths)
 		l.confirmAlive(now.Mono, largest)
+		if l.hasWidenedSample = l.transport.clocks.HasWidenedSampleOf(l.peer.ID); l.hasWidenedSample {
+			l.Announce(now)
+		}
 	}
 }
 

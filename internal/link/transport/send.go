@@ -172,7 +172,7 @@ func (l *Link) fillHeader(now clock.Now, frame *wire.Frame, counter uint64) {
 	isClockObsolete := l.ackedClockSentAt < max(l.clockNeededSince, t.clocks.GetChangeTime(now))
 	// A paused peer finds the unanswered frames in its socket, and reads them before it executes.
 	frame.HasClock = (isClockObsolete || now.Mono >= l.clockAt || l.GetUnansweredTime(now.Mono) > clockSilence && l.peer.CanBeMember()) && delay < wire.MaxAckDelay
-	frame.NeedsClock = !frame.HasClock && t.self.CanBeMember() && !l.peer.IsCentre && t.clocks.TakeSampleRequest(now.Mono, l.GetTimeout())
+	frame.NeedsClock = !frame.HasClock && (l.hasWidenedSample || t.self.CanBeMember() && !l.peer.IsCentre && t.clocks.TakeSampleRequest(now.Mono, l.GetTimeout()))
 	frame.IsFullAck = l.needsFullAck || frame.HasClock || l.unackedCount > wire.ShortAckWidth || l.shortAckCount >= fullAckPeriod-1
 	l.shortAckCount++
 	if frame.IsFullAck {
