@@ -149,6 +149,9 @@ func (s *clockScript) startFault(kind string, station int, duration time.Duratio
 		s.PauseMachine(station, duration)
 	case kind == "step":
 		s.stepClock(station, duration)
+	case kind == "jump": // Of both clocks, as when a hypervisor adds time.
+		s.AdvanceOscillator(station, duration)
+		s.stepClock(station, duration)
 	case kind == "restart":
 		s.Kill(station, duration, scenario.DiskKeep)
 	case kind == "reboot":
