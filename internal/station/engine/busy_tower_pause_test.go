@@ -117,6 +117,8 @@ func TestTowerWithManyDecisionsThatResumesInTimeExecutesAll(t *testing.T) {
 		"400 due":         {seed: 7, dueCount: 400 * scale},
 		"loss":            {seed: 8, dueCount: 150, laterCount: 100 * scale, loss: 0.1, timing: decision.TimingEarliest},
 		"distinct groups": {seed: 9, dueCount: 200 * scale, hasDistinctGroups: true},
+		// Different members move the timers, which then need more runs than one comparison holds.
+		"many runs": {seed: 25, dueCount: 150, laterCount: 100 * scale, loss: 0.1, timing: decision.TimingEarliest},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

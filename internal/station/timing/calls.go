@@ -56,6 +56,9 @@ type peerCall struct {
 	urgency            urgency
 	asked              timersList
 	needsPauses        bool
+	// requestLimit, unless zero, is the last key of a request that has maxRunCount runs. truncatedAt, unless zero, is the
+	// last key that the peer's latest reply covers, if that limit has cut the reply or its request short.
+	requestLimit, truncatedAt key
 }
 
 type callTable struct {
@@ -130,12 +133,16 @@ func getStartTime(now clock.Now, call *peerCall, n *need) time.Duration {
 }
 
 func (m *Monitor) startCall(now clock.Now, peer fleet.StationID, n *need) {
-	c := &m.calls
+	c, truncatedAt := &m.calls, key(0)
 	if previous := c.byPeer[peer]; previous != nil {
 		c.endpoint.Cancel(previous.id)
+		truncatedAt = previous.truncatedAt
 	}
-	request, asked := m.buildRequest(now, peer, n)
-	call := &peerCall{startedAt: now.Mono, endedAt: now.Mono, urgency: n.urgency, asked: asked, needsPauses: n.needsPauses}
+	request, asked := m.buildRequest(now, peer, n, truncatedAt)
+	call := &peerCall{startedAt: now.Mono, endedAt: now.Mono, urgency: n.urgency, asked: asked, needsPauses: n.needsPauses, truncatedAt: truncatedAt}
+	if len(request.runs) == maxRunCount {
+		call.requestLimit = request.runs[maxRunCount-1].last
+	}
 	parameters := rpc.Call{
 		Kind: rpc.KindTime, Peers: []fleet.StationID{peer}, Body: request.encode(), Timeout: clock.Never, RetryInterval: retryInterval, IsTimed: true, Owner: call,
 	}

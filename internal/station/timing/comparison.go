@@ -100,13 +100,16 @@ func (t *Timers) isTimely(member protocol.MemberSet) bool {
 }
 
 // buildRequest returns the request to peer, and the timers that its reply counts for: those of n, and all that peer
-// shares and that are not yet verified.
-func (m *Monitor) buildRequest(now clock.Now, peer fleet.StationID, n *need) (request *message, asked timersList) {
+// shares and that are not yet verified. If some of n follow truncatedAt, it starts there, so that each gets a reply in turn.
+func (m *Monitor) buildRequest(now clock.Now, peer fleet.StationID, n *need, truncatedAt key) (request *message, asked timersList) {
 	request, asked = newMessage(now), slices.Clone(n.timers)
 	for _, t := range m.active {
 		if t.state < stateVerified && !t.isTest && t.group.getMember(peer) != 0 {
 			asked.add(t)
 		}
+	}
+	if isAnswered := func(t *Timers) bool { return getKey(t.id) <= truncatedAt }; len(n.timers) > 0 && !isAnswered(n.timers[len(n.timers)-1]) {
+		asked = slices.DeleteFunc(asked, isAnswered)
 	}
 	if len(asked) > 0 {
 		// The decisions between the asked ones keep a run from claiming more than is true of them.
@@ -175,6 +178,9 @@ func (m *Monitor) buildReply(now clock.Now, peer fleet.StationID, request *messa
 
 func (m *Monitor) applyReply(now clock.Now, event *rpc.Event, reply *message) (moved largestLag) {
 	call, peer := event.Owner.(*peerCall), event.Peer
+	if call.truncatedAt = call.requestLimit; reply.isTruncated && len(reply.runs) > 0 {
+		call.truncatedAt = reply.runs[len(reply.runs)-1].last
+	}
 	if call.needsPauses {
 		m.clocks.AdoptPauses(peer, event.SentAt, reply.pauses)
 	}
