@@ -221,6 +221,20 @@ func TestPauseOverDeadlineIsNotUnsaved(t *testing.T) {
 	}
 }
 
+// A request that has waited through a pause precedes the write of the outcome, which no answer may.
+func TestPauseOverDeadlineShowsPendingOnlyUntilTheSync(t *testing.T) {
+	const paused, silent, syncTime = 1, 2, 50 * time.Millisecond
+	f := startFleet(t, 3, nil)
+	f.votes[silent] = protocol.VoteNone
+	id := f.open(0, f.buildRequest(0, paused, silent))
+	f.advance(500 * time.Millisecond)
+	f.applyFault(scenario.FaultSpec{Kind: scenario.FaultPause, For: testDeadline}, paused)
+	f.advance(testDeadline)
+	require.Equal(t, decision.StatusPending, f.getView(paused, id).Status, "status at the end of the pause")
+	f.advance(syncTime)
+	require.Equal(t, decision.StatusNoGo, f.getView(paused, id).Status, "status after the sync")
+}
+
 func TestRestartAfterEarlyGoExecutesAndDecidesOnce(t *testing.T) {
 	f := startFleet(t, 4, nil)
 	id := f.open(0, f.buildRequest(0, 1, 2))
