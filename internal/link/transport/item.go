@@ -23,6 +23,8 @@ type item struct {
 	fragment *wire.Fragment
 	// expiresAt, unless zero, is when a finished channel gives up.
 	expiresAt time.Duration
+	// neededUntil, unless zero, is when the message of a fragment expires. The fragment stays, since it has a sequence number.
+	neededUntil time.Duration
 }
 
 func (it *item) restart(demand scheduler.Demand) {
@@ -112,6 +114,11 @@ func (o *outbox) ackItems(now time.Duration, largest, arrived uint64, ackWidth i
 			o.pacer.expedite(now, &it.demand)
 		}
 	}
+}
+
+// hasNeededItem reports whether some item is a reason to probe a suspected peer.
+func (o *outbox) hasNeededItem(now time.Duration) bool {
+	return slices.ContainsFunc(o.items, func(it *item) bool { return it.neededUntil == 0 || now < it.neededUntil })
 }
 
 func (o *outbox) hasUnackedItem() bool {

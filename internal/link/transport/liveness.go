@@ -141,7 +141,7 @@ func (l *Link) getProbeAt(now time.Duration) time.Duration {
 	if l.hasBurstProbe() {
 		return pacer.getSlot(0)
 	}
-	isNeeded := len(l.outbox.items) > 0 || l.outbox.peekMessage(now) != nil || now < v.probeUntil || v.isSuspected && l.openCount > 0
+	isNeeded := l.outbox.hasNeededItem(now) || l.outbox.peekMessage(now) != nil || now < v.probeUntil || v.isSuspected && l.openCount > 0
 	probeAt := clock.Never
 	switch {
 	case v.overdueAt != clock.Never && (isNeeded || l.role.Keepalive > 0 || !v.isSuspected):

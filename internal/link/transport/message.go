@@ -156,7 +156,9 @@ func (o *outbox) cutFragment(m *message, maxBytes int) *item {
 		c.link.channels[newChannelKey(c.handle, false)] = c
 	}
 	it := &item{fragment: fragment, isListed: true}
-	it.restart(m.demand)
+	if it.restart(m.demand); !m.isOpening() {
+		it.neededUntil = m.expiresAt
+	}
 	if !o.pacer.flow.IsUnpaced && !o.pacer.station.scheduler.RecordMessage(len(fragment.Body)) {
 		it.demand.Assurance = 0
 	}
