@@ -58,3 +58,6 @@ The first expectation contradicts `TestRule16MachinePausedInAStalledLastLevelDoe
 
 - A member whose own monotonic clock jumps ahead executes early. Its timer fires before any message could tell that from a relay's pause, so only a round trip before every execution would help.
 - If most towers were paused and their wall clocks stay behind, nothing confirms the proof, and the group is still late with no alarm.
+
+Both are [undetectable](../../decisions/undetectable-faults.md#clocks), and `testdata/clocks/limits` pins them. An alarm for a proof that no wall clock confirms was considered. It would be false after a jump of one clock, and would
+not cover a decision that opens just after the pause, which follows the same wrong clocks.

@@ -15,7 +15,16 @@ under urgent checks. Charging them, or the relayed copy, to the centre's pacing 
 
 **Not built.** The relay could add a fingerprint of the key that it has authenticated. That would cover every source, but would cost bytes in each forwarded message, and a stolen relay key could still name a centre.
 
-**Open.** A lagging relay still counts the old key's votes in a decision that another station opens with the re-keyed one. The unchanged program cannot join it, since the seal is for the new key.
+## A decision that opens after the revision
+
+An initiator that lagged too sealed the threshold for the old key, so the unchanged program could vote with it. A member with the revision joined, and executed. A removal was safe, since that member lacks the name.
+
+**Fix.** The seal covers the members' public keys besides their names. It adds no byte. A member whose file has another key for any member stays out, and counts the proposal in `specs_rejected_total`.
+While a routine replacement of a key spreads, groups with that station therefore end in NO-GO, as they do for a rename. `TestMemberWithTheRevisionHasNoGoOnTheVoteOfARevokedKey`.
+
+**Open.** If only the relay lags, the seal is for the new key. A modified program can still vote without the threshold, and that relay counts it
+(`TestKnownIssueLaggingRelayCountsTheVoteOfARevokedKeyThatIgnoresItsSeal`). A digest of the keys in each offer would let the relay refuse. It was not built: it costs about 4 bytes of every offer,
+and the runbook removes a stolen key's row, which is safe.
 
 ## The same test, on publishing
 
