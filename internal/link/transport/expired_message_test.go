@@ -32,3 +32,22 @@ func TestExpiredMessageEndsTheProbesOfASilentPeer(t *testing.T) {
 	sendMessage("third")
 	require.ElementsMatch(t, []string{"first", "second", "third"}, messages, "delivered messages")
 }
+
+// An overloaded peer answers handshakes, which skip its schedule, and acknowledges no frame.
+func TestHandshakesAloneDoNotKeepALinkProbing(t *testing.T) {
+	p := newPair(t, 1, cellularLink, conditions{})
+	sender := p.ends[0]
+	p.observe = func(_ int, datagrams []Datagram) {
+		for _, datagram := range datagrams {
+			if isFrame := datagram.Payload[0]&0x80 != 0; isFrame {
+				datagram.Payload[len(datagram.Payload)-1] ^= 1 // The receiver drops it.
+			}
+		}
+	}
+	sender.link.Announce(p.now)
+	p.advance(3 * probeLifetime)
+	frameCount := sender.countFrames()
+	require.NotZero(t, frameCount, "frame count after the handshake")
+	p.advance(time.Minute)
+	require.Equal(t, frameCount, sender.countFrames(), "frame count a minute later")
+}

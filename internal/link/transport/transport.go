@@ -260,7 +260,10 @@ func (t *Transport) acceptOn(now clock.Now, uplink fleet.UplinkID, delivery *mux
 		// The peer cannot use the session before it gets a frame.
 		l.confirmAlive(now.Mono, l.liveness.lastNeedsAck)
 		l.pacer.lastSentAt = distantPast
+		// A whole probeLifetime would outlast the next suspicion, whose handshake would renew it in turn.
+		probeUntil := max(l.liveness.probeUntil, now.Mono+l.GetTimeout())
 		l.Announce(now)
+		l.liveness.probeUntil = probeUntil
 	default:
 		l.receiveFrame(now, l.paths.identifyArrival(uplink, from), received.Counter, &t.received, wireBytes)
 	}
