@@ -45,6 +45,8 @@ const (
 	EndedOtherwise
 	// EndedAsDraft means that a member has ended a retry that it had seen only in its round. It may have been proposed all the same.
 	EndedAsDraft
+	// EndedAsTest means that a test has ended, and some member has GO or may. It replaces the reason, so any other ending proves NO-GO.
+	EndedAsTest
 )
 
 // NewEndings returns the set with reason alone, or the empty set for decision.ReasonNone.
@@ -134,6 +136,8 @@ func FromRecord(record *decision.Record, self fleet.StationID) State {
 	attempt.Status, attempt.Endings, attempt.HasNewKey = inferStatus(record, self), NewEndings(record.Reason), record.HasNewKey
 	if attempt.Status == StatusFailed {
 		attempt.FailedBy = record.Failed
+	} else if record.Spec.Test && attempt.Status == StatusNoGo && record.Group != protocol.GroupAllNoGo {
+		attempt.Endings = EndedAsTest
 	}
 	// Another member may have missed that the opening call was refused.
 	if self == record.Spec.ID.Initiator() && record.Outcome != protocol.OutcomeNone && !attempt.Endings.IsWithdrawn() {

@@ -87,7 +87,7 @@ func (m *Decision) checkActionBeforeLevels(now clock.Now, obstacle action.Obstac
 	held, _ := link.State().FindAttempt(link.attempt.ID)
 	isLate := now.Mono >= m.GetVoteBy()
 	switch loadError := link.CheckLoaded(); {
-	case obstacle.Cause == action.CauseClosed && held.Endings == action.EndedOtherwise:
+	case obstacle.Cause == action.CauseClosed && held.Endings != 0 && held.Endings&^(action.EndedOtherwise|action.EndedAsTest) == 0:
 		// The decision has ended for a reason that only the route or its timeout gives.
 	case obstacle.RequiresNo() && held.Status.IsVoid() && m.GetSaved() != nil && (link.voteNoAt == 0 || now.Mono < link.voteNoAt) && !link.isYesDeferred:
 		if link.voteNoAt == 0 {

@@ -152,6 +152,11 @@ func (c *cancelCall) addCancellation(now clock.Now) (step, error) {
 
 func (c *cancelCall) judge(now clock.Now) (next step, err error) {
 	c.Cancellation, err = c.round.JudgeCancellation(c.cancellation.ID, c.round.GetElapsed(now))
+	// A test with GO is void, since it switches nothing. Success would still claim that it is NO-GO.
+	if subject, _ := c.round.State.FindAttempt(c.ID); err == nil && subject.Endings == action.EndedAsTest {
+		tooLate := decision.NewError(decision.CodeTooLate, "", "test %s has started its levels, and has GO or may", c.ID)
+		c.Cancellation, tooLate.Attempt, err = decision.CancelResult{}, c.ID, tooLate
+	}
 	return c.markSubject, err
 }
 
