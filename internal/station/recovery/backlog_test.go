@@ -91,3 +91,46 @@ func TestRequestsOfAnOpenRecordBackOffInALongOutage(t *testing.T) {
 	c.runFor(2 * time.Hour)
 	require.Less(t, c.countBytesSent(s.id, c.mono-time.Hour, c.mono)/3600, 50, "bytes a second in the second hour")
 }
+
+func TestRequestedDecisionDoesNotWaitBehindTheCatchUp(t *testing.T) {
+	for name, test := range map[string]struct {
+		initiatorIndex int
+		// wait is the time from the start until the first request.
+		wait time.Duration
+	}{"at once": {1, 0}, "after UnknownTimeout": {1, 8 * time.Second}, "own decision": {0, 0}} {
+		t.Run(name, func(t *testing.T) {
+			c := newTestCluster(t, 4, 1)
+			s := c.stations[0]
+			var id decision.ID
+			for range 1000 {
+				c.runFor(10 * time.Millisecond)
+				spec := c.newSpec(c.stations...)
+				spec.ID = decision.NewID(spec.ID.CreatedAt(), c.stations[test.initiatorIndex].id, [decision.IDRandomBytes]byte{})
+				record := closeRecord(newOpenRecord(spec, k+1))
+				id, record.Finished = spec.ID, true
+				for _, member := range c.stations {
+					member.disk.records[id] = record
+				}
+			}
+			c.runFor(testDeadline - 3*time.Second) // The last decision is still in progress.
+			s.startOnLostDisk()
+			c.runFor(test.wait)
+			require.Equal(t, "recovering//", s.formatAnswer(id), "the only request")
+			c.runFor(6 * time.Second)
+			s.assertAnswer(id, "go/all_go/missed")
+			require.Less(t, len(s.disk.records), 900, "decisions that the catch-up has fetched")
+		})
+	}
+}
+
+func TestPollingClientDoesNotKeepALookupAtADeadInitiator(t *testing.T) {
+	c := newTestCluster(t, 4, 1)
+	id, s := c.decide(k+1, k+1, k+1, k+1), c.stations[3]
+	c.runFor(time.Hour) // The catch-up no longer lists it.
+	c.stations[0].isDark = true
+	s.startOnLostDisk()
+	for endAt := c.mono + lifecycle.UnknownTimeout; c.mono < endAt; c.runFor(100 * time.Millisecond) {
+		require.NotRegexp(t, "^unknown", s.formatAnswer(id))
+	}
+	s.assertAnswer(id, "go/all_go/unknown")
+}

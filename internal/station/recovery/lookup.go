@@ -32,6 +32,8 @@ type lookup struct {
 	isForResolution bool
 	// isExpedited means that it has sent its one urgent request.
 	isExpedited bool
+	// promoteLookup applies to it from promoteAt, while a client may be waiting, which ends at awaitedUntil.
+	promoteAt, awaitedUntil time.Duration
 
 	timer clock.Timer
 	// silentSince is the start, or the time from which the last itemLater promised an answer.
@@ -47,6 +49,8 @@ type finder struct {
 	confirmedLookupCount int
 	// stations holds Directory.ListStations, from the first search of the fleet.
 	stations []fleet.StationID
+	// promoteAt is when promoteLookup may next apply to any lookup.
+	promoteAt time.Duration
 }
 
 func (f *finder) getSearchOrder(l *lookup) []fleet.StationID {
@@ -82,6 +86,28 @@ func (f *finder) expediteLookup(now clock.Now, l *lookup, source fleet.StationID
 		f.cancelRequest(source, l.id)
 		f.sendRequest(now, source, newSpecRequest(l.id), rpc.PriorityUrgent, urgentRequestTime, specAnswerBytes)
 	}
+}
+
+// promoteLookup moves the overdue requests of a lookup for which a client waits ahead of the background requests, for widenDelay.
+// It returns when to call it again.
+func (f *finder) promoteLookup(now clock.Now, l *lookup) time.Duration {
+	if l.isExpedited || now.Mono >= l.awaitedUntil || len(l.sources) == 0 {
+		return clock.Never
+	} else if dueAt := max(l.silentSince+minRetryDelay, l.promoteAt, f.promoteAt); now.Mono < dueAt {
+		return dueAt
+	}
+	promotedCount := 0
+	for _, source := range l.sources {
+		if promotedCount < targetCount && f.config.RPC.IsResponsive(source) && f.hasRequest(source, l.id) {
+			f.cancelRequest(source, l.id)
+			f.sendRequest(now, source, newSpecRequest(l.id), rpc.PriorityNormal, widenDelay, specAnswerBytes)
+			// A request that has timed out by askAt becomes a background request again.
+			promotedCount, l.askAt, f.promoteAt = promotedCount+1, now.Mono+widenDelay+pollJitter, now.Mono+promotionInterval
+		}
+	}
+	// Only background requests show that a source is silent, so they get as long before the next promotion.
+	l.promoteAt = now.Mono + 2*widenDelay
+	return l.promoteAt
 }
 
 func (f *finder) newLookup(now clock.Now, id decision.ID) *lookup {
@@ -127,8 +153,11 @@ func (f *finder) addLookupSource(now clock.Now, id decision.ID, source fleet.Sta
 		if f.confirmedLookupCount >= maxPeerLookups {
 			return false
 		}
+		unconfirmed := l
 		f.removeLookup(id)
-		l = f.newLookup(now, id)
+		if l = f.newLookup(now, id); unconfirmed != nil {
+			l.awaitedUntil = unconfirmed.awaitedUntil
+		}
 		l.isConfirmed = true
 		f.confirmedLookupCount++
 	}
@@ -204,7 +233,8 @@ func (f *finder) advanceLookup(now clock.Now, l *lookup) {
 		}
 		l.askAt = now.Mono + f.drawRetryDelay(now.Mono-l.askedSince, maxRoundDelay)
 	}
-	f.timers.Set(&l.timer, now.FindNextTime(l.askAt, l.expireAt, searchAt))
+	promoteAt := f.promoteLookup(now, l)
+	f.timers.Set(&l.timer, now.FindNextTime(l.askAt, l.expireAt, searchAt, promoteAt))
 }
 
 // extendSearch keeps maxNeighbors stations under way, and returns when to call it again. Silent
@@ -312,7 +342,10 @@ func (f *finder) describeMissing(now clock.Now, id decision.ID, sources []fleet.
 	case l.isForeign:
 		return decision.View{}, notFound
 	case f.origin.PredatesLoss(id):
-		if isSilent || f.isExhausted(l) {
+		l.awaitedUntil = now.Mono + clientLookupTimeout
+		f.timers.Expedite(&l.timer, now.Mono)
+		// A request that waits in this station's own queue shows nothing about the members.
+		if isSilent && (l.isWidened || !f.isQueuedAtResponsiveSource(l)) || f.isExhausted(l) {
 			view.Status, view.Reason = decision.StatusUnknown, decision.ReasonDiskLost
 		}
 	case f.origin.IsLossTimeProvisional():

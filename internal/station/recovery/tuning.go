@@ -47,6 +47,8 @@ const (
 	liveRequestTimeout = 3 * time.Second
 	// urgentRequestTime is how long a lookup passes the background requests, for a member whose open record waits for it.
 	urgentRequestTime = 30 * time.Second
+	// promotionInterval keeps the lookups of clients under half of the budget of a 256 kbit/s link.
+	promotionInterval = 100 * time.Millisecond
 	// specAnswerBytes is charged for a request that will be answered with a spec, which paces those answers.
 	specAnswerBytes = 100
 )

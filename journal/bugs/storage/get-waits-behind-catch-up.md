@@ -1,0 +1,19 @@
+# A `get` waited behind the catch-up, and could read `unknown`
+
+**Found by.** An independent model, on 20 real stations with 6 actions a second. After a disk loss, a `get` of a recent decision took longer with each earlier decision of the station.
+After 5 s it read `unknown`, although a member in contact had the outcome.
+
+**Cause.** Every lookup was a background request, and those leave in order. The timeout for `unknown` also counted the time in the station's own queue.
+
+| Option | Result |
+|---|---|
+| List the newest decisions first | Needs another order in the listing that peers answer. Not built |
+| Send a client's lookups with normal priority throughout | Only background requests show that a source is silent, so a dead initiator would hold the search up. Not built |
+| Each `get` promotes the overdue request for 2 s | Helps a client that polls. One that asks once and waits for the event still waited up to 14 s |
+| **The lookup notes that a client waits, and its timer promotes it** | Chosen. At most 10 lookups a second are promoted. The note must outlast the catch-up's own listing of the decision, which replaces the lookup: without that, the wait was still up to 14 s |
+
+A request that only waits in the queue to a responsive first source no longer makes the outcome `unknown`.
+
+RESULT
+
+**Tests.** `TestRequestedDecisionDoesNotWaitBehindTheCatchUp`, `TestPollingClientDoesNotKeepALookupAtADeadInitiator`.
