@@ -14,6 +14,15 @@ After 5 s it read `unknown`, although a member in contact had the outcome.
 
 A request that only waits in the queue to a responsive first source no longer makes the outcome `unknown`.
 
-RESULT
+| Real processes on a loaded host, one run each | Earlier decisions | Decisions requested | Longest wait |
+|---|---|---|---|
+| Before | 297 | 44 | 21.8 s |
+| After | 335 | 56 | 7.5 s |
+
+The runs lost other stations' disks, so they are only roughly comparable. The wait now follows the number of decisions that are requested together.
+
+Before, 1 of 138 delayed decisions read `unknown` and later `go`. After, 2 of 140 read `unknown`, both rightly: their groups were `uncertain`, so no member had the proof.
+
+**What remains.** From reading: a search beyond the first source, as for a station's own decision, still counts its time in the queue. With over 50 requests at once it could read `unknown` for a while.
 
 **Tests.** `TestRequestedDecisionDoesNotWaitBehindTheCatchUp`, `TestPollingClientDoesNotKeepALookupAtADeadInitiator`.
