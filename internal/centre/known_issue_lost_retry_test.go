@@ -4,6 +4,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/pelham-grid/gonogo/internal/base/testutil"
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
 	"github.com/pelham-grid/gonogo/internal/station/action"
@@ -35,5 +37,6 @@ func TestKnownIssueRetryThatOnlyALostDiskHeldEndsItsAction(t *testing.T) {
 			_, err = f.tryOpen(f.centres[0], retry)
 		}
 		testutil.RequireKnownIssue(t, err)
+		require.ErrorContains(t, err, lost.ID.String(), "the attempt that the refusal names")
 	})
 }

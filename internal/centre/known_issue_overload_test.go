@@ -28,7 +28,8 @@ func countUnansweredOpenings(t *testing.T, interval time.Duration) (unansweredCo
 		f.runFor(orderDuration)
 		calls.Wait()
 		for _, err := range errs {
-			if err != nil && decision.GetErrorCode(err) != decision.CodeBusy {
+			if code := decision.GetErrorCode(err); err != nil && code != decision.CodeBusy {
+				require.Contains(t, []decision.ErrorCode{decision.CodeTimeout, decision.CodeUnavailable}, code, "the code of %v", err)
 				unansweredCount++
 			}
 		}

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pelham-grid/gonogo/internal/base/testutil"
+	"github.com/pelham-grid/gonogo/internal/testbed/check"
 	"github.com/pelham-grid/gonogo/internal/testbed/report"
 )
 
@@ -45,6 +46,7 @@ func TestKnownIssueBacklogOfAnOutageBreaksLaterGuarantees(t *testing.T) {
 	if r := report.New(checkRun(t, Config{World: expandScenario(t, `{duration: 10s, network: {loss: 0},
 		fleet: {stations: 30, towers: 1, tower_rate: 1Mbit, wired_relays: 2, queue: 800ms, links: [{class: a, share: 1, delay: 1ms, jitter: 0s, rate: 19kbit}]},
 		load: {rate: 24, group_size: {min: 2, max: 20}, spread: 0, deadline: 14s}, faults: [{kind: tower_outage, at: 3s, for: 3s, count: 1, select: busiest}]}`)})); r.Violations > 0 {
+		require.Equal(t, r.Violations, r.ViolationsByRule[check.RuleNotGoWithoutLoss]+r.ViolationsByRule[check.RuleSlowBusy], "the expected rules among %v", r.ViolationsByRule)
 		violation = fmt.Errorf("the violations are %v", r.ViolationsByRule)
 	}
 	testutil.RequireKnownIssue(t, violation)
