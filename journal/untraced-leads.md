@@ -29,26 +29,37 @@ gives the same observation; it does not prove that the run took that path.
 | From reading: a member that misses a centre's cancellation learns it with an earlier time | [A bug](bugs/actions/notice-alone-misses-automatic-retry.md) |
 | From reading: exit code 3 while every member of an attempt that failed everywhere is silent | [A bug](bugs/actions/denial-misses-silent-failed-retry.md) |
 | A member that had restarted twice showed `pending` 14 s after the deadline | Reproduced only as a stated limit. In 2,800 simulated runs with two restarts of any kind, 124 were `pending` at least 4 s after the deadline, each after a reboot and while cut off. Such a member counts the decision's duration from its latest start, since its clock may be fast |
+| A relay with an older fleet file counted the votes of a re-keyed member | [A bug](bugs/network/revoked-key-operates-through-lagging-relay.md#a-decision-that-opens-after-the-revision). One case remains a known issue |
+| Simulated: `faults` 5020 had late results, and a station still `recovering` 14 s after a deadline | [A bug](bugs/network/direct-probes-fill-a-busy-station.md) |
+| A `get` at a paused station was `pending` after the deadline | [Dismissed](bugs/network/direct-probes-fill-a-busy-station.md#two-other-late-answers). The answer changes with the outcome's sync |
+| Simulated: absent executions in the `loss` case of `TestTowerWithManyDecisionsThatResumesInTimeExecutesAll` | [A bug](bugs/clocks/truncated-comparison-misses-orders.md). Each had its alarm |
+| Simulated: an execution that was 3.0 s late, against a tolerance of 2.8 s, had no alarm | Reproduced with 2.9 s, as a [stated limit](decisions/undetectable-faults.md#clocks) |
+| Plans with only a risk had a `vote_by` of 90 to 300 s after outages | [Two bugs](bugs/network/stalls-and-outages-lengthen-plans.md#one-stalled-level-passed-for-a-slowdown). One case remains a known issue |
+| A relay kept a delay of 282 ms after short stalls, and an idle pair was `infeasible` for two minutes | [A bug](bugs/network/stalls-and-outages-lengthen-plans.md#stalls-passed-for-a-swing) |
+| Simulated: other seeds of `TestSwingingDelayGivesNoNoGo` and `TestKeepalivesKeepModemsAwake` failed | [Two bugs](decisions/cellular-delay.md#other-seeds) |
+| After a restore, a vote read `yes` where it had been `no` | [Reproduced](bugs/centre/late-centre-names-healthy-side.md#a-vote-that-read-yes-after-a-restore), and a known issue |
+| A data directory reappeared while the load had moved it away | [A bug](bugs/storage/moved-directory-reappears.md) on one path |
+| From reading: a crash before the next scrape lost `GonogoLevelRefused` | [A bug](bugs/centre/alarms-across-restarts.md#counters-that-no-record-shows) |
+| From reading: a refill that never ends made a centre refuse its exports | [A bug](bugs/centre/incomplete-exports.md#a-refill-that-never-ends) |
+| From reading: a centre's resolutions queued without limit at a faulty disk | [A bug](bugs/centre/resolution-reaches-no-member.md#calls-that-accumulated-at-a-stalled-disk) |
+| A centre with 20,000 unreachable stations used most of a core for 90 s | [Reduced to a third](decisions/centre-feed.md#greetings-that-nobody-answers) |
 
 `abstained` with the group `split` has a test again: `TestAbstentionBesideGoIsASplit`.
 
 ## Not yet reproduced or dismissed
 
 - One `cancel` in a load of 10,934 decisions was refused with "the proposal has not arrived" without a fault, on an overloaded host.
-- On ext4 without birth times, 15 of 33 restores went undetected. Earlier builds were not compared.
+- On ext4 without birth times, 15 of 33 restores went undetected. Earlier builds were not compared. From reading: such a disk has no write marker, so a copy of the log in place looks like a block-level rollback.
 - In a load of 5,808 decisions on an overloaded host, 3 members with a lost disk stayed `recovering`, 2 lost decisions were found only on request, and 4 alarms came late. Those that were read followed a stall of the engine.
   One run had 11 NO-GO in 560 decisions, where 0.7 were predicted.
 - In loads of 12,440 decisions on 74edac2, a stale clock sample of another tower gave `clock_offset` for about 20 s; three attempts did not reproduce it. In a burst on 64 kbit/s links, one `busy` took 3.3 s.
-- After a station's restore, one vote read `yes` where it had been `no`, with the same outcome.
 - In a fleet mixed with 74edac2, 2 of 313 actions switched after exit code 3. All members of both retries ran that older build.
 - On a host with a load near 110, some orders 0.45 s or less apart had GO and did not complete.
 - Simulated: a delay stays in the plans after it has ended, if both the relay and the deputy of its tower are dead.
-- Simulated: one execution that was 3.0 s late, against a tolerance of 2.8 s, had no alarm. With 134 towers and the own relay dead, the shortest deadline stayed doubled after another tower's outage.
+- Simulated: with 134 towers and the own relay dead, the shortest deadline stayed doubled after another tower's outage.
 - Draining a whole fleet during a cut raised `unconfirmed` in 3 of 7 runs, and in 1 of 7 at 74edac2.
 - From reading: a station whose round of denial is lost for its whole second might deny a retry of an added member. About 25 times of the cut did not show it on the virtual clock.
-- In a load of 3,768 decisions on ace56dd, two `busy` answers were late and two cancellations failed, those in an overload on 64 kbit/s links. In another, a data directory reappeared while the load had moved it away.
-- From reading: `GonogoLevelRefused` rests on a counter in memory, so a crash before the next scrape loses the alert.
-- From reading: one station that stays in contact and never ends its refill makes a centre refuse its exports, with no rows.
+- In a load of 3,768 decisions on ace56dd, two `busy` answers were late and two cancellations failed, those in an overload on 64 kbit/s links.
 - Simulated: in a few percent of the runs in which a tower falls to a tenth of its rate, a `busy` took 1.1 to 2.8 s. The opening call probably waited for a delay that was a queue.
 - On a [saturated machine](decisions/saturated-machine.md), 98% of the admitted decisions reached GO, and 20% to 95% with stolen time. The proxy was starved too, which no station can measure. One run had 4 `infeasible` refusals.
 - With only the stations stopped, for 47% of the time in slices of 60 ms, 59% of the admitted reached GO, and 25 of 32 of those opened at least 5 s after the stops began. With longer stops it was 19% to 57%.
@@ -60,35 +71,31 @@ gives the same observation; it does not prove that the run took that path.
 Refusals and costs:
 
 - Simulated: `degraded` seed 774004 has 32.4% GO, against 39.7% before c9f6c90. [Fewer timer comparisons](bugs/clocks/timer-comparisons-load-slow-links.md) have not restored it.
-- Simulated: the `loss` case of `TestTowerWithManyDecisionsThatResumesInTimeExecutesAll` has 1 to 24 absent executions of 900 in 18 of seeds 16 to 55. None was checked for its alarm.
 - On 128 kbit/s links, a retry's `busy` took up to 7.7 s. The simulated [overload](bugs/network/retries-unavailable-without-fault.md) gave `unavailable` in its place.
 - Since 6b28437, 12 real stations on 26 kbit/s links are ready after 42 to 45 s, against 24 to 25 s.
 - Simulated: a wake-up of 2 s gave one in 360 runs.
 
 ## Seen while testing wired relays, backup links, publishing and SCADA
 
-Wrong answers and late switches, with no test:
+A wrong answer with no test:
 
-- A relay with an older fleet file still counts the votes of a re-keyed member.
 - In a fleet mixed with 4e98aa9, one group with no GO stayed `uncertain`.
 
 Refusals, delays and costs:
 
 - Simulated: a step of every clock in the fleet gives NO-GO without loss. With one wired relay, one seed refuses requests over 20 s after that relay was last starved. ab612971 does both too.
 - On a starved host, 109 of 2,400 real stations acted as field relays while both wired relays ran.
-- From reading: at a member with a faulty disk, each repeat of a centre's resolution queues another call, with no timeout.
-- On real processes, a `get` that was sent to a paused station was answered with `pending` after the deadline.
-- After outages at 5% to 10% loss, plans with only a risk had `vote_by` up to 300 s, and a GO then waited up to 227 s for its execution. One paired run had a maximum of 95 s, against 16 s at ab612971.
-- A centre that starts with all of 20,000 stations unreachable uses most of a core for 90 s.
-- Simulated: under the first delay of `TestSwingingDelayGivesNoNoGo`, 5 of seeds 1 to 150 have NO-GO without loss. It was 11 while a witness's keepalives could all fall into the troughs.
-- Simulated: the last case of `TestKeepalivesKeepModemsAwake` failed on 9 of seeds 1 to 25. A guess: a repeated acknowledgement that has waited for a modem counts as a slow round trip.
-
-- Simulated: `faults` 5020 has 16 late results at ce0b61ac, and none without its backup links. A restarted station was still `recovering` 14 s after a deadline, in a fleet whose 61 kbit/s links overflowed.
 - Simulated: `extreme-backup` 4022 breaks promise 2 in 4 decisions without its backup links, with no queue overflow.
 - `TestControlMessagesLeaveRoomForGuaranteedDecisions` once lost a guaranteed decision on seeds that it does not run. Its two cases with narrow towers and urgent load now pass on seeds 1 to 30, and the cause is untraced.
 - `TestFleetWideRestartEndsIdle` failed in 1 of 150 timings. That did not recur in 300 timings at 97914d6f, 450 at ab612971, or 600 timings and 198 seeds since. The failures in the logs that were kept precede the fix in 97914d6f.
-- After a series of stalls of 50 to 350 ms on the path between two real stations, their relay kept a delay of 282 ms for the member while round trips were back at 1 to 10 ms. On a starved host an idle pair answered `infeasible`
-  for up to two minutes, which matches `maxSwingLifetime`.
 - Records of real processes still break the checker's rules on late `busy` and on repeats of keys under faults. Only samples were traced, to stated limits.
-- On real processes, after outages at 10% loss, plans with only a risk got a `vote_by` of 90 to 300 s, and an exposure of up to 95 s. In a simulation with frequent outages of single stations, 4e98aa9 has such a tail too: a p99 wait
-  of 18 to 38 s, against 27 to 59 s now, on three seeds with field relays. The guess is that recurring outages count as long fades.
+
+## Seen in the final checks
+
+- Simulated: with a wake-up of 1 s, 1 of 100 seeds of `TestKeepalivesKeepModemsAwake` sends more keepalives than the test allows.
+- Simulated: pulses of 200 ms a datagram, for 1 to 2.5 s in every 15 s, gave NO-GO without loss in 24 of 576 requests with the shortest deadline, mostly in idle cells. The known issue on unseen delays names them, but its test has no pulses.
+- With towers kept at their admitted capacity by test decisions (8 stations, 200 and 600 kbit/s), reports reached a centre up to 56 s late, and a SCADA state point kept an earlier NO-GO that long.
+- At about 8 decisions a second for each station on 256 kbit/s links, 50 of 721 decisions with a missing vote ended up to 5 s after `vote_by`. In that overload a centre answered a cancellation with `no_go`, and a later `get` with `recovering`.
+- A test decision raised `uncertain` at both centres, after one member restarted and the other lost its disk.
+- After several disk losses, some NO-GO decisions stayed `uncertain` at their members, with no alarm at a centre.
+- From reading: after a disk loss, over 50 simultaneous requests [could read `unknown`](bugs/storage/get-waits-behind-catch-up.md) for a while, although a member has the outcome.

@@ -28,7 +28,7 @@ The `degraded` fleet is far past its capacity, and the spread of its GO rate bet
 The fixes gain nothing there: it has 10,600 requests of timers against 8,900, and the added ones are copies.
 
 **What failed.** At first retransmissions were held on every link, and `TestTowerWithManyDecisionsThatResumesInTimeExecutesAll` then had 37 absent executions at 10% loss. That was chance: exempting the calls after
-a pause changed nothing, and on 40 other seeds 14 runs had absent executions with the hold and 18 without. So that test passes for its seed only, and the cause is [not traced](../../untraced-leads.md).
+a pause changed nothing, and on 40 other seeds 14 runs had absent executions with the hold and 18 without. So that test passed for its seed only. The cause was [a truncated comparison](truncated-comparison-misses-orders.md).
 The hold now applies only where it had a measured gain, which leaves that run as it was. The `degraded` and storm figures of the table are from the first version. The final one, with other changes to the planner in between, gave 32.4% GO in `degraded`, so no gain in GO is shown there.
 
 **Not built.** An extra probe whenever the first is unanswered needs no round trip. On every radio link it would have replaced the probe at 1 s, and so hidden a later cut.

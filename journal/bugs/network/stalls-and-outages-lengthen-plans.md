@@ -59,6 +59,27 @@ outlasted the next outages. A request that prefers that can give `ride_through`.
 **Open.** A field relay cannot tell that outage from a fade of its own link, and no relay can tell a member's outages of 2 s and 10 s from fades. With wired relays, 3 of 24 runs still had a p99 wait over 50 s.
 Ending the estimate once its silences are overdue was not built: on paper it cuts 200 s to about 75 s, and a false end in true fades would cost a minute of NO-GO. `TestKnownIssueRepeatedOutagesLengthenPlansForMinutes`.
 
+## Against the last release
+
+An independent model ran the two loads above on 16 new seeds, with 12 stations, 10% loss and `max_risk: 0.02`. The p99 wait is the median of the runs, and the execution splits are their sum in about 4,800 decisions.
+
+| Outages; relays | Build | GO | Mean wait | Wait, p99 | Mean exposure | Execution splits |
+|---|---|---|---|---|---|---|
+| Stations; field | 4e98aa9 | 55.7% | 17.5 s | 104 s | 10.2 s | 24 |
+| | Before the fixes | 52.5% | 16.4 s | 96 s | 9.4 s | 17 |
+| | After | 43.6% | 8.8 s | 24 s | 3.3 s | 17 |
+| | After, with `ride_through: 3s` | 59.9% | 17.6 s | 28 s | 11.1 s | 14 |
+| A tower and stations; field | 4e98aa9 | 42.7% | 12.5 s | 82 s | 6.8 s | 23 |
+| | Before the fixes | 41.6% | 13.9 s | 82 s | 8.0 s | 25 |
+| | After | 39.3% | 8.5 s | 26 s | 3.4 s | 22 |
+| | After, with `ride_through: 3s` | 45.6% | 17.4 s | 30 s | 11.5 s | 0 |
+| A tower and stations; wired | 4e98aa9 | 49.6% | 8.8 s | 27 s | 4.2 s | 14 |
+| | Before the fixes | 59.0% | 20.7 s | 75 s | 15.3 s | 15 |
+| | After | 50.1% | 9.7 s | 15 s | 5.7 s | 16 |
+
+So with field relays the default now has 3 to 12 points less GO than the release under constant outages. The fixes were kept: the old gain came with waits of minutes that no request had asked for,
+and `ride_through` gives more GO than the release had, with about a third of its p99 wait.
+
 ## Cost elsewhere
 
 Three new seeds each of reduced storms, with and without wired relays, with fades of 0.3 s and 2 s, and with a surge at 60% loss: no GO rate fell by over 0.12 points.
