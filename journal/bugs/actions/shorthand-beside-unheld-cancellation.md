@@ -10,7 +10,7 @@
 
 **Option.** The oracle could have allowed it, since the added cancellation had ended the attempt. But a caller who sees that attempt end can take it for the effect of the cancellation that it knows.
 
-**Test.** The script "a retry that names a cancellation which its members lack must name the other too".
+**Test.** The script "a retry that names a cancellation which its members lack must name the other too". Seeds 91000 to 91999 then passed.
 
 ## Two neighbours that stay open
 
