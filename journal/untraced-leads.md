@@ -1,7 +1,7 @@
 # Observations under faults that had no cause yet
 
 An independent model saw these on real processes. The runs were not kept, so each was traced in the code and on the virtual clock. A dismissal names a path that
-gives the same observation; it does not prove that the run took that path.
+gives the same observation; it does not prove that the run took that path. Some of the centre's tests below have since become [scripts](../internal/centre/testdata/actions/README.md).
 
 | Observation | Result |
 |---|---|
