@@ -491,6 +491,27 @@ func TestStatePointIsInvalidAfterACommandWhoseDecisionIsUnknown(t *testing.T) {
 	})
 }
 
+// A master that has lost its connection gets no termination, and has only the state point.
+func TestStatePointIsInvalidAfterAnUnknownDecisionOfAClosedConnection(t *testing.T) {
+	runScadaFleet(t, func(f scadaFleet) {
+		listener := f.startServer(0)
+		m, observer := f.connectMaster(listener), f.connectMaster(listener)
+		for _, state := range []asdu.DoubleState{asdu.DoubleOn, asdu.DoubleOff} {
+			m.sendRequests(newSelectAndExecute(state)...)
+			m.requireResponses(confirmed, confirmed, terminated)
+		}
+		f.stations[0].cutAfterOpening = 2 * time.Minute
+		m.sendRequests(newSelectAndExecute(asdu.DoubleOn)...)
+		m.requireResponses(confirmed, confirmed)
+		require.NoError(t, m.Close())
+		f.runFor(time.Minute)
+		values := observer.listValues(closeState)
+		require.Equal(t, "3 IV", values[len(values)-1], values)
+		f.runFor(3 * time.Minute)
+		observer.requireLastValue(closeState, scada.StateNoGo)
+	})
+}
+
 // A paused centre, or one behind a network outage, receives the execute and the end of the connection together.
 func TestExecuteOfAClosedConnectionOpensNothing(t *testing.T) {
 	runScadaFleet(t, func(f scadaFleet) {

@@ -224,8 +224,13 @@ func (s *session) confirmCommand(request *asdu.ASDU, refusal error) {
 
 func (s *session) terminateCommand(request *asdu.ASDU, point *actionPoint, started operation) {
 	s.logger.Info("accepted a command", "action", point.Action.Action, "decision", started.id.String())
-	id, state := point.waitForEnd(s.link.Context(), started)
-	if s.link.Context().Err() != nil {
+	ctx := s.link.Context()
+	// The state point must show an unanswered request also after the connection has ended. Commands that only join would accumulate.
+	if started.key != "" {
+		ctx = s.serverCtx
+	}
+	id, state := point.waitForEnd(ctx, started)
+	if ctx.Err() != nil {
 		return
 	}
 	s.logger.Info("terminated a command", "action", point.Action.Action, "decision", id.String(), "state", state)

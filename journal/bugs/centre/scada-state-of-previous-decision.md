@@ -15,6 +15,10 @@ and the state point of "open tie" was a valid 3 while the tie was closed.
 
 **Test.** `TestStatePointIsInvalidAfterACommandWhoseDecisionIsUnknown`.
 
+**A gap in the fix.** An independent model's review found, on the virtual clock, that the point stayed a valid 3 if the master's connection ended within those 40 s,
+since the wait ended with it. The wait of a command that has sent a request now outlasts the connection. Marking the point as soon as the request times out would also cover
+the 40 s, but would invalidate it for most slow answers. `TestStatePointIsInvalidAfterAnUnknownDecisionOfAClosedConnection`.
+
 ## A command was refused after its reverse
 
 **Symptom.** With `max_skew`, an action completed, its reverse was opened at once and completed, and the action's command was then refused for 30 s as a repeat.
