@@ -452,6 +452,30 @@ func TestCommandIsRefusedAfterACancellationThatNoReportHasYet(t *testing.T) {
 	})
 }
 
+func TestCommandIsRefusedAfterTheCancellationOfARefusedDecision(t *testing.T) {
+	for _, isCancelled := range []bool{false, true} {
+		runScadaFleet(t, func(f scadaFleet) {
+			m, initiator := f.connectMaster(f.startServer(0)), f.stations[0]
+			initiator.extraSyncTime = 3 * time.Second
+			_, err := f.tryOpen(initiator, decision.Request{Members: []string{"s1", "s2", "s3"}, Action: "close tie"})
+			f.requireCode(err, decision.CodeUnavailable)
+			initiator.extraSyncTime = 0
+			f.runFor(15 * time.Second)
+			view := f.findLatestDecision()
+			require.Equal(t, decision.ReasonRefused, view.Reason)
+			if isCancelled {
+				require.NoError(t, f.tryCancel(initiator, view.Spec.ID))
+				m.sendRequests(newSelectAndExecute(asdu.DoubleOn)...)
+				m.requireResponses(refused, refused)
+				f.requireExecutionCount(0)
+				f.runFor(time.Minute)
+			}
+			m.sendRequests(newSelectAndExecute(asdu.DoubleOn)...)
+			m.requireResponses(confirmed, confirmed, terminated)
+		})
+	}
+}
+
 // With max_skew, the centre's execute_at is the latest time, which can follow every result.
 func TestReverseActionRightAfterAnEarlySwitchPermitsTheCommand(t *testing.T) {
 	runScadaFleet(t, func(f scadaFleet) {

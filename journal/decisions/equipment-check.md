@@ -72,4 +72,4 @@ set and always to report `switched` gave 408 violations of 12 rules in a load of
 | A withdrawn command moves nothing | It counted a device that was already in that position |
 | The state is 3 at a positive termination | A later decision of the action may have begun |
 | A repeat after a trip opens nothing | Only for 30 s, as documented |
-| A repeat after any cancellation operates nothing | Not for a `refused` decision, whose master had a negative confirmation. The manual was narrowed to say so |
+| A repeat after any cancellation operates nothing | Not for a `refused` decision, whose master had a negative confirmation. The manual was narrowed to say so. That was undone: the rule was right, and the server now covers the case |

@@ -25,6 +25,11 @@ func isAttempt(view *decision.View) bool {
 	return !view.Spec.Test && view.Reason != decision.ReasonRefused && view.Reason != decision.ReasonDuplicate
 }
 
+// isShown adds the refused decisions to the attempts. A command may have joined one, and an operator may have cancelled it.
+func isShown(view *decision.View) bool {
+	return isAttempt(view) || !view.Spec.Test && view.Reason == decision.ReasonRefused
+}
+
 // searchHistory returns the action's decisions in searchPeriod, back to the last that may have switched.
 // otherGoOpenedAt is when the newest GO of another action of the group in that time was opened, or zero.
 func (p *actionPoint) searchHistory(members *group) (found history, otherGoOpenedAt time.Time, err error) {
@@ -35,9 +40,9 @@ func (p *actionPoint) searchHistory(members *group) (found history, otherGoOpene
 			switch view := &views[index]; {
 			case now.Sub(view.Spec.ID.CreatedAt()) > searchPeriod:
 				return found, otherGoOpenedAt, nil
-			case !isAttempt(view) || !slices.Equal(view.Spec.Members, members.ids):
+			case !isShown(view) || !slices.Equal(view.Spec.Members, members.ids):
 			case feed.NormalizeAction(view.Spec.Action) == p.text:
-				if found = append(found, *view); classifyView(view, now).mayHaveSwitched() {
+				if found = append(found, *view); isAttempt(view) && classifyView(view, now).mayHaveSwitched() {
 					return found, otherGoOpenedAt, nil
 				}
 			case view.Status == decision.StatusGo && otherGoOpenedAt.IsZero():
@@ -62,27 +67,36 @@ func (p *actionPoint) fetchHistory(ctx context.Context, members *group, namedIDs
 	}
 	found, otherGoOpenedAt, err = p.searchHistory(members)
 	// The reports lag behind the members.
+	newestAttemptIndex := found.findNewestAttempt()
 	for index := 0; index < len(found) && err == nil; index++ {
-		if index == 0 || classifyView(&found[index], p.server.readClock()) != StateNoGo {
+		if index == newestAttemptIndex || classifyView(&found[index], p.server.readClock()) != StateNoGo {
 			found[index], err = p.server.centre.Get(ctx, found[index].Spec.ID)
 		}
 	}
 	return found, otherGoOpenedAt, err
 }
 
-// checkCancellation refuses a command if the newest of views is a NO-GO of the last repeatPeriod, and was cancelled. It asks a
-// quorum, since a cancellation succeeds before any report has it.
+// checkCancellation refuses a command if the newest of views, or the newest attempt, is a NO-GO of the last repeatPeriod, and was
+// cancelled. It asks a quorum, since a cancellation succeeds before any report has it.
 func (p *actionPoint) checkCancellation(ctx context.Context, views history) error {
-	if now := p.server.readClock(); len(views) == 0 || classifyView(&views[0], now) != StateNoGo || now.Sub(views[0].ChangedAt) >= repeatPeriod {
-		return nil
-	}
-	status, err := p.server.centre.ReadAction(ctx, views[0].Spec.ID)
-	if err != nil {
-		return fmt.Errorf("cannot tell whether decision %s was cancelled: %w", views[0].Spec.ID, err)
-	} else if len(status.Cancellations) > 0 {
-		return newCancelledError(views[0].Spec.ID)
+	now, newestAttemptIndex := p.server.readClock(), views.findNewestAttempt()
+	for index := range views {
+		view := &views[index]
+		if index != 0 && index != newestAttemptIndex || classifyView(view, now) != StateNoGo || now.Sub(view.ChangedAt) >= repeatPeriod {
+			continue
+		}
+		if status, err := p.server.centre.ReadAction(ctx, view.Spec.ID); err != nil {
+			return fmt.Errorf("cannot tell whether decision %s was cancelled: %w", view.Spec.ID, err)
+		} else if len(status.Cancellations) > 0 {
+			return newCancelledError(view.Spec.ID)
+		}
 	}
 	return nil
+}
+
+// findNewestAttempt returns an index, or -1.
+func (h history) findNewestAttempt() int {
+	return slices.IndexFunc(h, func(view decision.View) bool { return isAttempt(&view) })
 }
 
 func newCancelledError(id decision.ID) error {
@@ -98,9 +112,7 @@ func (h history) keepRelevant(now time.Time) (kept history) {
 	hasNoGo := false
 	for index := range h {
 		state := classifyView(&h[index], now)
-		// A command may have joined a decision that was then refused, and must not see the state of the one before it.
-		isShown := isAttempt(&h[index]) || h[index].Reason == decision.ReasonRefused
-		if !isShown || state == StateNone || state == StateNoGo && hasNoGo {
+		if !isShown(&h[index]) || state == StateNone || state == StateNoGo && hasNoGo {
 			continue
 		}
 		if kept, hasNoGo = append(kept, h[index]), hasNoGo || state == StateNoGo; state.mayHaveSwitched() {

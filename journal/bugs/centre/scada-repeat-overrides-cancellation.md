@@ -12,9 +12,9 @@ cancellation's success, a new decision opened, and every breaker got its command
 **Alternatives.** Reading the reason `cancelled` would have covered both observed cases, but not a cancellation that follows a veto. The cancellation's own
 time would also cover one that comes long after the NO-GO, but that time is by another node's clock, and no rule depends on it.
 
-**Not covered.** The cancellation of a `refused` decision, which a load saw once. Its master had a negative confirmation, so the next command is no repeat.
-Covering it would add a round to each command in an overload, urgent ones too.
+**A `refused` decision.** A load once saw a command switch after the cancellation of one. At first the manual excluded that, since its master had a negative confirmation, and since covering it
+adds a round to each command in an overload. But the operator had been told that the action was cancelled. The newest decision is now checked even if it was refused, and so is the newest attempt.
 
 **Cost.** One round for the select and one for the execute, in those 30 s.
 
-**Test.** `TestCommandIsRefusedAfterACancellationThatNoReportHasYet`.
+**Tests.** `TestCommandIsRefusedAfterACancellationThatNoReportHasYet`, `TestCommandIsRefusedAfterTheCancellationOfARefusedDecision`.
