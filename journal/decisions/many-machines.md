@@ -122,3 +122,23 @@ A relay still used 0.92 to 0.97 cores over the whole run, idle time included, so
 **The question.** Does the final code carry all 20,000 stations within 1 point and 1 s of the simulator, and pass `gonogo check` when a relay's machine loses power? One machine lacks the memory.
 The earlier runs left that open, since machines of 8 cores lost up to 67% of their time. In the storm of 2,000 stations, machines of one core had done better than those of eight.
 So this attempt uses about the same number of cores in 100 machines of 2 cores and 8 GB, with five towers each, and 8 of 4 cores for the wired relays.
+
+At 06b5663c, with real disks and an MTU of 1,500. The simulated runs have the same seeds and no power loss. A relay's machine was without power for 15 s, from 15 to 20 s into the load.
+
+| Seed | Power loss | GO; simulated | Of unaffected | Mean wait; simulated | Time withheld: median, worst machine | Longest stall of a proxy | `gonogo check` |
+|---|---|---|---|---|---|---|---|
+| 6201 | No | 78.84%; 82.01% | 95.89% | 12.4; 9.7 s | 6%, 53% | 1.4 s | Fails: 5 missing `execute`, 2 late `busy` |
+| 6202 | No | 85.55%; 86.60% | 99.72% | 12.6; 9.8 s | 4%, 38% | 0.8 s | Passes |
+| 6203 | No | 84.71%; 85.57% | 99.84% | 12.3; 9.8 s | 4%, 47% | 1.1 s | Passes |
+| 6204 | Yes | 82.22%; 84.82% | 96.76% | 12.3; 9.9 s | 4%, 43% | 1.0 s | Passes |
+| 6205 | Yes | 79.25%; 84.82% | 93.17% | 12.0; 9.7 s | 6%, 66% | 1.7 s | Fails: 22 late `busy` |
+| 6206 | Yes | 77.92%; 81.68% | 95.87% | 12.9; 9.6 s | 4%, 59% | 2.1 s | Fails: 88 late results, 3 late `busy`, 1 missing `execute` |
+
+**The answer is no.** One run is within 1 point, and none is within 1 s. Small machines did lose less time, and the gap in GO fell from 9 points to between 0.9 and 5.6. The code changed too.
+
+- The check failed in the three runs in which one machine stalled for 1.4 s or more. Each violation that it printed as an example was on that machine. The others were not located.
+- I read one missing `execute`. The event reached the controller 1.5 s into the window and had expired, ten other members switched, and the group raised `unconfirmed`. No execution split of any run was silent.
+- The wait is 2.3 to 3.3 s longer even in the best runs. A guess: the relays, which used 0.8 cores and waited 0.6 for one, and the frames that space out on busy hosts.
+- The power loss may cost GO: those runs are 2.6 to 5.6 points under the simulator, and the others 0.9 to 3.2. But two of them also had the worst stalls.
+- The first run with a power loss passed, and I nearly stopped there.
+- On one of many hosts, the progress line can show a loss above 100%. The reports are not affected.
