@@ -151,7 +151,8 @@ func (d *Database) loadState(isReadOnly bool) error {
 	if d.disk.header.version < 1 || d.disk.header.version > formatVersion {
 		return fmt.Errorf("its format version is %d, expected 1 to %d", d.disk.header.version, formatVersion)
 	}
-	if err == nil {
+	// An earlier header has no sequence number, although migrateFormat1 writes the key of one.
+	if err == nil && d.disk.header.version >= 3 {
 		err = d.disk.verifySequence()
 	}
 	err = d.disk.tolerateDamage(err)

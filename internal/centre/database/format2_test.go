@@ -19,6 +19,12 @@ import (
 
 // openDump opens a database with the keys and values in the file at path, except for the keys that start with omittedPrefix.
 func openDump(t *testing.T, path string, omittedPrefix byte) (*Database, vfs.FS) {
+	fs := loadDump(t, path, omittedPrefix)
+	return reopenDatabase(t, nil, fs), fs
+}
+
+// loadDump is openDump without the opening, so nothing is migrated.
+func loadDump(t *testing.T, path string, omittedPrefix byte) vfs.FS {
 	dump, err := os.ReadFile(path)
 	require.NoError(t, err)
 	fs := vfs.NewMem()
@@ -33,7 +39,7 @@ func openDump(t *testing.T, path string, omittedPrefix byte) (*Database, vfs.FS)
 		}
 	}
 	require.NoError(t, db.Close())
-	return reopenDatabase(t, nil, fs), fs
+	return fs
 }
 
 func countHistory(t *testing.T, d *Database) (count int) {
