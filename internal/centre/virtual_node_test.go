@@ -252,6 +252,8 @@ type virtualDisk struct {
 	diskOrigin decision.DiskOrigin
 	// historyGap starts the history check, unless it is nil.
 	historyGap *decision.HistoryGap
+	// droppedUntil ends the creation times of a dropped block, which began with the first decision. As in the store, the read of an absent record in it fails.
+	droppedUntil time.Time
 }
 
 func newVirtualDisk() *virtualDisk {
@@ -278,8 +280,13 @@ func (d *virtualDisk) recoverState() decision.Recovered {
 
 func (d *virtualDisk) FindRecord(id decision.ID) (decision.Record, bool, error) {
 	record, isFound := d.records[id]
+	if !isFound && id.CreatedAt().Before(d.droppedUntil) {
+		return record, false, store.ErrRecordsLost
+	}
 	return record, isFound, nil
 }
+
+func (d *virtualDisk) GetDroppedUntil() time.Time { return d.droppedUntil }
 
 func (d *virtualDisk) FindIdempotencyKey(key string) (decision.ID, bool, error) {
 	id, isFound := d.keys[key]
