@@ -43,6 +43,11 @@ gives the same observation; it does not prove that the run took that path. Some 
 | From reading: a refill that never ends made a centre refuse its exports | [A bug](bugs/centre/incomplete-exports.md#a-refill-that-never-ends) |
 | From reading: a centre's resolutions queued without limit at a faulty disk | [A bug](bugs/centre/resolution-reaches-no-member.md#calls-that-accumulated-at-a-stalled-disk) |
 | A centre with 20,000 unreachable stations used most of a core for 90 s | [Reduced to a third](decisions/centre-feed.md#greetings-that-nobody-answers) |
+| In a fleet mixed with 4e98aa9, one group with no GO stayed `uncertain` | Reproduced on [two paths](decisions/upgrade-check.md#the-group-that-stayed-uncertain). With that release, a member was upgraded before the outcomes were compared, and the second member's upgrade ended it |
+| `time_unverified` stayed open after a resolution, and `resolve` was refused | Reproduced. The resolving operator had not seen it, so a new alarm is intended, and `acknowledge` closes it at a centre. Nothing closes it at the members, which is a known issue. Letting the resolution cover it would hide a switch that may have been late |
+| `get` stayed `unavailable` after a damaged archive block was dropped | Reproduced, and a known issue. The read of an absent record in the lost span fails, and only an absent record starts a fetch. The other members and the centres keep the outcome. Reading it as absent is no safe fix: the station would have to treat that span like a lost disk, or it could report `abstained` where it had GO |
+| Retries on 64 kbit/s links were `unavailable` with wired relays | Reproduced, and a known issue. Simulated with two wired relays: 3 of 75 at 5 retries a second, 0 of 15 at one, and 0 of 75 on 128 kbit/s. The real fleet, with 114 of 304, also had bursts of 100 decisions; the test has none |
+| Simulated: executions just after a [wired relay's pause](bugs/clocks/relay-pause-hides-wrong-clock.md) | Reproduced, and a known issue. With a threshold of 1, a member whose clock stepped by 1 or 1.5 s executed that much early with no alarm, also with fixed timing and the shortest deadline. Of six delays from 50 to 300 ms after the pause, only 200 ms showed it. A step of 3 s with earliest execution gave a split with its alarm, and a step back no execution |
 
 `abstained` with the group `split` has a test again: `TestAbstentionBesideGoIsASplit`.
 
@@ -77,10 +82,6 @@ Refusals and costs:
 
 ## Seen while testing wired relays, backup links, publishing and SCADA
 
-A wrong answer with no test:
-
-- In a fleet mixed with 4e98aa9, one group with no GO stayed `uncertain`.
-
 Refusals, delays and costs:
 
 - Simulated: a step of every clock in the fleet gives NO-GO without loss. With one wired relay, one seed refuses requests over 20 s after that relay was last starved. ab612971 does both too.
@@ -96,6 +97,7 @@ Refusals, delays and costs:
 - Simulated: pulses of 200 ms a datagram, for 1 to 2.5 s in every 15 s, gave NO-GO without loss in 24 of 576 requests with the shortest deadline, mostly in idle cells. The known issue on unseen delays names them, but its test has no pulses.
 - With towers kept at their admitted capacity by test decisions (8 stations, 200 and 600 kbit/s), reports reached a centre up to 56 s late, and a SCADA state point kept an earlier NO-GO that long.
 - At about 8 decisions a second for each station on 256 kbit/s links, 50 of 721 decisions with a missing vote ended up to 5 s after `vote_by`. In that overload a centre answered a cancellation with `no_go`, and a later `get` with `recovering`.
+- On 06b5663c, in overload on 64 and 256 kbit/s links, 53 of 672 decisions with a missing vote ended 2 to 6.4 s after `vote_by`, where the manual says "shortly after". They still ended by the deadline. No test shows it.
 - A test decision raised `uncertain` at both centres, after one member restarted and the other lost its disk.
 - After several disk losses, some NO-GO decisions stayed `uncertain` at their members, with no alarm at a centre.
 - From reading: after a disk loss, over 50 simultaneous requests [could read `unknown`](bugs/storage/get-waits-behind-catch-up.md) for a while, although a member has the outcome.
