@@ -372,6 +372,59 @@ at a station with a dropped block, 1 more `recovering`, and 4 `time_unverified` 
 ### Limits of this check
 
 - The rules for actions were rewritten for [the present design](actions.md), and the excuses were written after early runs had failed. Two, which cover 18 failures, were added after the final
-  run: the dropped block, and a `conflict` for a key that the caller had sent with two requests. No second model has reviewed the rules.
+  run: the dropped block, and a `conflict` for a key that the caller had sent with two requests. The next section reviews them.
 - An early overload run had 14 NO-GOs without loss while other fleets shared its five cores. That fleet now runs alone, and had none in three runs. Its centres also got 100 Mbit/s links in place of the default.
 - The links have no rate limit, and a backup link is a second socket on loopback. Rollbacks in place, datagram sizes, logs and metrics are not checked.
+
+## Review of the final check's excuses
+
+Another model read the checker and its summaries, and compared each excuse with the manual of b329a390, from before these runs. The records had been deleted, so it judged none of them again.
+No excuse applies to the rules on vetoes, the split bound, changed outcomes, or two attempts that both switch on `execute`. Still, the check is weaker than its table suggests.
+
+**Three quarters of the excuses rest on text that was written for them.**
+
+| Excused | Limit | Stated before the runs |
+|---|---|---|
+| 1,660 | After a disk loss, `execute_at` is the group's last one | No. The checker cites `proof.md`, which does not say it |
+| 352 | After a disk loss, a removed member has only its ID | No |
+| 7 | A busy centre answers a known key with `timeout` | No. It is an exception to promise 5 |
+| 4 | `pending` past the deadline after a reboot | No, though the manual of 4e98aa9 had it for a GO |
+| 112 | Reports from or to a removed station are missing | Only for quorums |
+| 570 | All others | Yes. Of those added after the final run, the 17 for a dropped block are saved records that this station never gets back |
+
+**Three excuses are wider than their limits.**
+
+- The one for a contradicted `failed` accepts any report after `commit_at`, where the manual says "until they have GO". Its test of the alarm is met by the first attempt's alarm alone.
+  So it would pass a build that ignores the report during the levels, and does not prove that the 3 retries were within the limit.
+- Any clock offset above 20 ms at any member excuses an `execute` up to 0.8 s outside its window. The rule on the spread within a group held with no excuse.
+- A group may stay `uncertain` if any member has level K−1. It had to be the member that abstained, until runs failed. That covers 90 failures, all with no GO.
+
+The reviewer tested the first on 06b5663c: 8 stations on one core, no fault, and a contradicted `failed` in every first attempt.
+
+| The contradiction was answered | Retries | Switched |
+|---|---|---|
+| Before the retry's `commit_at` | 46 | 0 |
+| After it, before any member showed GO | 38 | 4 |
+| After a member showed GO | 83 | 83 |
+
+All 87 that switched had an alarm of their own at both centres. So the product does stop the levels. A member shows GO only some time after level K, which fits the 4, but their levels were not inspected.
+
+**Changes to rules are not among the 2,705.** After failures, the rule on controllers left out tests, as rule 10 does. The rule on repeats left out keys with a `duplicate` or `refused` decision,
+and the one on timely alarms left out lost disks. After 146 failures, that one also allowed `max_skew` more, and the manual changed to match.
+The rule on controllers judged only 2 decisions in the final run; it held for 32 in a run of the reviewer's.
+The last saved mutation run made 135 of 137 rules fail. No later output was kept to show that every rule does.
+
+**The overload fleet's replacement is not as strict.** Its 14 NO-GOs of about 1,800 came with 15 stalls of the driver, and the contract already excluded a host that gets busier.
+But both the cores and the centres' links changed, and the first set-up never ran on the final code. The cause is unproven, and promise 2 is shown only for a host with spare processor time.
+
+**One failure is missing above.** In two of four overload runs, a centre showed `no_go` and later `recovering` for two decisions each. The final run had none, but no fix names it.
+Among the 243, only the 69 at a centre had a known issue. The one for retries advised wired relays, which the fleet with 114 failures had.
+
+### The exceptions of the [upgrade check](upgrade-check.md#differences-that-stay)
+
+Those for a centre's causes need a member's matching report, and that for exports the centre's own message. Two were added after a run on 06b5663c had failed, and its saved result is still that failure.
+The partial switch between two old releases has no exception, and still fails its run.
+
+The exception for cancellations skips only an answer from before 0.4.0 with no `cancelled_by`, and the count of 627 leaves those out. The reviewer reproduced it once with five stations:
+after a veto and a successful `cancel` on 0.3.0, a retry switched both on 0.3.0 and after the upgrade. A second `cancel` after the upgrade made it a `conflict`.
+The upgrade page had not said that the order can switch, or when to cancel again. It does now.
