@@ -8,6 +8,8 @@ import (
 	"strings"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/pelham-grid/gonogo/internal/centre"
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
 	"github.com/pelham-grid/gonogo/internal/station/feed"
@@ -15,6 +17,9 @@ import (
 
 // searchBatchSize is that of the API's listings.
 const searchBatchSize = 256
+
+// maxConcurrentReads limits the rounds that one command has in progress.
+const maxConcurrentReads = 4
 
 // history has decisions of one action and group, newest first. The newest alone does not describe the action:
 // while one decision holds the interlocks, each further one ends in NO-GO.
@@ -67,7 +72,7 @@ func (p *actionPoint) fetchHistory(ctx context.Context, members *group, namedIDs
 	}
 	found, otherGoOpenedAt, err = p.searchHistory(members)
 	// The reports lag behind the members.
-	newestAttemptIndex := found.findNewestAttempt()
+	newestAttemptIndex := slices.IndexFunc(found, func(view decision.View) bool { return isAttempt(&view) })
 	for index := 0; index < len(found) && err == nil; index++ {
 		if index == newestAttemptIndex || classifyView(&found[index], p.server.readClock()) != StateNoGo {
 			found[index], err = p.server.centre.Get(ctx, found[index].Spec.ID)
@@ -76,27 +81,27 @@ func (p *actionPoint) fetchHistory(ctx context.Context, members *group, namedIDs
 	return found, otherGoOpenedAt, err
 }
 
-// checkCancellation refuses a command if the newest of views, or the newest attempt, is a NO-GO of the last repeatPeriod, and was
-// cancelled. It asks a quorum, since a cancellation succeeds before any report has it.
+// checkCancellation refuses a command if one of views is a NO-GO of the last repeatPeriod, and was cancelled. It asks a
+// quorum, since a cancellation succeeds before any report has it.
 func (p *actionPoint) checkCancellation(ctx context.Context, views history) error {
-	now, newestAttemptIndex := p.server.readClock(), views.findNewestAttempt()
+	reads, ctx := errgroup.WithContext(ctx)
+	reads.SetLimit(maxConcurrentReads)
+	now := p.server.readClock()
 	for index := range views {
 		view := &views[index]
-		if index != 0 && index != newestAttemptIndex || classifyView(view, now) != StateNoGo || now.Sub(view.ChangedAt) >= repeatPeriod {
+		if classifyView(view, now) != StateNoGo || now.Sub(view.ChangedAt) >= repeatPeriod {
 			continue
 		}
-		if status, err := p.server.centre.ReadAction(ctx, view.Spec.ID); err != nil {
-			return fmt.Errorf("cannot tell whether decision %s was cancelled: %w", view.Spec.ID, err)
-		} else if len(status.Cancellations) > 0 {
-			return newCancelledError(view.Spec.ID)
-		}
+		reads.Go(func() error {
+			if status, err := p.server.centre.ReadAction(ctx, view.Spec.ID); err != nil {
+				return fmt.Errorf("cannot tell whether decision %s was cancelled: %w", view.Spec.ID, err)
+			} else if len(status.Cancellations) > 0 {
+				return newCancelledError(view.Spec.ID)
+			}
+			return nil
+		})
 	}
-	return nil
-}
-
-// findNewestAttempt returns an index, or -1.
-func (h history) findNewestAttempt() int {
-	return slices.IndexFunc(h, func(view decision.View) bool { return isAttempt(&view) })
+	return reads.Wait()
 }
 
 func newCancelledError(id decision.ID) error {

@@ -13,8 +13,9 @@ cancellation's success, a new decision opened, and every breaker got its command
 time would also cover one that comes long after the NO-GO, but that time is by another node's clock, and no rule depends on it.
 
 **A `refused` decision.** A load once saw a command switch after the cancellation of one. At first the manual excluded that, since its master had a negative confirmation, and since covering it
-adds a round to each command in an overload. But the operator had been told that the action was cancelled. The newest decision is now checked even if it was refused, and so is the newest attempt.
+adds a round to each command in an overload. But the operator had been told that the action was cancelled. My first fix checked only the newest
+decision and the newest attempt, to save rounds. An independent model then cancelled the older of two NO-GO decisions, and the command switched. Each NO-GO of the last 30 s is now checked.
 
-**Cost.** One round for the select and one for the execute, in those 30 s.
+**Cost.** For each such NO-GO, one round for the select and one for the execute, four at a time.
 
-**Tests.** `TestCommandIsRefusedAfterACancellationThatNoReportHasYet`, `TestCommandIsRefusedAfterTheCancellationOfARefusedDecision`.
+**Tests.** `TestCommandIsRefusedAfterACancellationThatNoReportHasYet`, `TestCommandIsRefusedAfterTheCancellationOfARefusedDecision`, `TestCommandIsRefusedAfterTheCancellationOfAnEarlierNoGo`.
