@@ -4,6 +4,8 @@ This continues [member-cpu.md](member-cpu.md) and [busy-hosts.md](busy-hosts.md)
 4 wired relays, 300 requests a second with `zipf: 0.5`, 50 rounds in 16 s and `max_skew` of 2 s. **Each row is one run,** of 25 or 30 s with seed 7 unless stated, and like runs differ by 5 points or more.
 CPU time is in ms a second for each station, from `schedstat` between 15 and 25 s of the load. The machine has 16.
 
+The [last section](#the-final-comparison) has the latest figures.
+
 ## Problem
 
 The run had 63% to 69% GO, against a target of 99% with a mean wait of 6 s. The simulator gives 100% and 4.9 s, with 160 datagrams a second for each station. That traffic would cost about 24 ms.
@@ -106,3 +108,44 @@ Above the tolerance of 0.25 s the checker treats that second as a pause of the h
 Two runs with 35% and 53% stolen time had 5% GO and no violation. Only 20% and 61% of their admitted decisions reached GO, so **stalls of that size still cost GO.**
 
 That excuse was later removed, and only the warning stays: see [the runs on many machines](many-machines.md#the-regional-storm-on-real-disks). The runs above were checked with it.
+
+## The final comparison
+
+Commit 06b5663c ran alternately with a234a0f (0.1.0) and 4e98aa9 (0.4.0), with the seeds 12101 to 12103. [benchmarks.md](../../docs/internals/benchmarks.md) has the commands and the rates. None of the 30 runs was dropped or repeated, and none had over 0.8% stolen time.
+The verdicts are those of `gonogo run`, which calls the checker of `gonogo check`. Each release used its own runner, proxy and checker, so the comparison includes their changes.
+CPU time is from `/proc/PID/stat` between 15 and 55 s, or 10 and 25 s in runs with faults. All three releases accept the same scenario file, and count the same all-YES requests in the simulator.
+
+| Target | Result | Met |
+|---|---|---|
+| 800 stations with field relays: 99% GO | 99.8%, 99.8%, 99.6%. 0.4.0 had 72% to 83%, and 0.1.0 89% to 91% | Yes |
+| `storm-wired.yaml`: 99% GO and 6 s | 85.7%, 81.5%, 83.9%, and 8.8 to 9.1 s. 0.4.0 had 33% to 40%, without `max_skew` | **No** |
+| `storm-area.yaml`: within 1 point and 1 s of the simulator | Within 0.4 points and 0.2 s | Yes |
+| 12 ms of CPU time for each station, and half of 0.4.0 | At 800 stations 21.6 + 5.5 for the runner. 0.4.0 had 24.0 + 6.5 and refused a fifth; 0.1.0 had 17.0 + 5.0 | **No** |
+| A wired relay with 500 stations: 4 cores | 1.8 to 1.9, and 3.0 to 3.1 with 1,000 | Yes |
+| A killed wired relay costs no admitted decision | 0, 3 and 0 missed GO, of about 6,600 each. None did in the simulator, nor in a trial run at 1efd0556 or b329a390 | **Not shown** |
+
+I kept no history of the real runs, so I cannot say whether those 3 decisions were open at the kill. The six runs with 800 stations, wired relays and no fault lost none.
+
+**One seed is worse than 0.4.0 in the simulator.** With 2,000 stations, field relays and `load.zipf=0.5`, seed 12101 has 97.45% GO against 99.43%. Its 389 `busy` answers are spread evenly from 6 s to the end of the load, and the worst tower has 79% against 98%.
+The other two seeds have 6 and 4 `busy` answers. The cause was not traced.
+
+**0.4.0 with wired relays.** These runs alternated with 1efd0556, shortly before the final commit, on the same seeds and without `max_skew`. All pass the check. The runs of 0.4.0 had more stolen time, which overstates the gap.
+
+| Scenario | Version | GO, % | Mean wait, s | Stolen time, % |
+|---|---|---|---|---|
+| 800 stations, 2 wired relays, 30 s | 0.4.0 | 67.0, 86.6, 85.2 | 13.2, 9.9, 10.5 | 21.2, 0.2, 1.2 |
+| | 1efd0556 | 100, 100, 100 | 6.8, 6.9, 6.8 | 0.1, 0.2, 0.0 |
+| `storm-area.yaml` | 0.4.0 | 62.5, 75.3, 81.3 | 17.7, 16.6, 17.1 | 7.7, 6.8, 1.2 |
+| | 1efd0556 | 84.1, 84.1, 85.3 | 11.9, 12.2, 11.8 | 0.2, 0.2, 0.1 |
+
+**Trial runs with stolen time,** one each, with seed 12001 at b329a390 unless stated. A few percent cost nothing where the machine had idle cores. With a third or more, the check fails.
+
+| Run | Stolen time | GO | Violations |
+|---|---|---|---|
+| 800 stations, 2 wired relays, `max_skew` | 4.7% | 100% | 0 |
+| `storm-area.yaml`, which has 86.8% in the simulator | 6.7% | 86.6% | 0 |
+| 800 stations, field relays, `max_skew`, 30 s; seed 12005 at 1efd0556 | 10.4% | 98.7% | 0 |
+| `storm-wired.yaml` | 37% | 9.1% | 41 `slow_busy`, 1 `late_result` |
+| 800 stations, field relays | 47% | 10.8% | 1 `slow_busy`, 2 `late_result` |
+| The same with 0.1.0 | 52% | 7.9% | 1 `slow_busy`, 1 `late_result` |
+| The same with 0.4.0 | 7.4% | 58.1% | 0 |
