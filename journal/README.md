@@ -30,6 +30,7 @@ Each file has a problem, the options tried with their numbers, and the choice. A
 - [Moving levels: routes and streaming links](decisions/dissemination.md)
 - [Drain without abstentions](decisions/drain.md)
 - [Early execution (`max_skew`)](decisions/early-execution.md)
+- [Checking the equipment path against the devices' records](decisions/equipment-check.md)
 - [What a protocol's driver has to do](decisions/equipment-driver.md)
 - [The event stream and the cost of the API](decisions/event-stream.md)
 - [Execution splits](decisions/execution.md)
@@ -89,6 +90,7 @@ Each file has a problem, the options tried with their numbers, and the choice. A
 - [The cost and the drivers of the tests](decisions/test-suite.md)
 - [Where the time goes at 20,000 stations](decisions/time-breakdown.md)
 - [Faults that a station cannot detect](decisions/undetectable-faults.md)
+- [An independent check of upgrades](decisions/upgrade-check.md)
 - [Wired relays own the cells](decisions/wired-cells.md)
 - [Plans, reservations and pacing for wired cells](decisions/wired-plans.md)
 - [One process for many towers](decisions/wired-relay-process.md)
