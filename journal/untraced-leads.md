@@ -48,13 +48,15 @@ gives the same observation; it does not prove that the run took that path. Some 
 | `get` stayed `unavailable` after a damaged archive block was dropped | Reproduced, and a known issue. The read of an absent record in the lost span fails, and only an absent record starts a fetch. The other members and the centres keep the outcome. Reading it as absent is no safe fix: the station would have to treat that span like a lost disk, or it could report `abstained` where it had GO |
 | Retries on 64 kbit/s links were `unavailable` with wired relays | Reproduced, and a known issue. Simulated with two wired relays: 3 of 75 at 5 retries a second, 0 of 15 at one, and 0 of 75 on 128 kbit/s. The real fleet, with 114 of 304, also had bursts of 100 decisions; the test has none |
 | Simulated: executions just after a [wired relay's pause](bugs/clocks/relay-pause-hides-wrong-clock.md) | Reproduced, and a known issue. With a threshold of 1, a member whose clock stepped by 1 or 1.5 s executed that much early with no alarm, also with fixed timing and the shortest deadline. Of six delays from 50 to 300 ms after the pause, only 200 ms showed it. A step of 3 s with earliest execution gave a split with its alarm, and a step back no execution |
+| In an overload, a centre answered a cancellation with `no_go`, and a later `get` with `recovering` | Reproduced on one path, and a known issue. The answer includes a member's reply after waiting 0.9 s for its write, and `get` reads only the database. It needed an earlier write in progress and no reply to the `get`: with syncs of 5 or 8 s and a cut, but not with 1 to 3 s, nor without the cut. The real runs' write times are unknown |
+| In an overload, reports reached a centre up to 57 s late, and a SCADA state point kept an earlier NO-GO | Reproduced, and a known issue. Simulated with three stations, after a minute of 20 test decisions a second: the point changed 58 s after the switch on 64 kbit/s links, 48 s on 128 and 3 s on 200. At 67 a second on 64 kbit/s it had not changed after 70 s |
+| On ext4 without birth times, 15 of 33 restores went undetected | Reproduced by making the write marker unsupported, and a known issue. `cp -r` of `log/` alone goes undetected; `cp -a` or `cp -r` of the whole directory is detected. It is no undetectable fault: that copy truncates the segments, which canaries would show, but only a store with a marker reserves them. The 33 restores were not run again, and the test has neither the 1 s times of such inodes nor their reuse |
 
 `abstained` with the group `split` has a test again: `TestAbstentionBesideGoIsASplit`.
 
 ## Not yet reproduced or dismissed
 
 - One `cancel` in a load of 10,934 decisions was refused with "the proposal has not arrived" without a fault, on an overloaded host.
-- On ext4 without birth times, 15 of 33 restores went undetected. Earlier builds were not compared. From reading: such a disk has no write marker, so a copy of the log in place looks like a block-level rollback.
 - In a load of 5,808 decisions on an overloaded host, 3 members with a lost disk stayed `recovering`, 2 lost decisions were found only on request, and 4 alarms came late. Those that were read followed a stall of the engine.
   One run had 11 NO-GO in 560 decisions, where 0.7 were predicted.
 - In loads of 12,440 decisions on 74edac2, a stale clock sample of another tower gave `clock_offset` for about 20 s; three attempts did not reproduce it. In a burst on 64 kbit/s links, one `busy` took 3.3 s.
@@ -95,8 +97,7 @@ Refusals, delays and costs:
 
 - Simulated: with a wake-up of 1 s, 1 of 100 seeds of `TestKeepalivesKeepModemsAwake` sends more keepalives than the test allows.
 - Simulated: pulses of 200 ms a datagram, for 1 to 2.5 s in every 15 s, gave NO-GO without loss in 24 of 576 requests with the shortest deadline, mostly in idle cells. The known issue on unseen delays names them, but its test has no pulses.
-- With towers kept at their admitted capacity by test decisions (8 stations, 200 and 600 kbit/s), reports reached a centre up to 56 s late, and a SCADA state point kept an earlier NO-GO that long.
-- At about 8 decisions a second for each station on 256 kbit/s links, 50 of 721 decisions with a missing vote ended up to 5 s after `vote_by`. In that overload a centre answered a cancellation with `no_go`, and a later `get` with `recovering`.
+- At about 8 decisions a second for each station on 256 kbit/s links, 50 of 721 decisions with a missing vote ended up to 5 s after `vote_by`.
 - On 06b5663c, in overload on 64 and 256 kbit/s links, 53 of 672 decisions with a missing vote ended 2 to 6.4 s after `vote_by`, where the manual says "shortly after". They still ended by the deadline. No test shows it.
 - A test decision raised `uncertain` at both centres, after one member restarted and the other lost its disk.
 - After several disk losses, some NO-GO decisions stayed `uncertain` at their members, with no alarm at a centre.
