@@ -102,3 +102,5 @@ Refusals, delays and costs:
 - A test decision raised `uncertain` at both centres, after one member restarted and the other lost its disk.
 - After several disk losses, some NO-GO decisions stayed `uncertain` at their members, with no alarm at a centre.
 - From reading: after a disk loss, over 50 simultaneous requests [could read `unknown`](bugs/storage/get-waits-behind-catch-up.md) for a while, although a member has the outcome.
+- Simulated: `storm-16s --set load.zipf=0.5 --seed 12101` has 389 `busy` and 97.45% GO, with 79% at its worst tower. Release 0.4.0 has 6 and 99.43%. Two other seeds are within 0.2 points of it.
+- In one of three real runs with a killed wired relay, 3 of 6,551 admitted decisions missed GO. The history was not kept.
