@@ -73,3 +73,11 @@ set and always to report `switched` gave 408 violations of 12 rules in a load of
 | The state is 3 at a positive termination | A later decision of the action may have begun |
 | A repeat after a trip opens nothing | Only for 30 s, as documented |
 | A repeat after any cancellation operates nothing | Not for a `refused` decision, whose master had a negative confirmation. The manual was narrowed to say so. That was undone: the rule was right, and the server now covers the case |
+
+## A second check
+
+Another independent model reviewed the later fixes, and repeated the check with the strict rule for `refused` decisions. At c296e7b7, a command
+[still switched](../bugs/centre/scada-repeat-overrides-cancellation.md) after the cancellation of a `refused` decision that had a newer NO-GO: in 12 of 12 aimed cases, against 0 of 15 at 273b9252.
+A round at 273b9252 had 1,066 decisions, 2,313 device commands, 1,412 SCADA commands and 187 faults. Only 4 state samples broke a rule, all in the overload, where one report was 112 s late.
+In three overloads each, 18%, 17% and 18% of the SCADA commands were accepted, against 25%, 18% and 28% at 06b5663c. The added rounds may cause that difference.
+Other runs broke two rules that are too strict: a `failed` alarm ended after 0.3 s, since the device was in position, and a repeat after a trip opened a decision 35 s or more after the switch.
