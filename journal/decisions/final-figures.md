@@ -3,7 +3,8 @@
 **Problem.** Most published figures were of 8a0b872, which had no `max_skew`, no backup links and other routes. The README's four storm rows had two different loads.
 Two-phase commit switched only at the deadline and ignored wired relays and backup links, so the README showed it with a wait of 16 s beside our 4.8 s.
 
-Everything here is simulated at 06b5663c with seeds 13101 to 13103, which no earlier run had used. No run was repeated or left out. None had a violation or a far-off prediction.
+Everything here is simulated at 06b5663c with seeds 13101 to 13103, which no earlier run had used. No run was repeated, and no finished one is left out. None had a violation.
+No scenario had a far-off prediction; the two sweeps and the revocation were not checked for one.
 [Benchmarks](../../docs/internals/benchmarks.md) has the published rows, and `scripts/measure_figures.py` repeats them.
 
 ## Targets
@@ -26,17 +27,17 @@ for lack of CPU time: a storm of 2,000 stations takes 16 core-minutes, and the o
 | `wired` | 99.5% | 100%, 6.52 s | Met |
 | `storm-16s` | 99.5%, 11 s | 99.46%, 10.74 s. With uneven load 99.50, 99.55, 99.54% | **GO missed** by 0.04 points |
 | The same with `max_skew` 2 s | 99.5%, 9 s | 99.32%, 8.84 s. With uneven load 99.36, 99.34, 99.34% | **GO missed** |
-| `clean`, wired | 99% | Not finished | Open |
-| `degraded`, wired | 85% | Not finished | Open |
+| `clean`, wired | 99% | 100% in each of 48 fleets from seed 13101 | Met |
+| `degraded`, wired | 85% | 81.5% over 21 fleets from seed 13101; 7 are under 70%, and the worst has 36%. The last 3 of 24 were stopped unfinished, and could not have lifted the mean to 85% | **Missed** |
 | `regional-storm-backup` | 92%, 8 s, 0.1% execution splits | 97.76, 96.81, 97.85%; 6.2 s; 1 in 40,420 | Met |
 | `hurricane` | 82% | 93.92, 91.94, 93.25% | Met |
 | The same with separate backup towers | 90% | 94.12% | Met |
 | `tower-dark`, backed up | 99.8% | 99.94% | Met |
-| `fades` at 30 s, backed up | 99.5% | Not finished | Open |
+| `fades` at 30 s, backed up | 99.5% | 99.98%, with a wait of 18.7 s | Met |
 | `long-fades`, backed up | 98%, 15 s | 99.74, 100, 100%; 16.2, 14.5, 12.3 s | **Wait missed** on one seed |
 | `storm-16s`, backed up | No loss of GO, 0.5% of the bytes on backups | 99.46% with and without; 0.25% | Met |
 | `quiet-day`, backed up | 10 MB a month on a backup | Means of 7.1, 7.0, 7.0 MB. With field relays 39 MB, the relays' links included | Met |
-| A revocation in `regional-storm` | 99.9% in 60 s, 2 kB each, no loss of GO | Not finished | Open |
+| A revocation in `regional-storm` | 99.9% in 60 s, 2 kB each, no loss of GO | Every node after 2 s; 99.98% GO with and without; a mean of 624 bytes, and 2,384 of the 2,437 idle stations under 2 kB | Met, but the 2 kB are not shown for 2%, since chance spreads the difference by 1.4 kB |
 
 ## A fair two-phase commit
 
