@@ -39,6 +39,7 @@ Each file has a problem, the options tried with their numbers, and the choice. A
 - [Judging each decision by its own faults](decisions/fault-scope.md)
 - [Measurements of 0.1.0](decisions/first-measurements.md)
 - [Flaky tests](decisions/flaky-tests.md)
+- [The final figures](decisions/final-figures.md)
 - [Publishing signed fleet revisions](decisions/fleet-publishing.md)
 - [Recording and checking a run](decisions/history-check.md)
 - [Names, addresses and the service unit](decisions/hosts.md)

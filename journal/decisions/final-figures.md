@@ -39,6 +39,19 @@ for lack of CPU time: a storm of 2,000 stations takes 16 core-minutes, and the o
 | `quiet-day`, backed up | 10 MB a month on a backup | Means of 7.1, 7.0, 7.0 MB. With field relays 39 MB, the relays' links included | Met |
 | A revocation in `regional-storm` | 99.9% in 60 s, 2 kB each, no loss of GO | Every node after 2 s; 99.98% GO with and without; a mean of 624 bytes, and 2,384 of the 2,437 idle stations under 2 kB | Met, but the 2 kB are not shown for 2%, since chance spreads the difference by 1.4 kB |
 
+### Sweeps
+
+`gonogo scenario sweep FAMILY`, at the same commit. The last two stopped short of their sizes for lack of CPU time, and the unfinished `lossless` fleets are the slower ones to simulate.
+
+| Family | First seed | Fleets; target | With a broken promise |
+|---|---|---|---|
+| `extreme` | 830001 | 3,000; 3,000 | 0 |
+| `lossless` | 840001 and 841001 | 247; 500 | 0 |
+| `extreme-backup` | 850001 | 1,000; 3,000 | **13**, whose first violation is NO-GO without loss |
+
+Those seeds are 850130, 850136, 850216, 850267, 850367, 850377, 850664, 850702, 850800, 850818, 850921, 850960 and 850967. They were not traced. Each had `busy` answers, which fits the
+known issues on the backlog of an outage.
+
 ## A fair two-phase commit
 
 Each step was measured alone, on seed 1 and before the final runs. Splits are of the saved outcomes.
