@@ -105,3 +105,5 @@ Refusals, delays and costs:
 - Simulated: `storm-16s --set load.zipf=0.5 --seed 12101` has 389 `busy` and 97.45% GO, with 79% at its worst tower. Release 0.4.0 has 6 and 99.43%. Two other seeds are within 0.2 points of it.
 - In one of three real runs with a killed wired relay, 3 of 6,551 admitted decisions missed GO. The history was not kept.
 - In a sustained overload of towers (8 stations, 200 kbit/s), a centre's latest report of a GO came 43 to 67 s late in three runs at 06b5663c, and 64 to 112 s in three at 273b9252. SCADA state points kept valid earlier values meanwhile. The manual's 30 s for a storm does not hold there.
+- With the race tests and 16 reproducers sharing one machine, at a load of up to 98 on 32 cores, `TestOneOfTwoCrossingProposalsSwitches` and two of 178 reproducers had NO-GO without loss. Nothing was changed.
+  The test then passed 12 of 12 cases, and the reproducers 3 of 3 runs each on the idle machine. A host that gets busier during a decision is the likely cause, and is not proven.
