@@ -11,7 +11,10 @@ import (
 	"github.com/pelham-grid/gonogo/internal/server/access"
 )
 
-const cancelOperation = "cancel"
+const (
+	cancelOperation  = "cancel"
+	metricsOperation = "metrics"
+)
 
 var publicPaths = map[string]bool{"/healthz": true, "/readyz": true, "/openapi.json": true}
 
@@ -24,13 +27,15 @@ var scopeByOperation = map[string]access.Scope{
 	"equipment": access.ScopeObserve, "catalogue": access.ScopeObserve, "report-equipment": access.ScopeControl,
 	"open": access.ScopeOperate, cancelOperation: access.ScopeOperate, "acknowledge": access.ScopeOperate, "resolve": access.ScopeOperate,
 	"vote": access.ScopeControl, "result": access.ScopeControl, "heartbeat": access.ScopeControl,
-	"drain": access.ScopeAdminister, "publish": access.ScopeAdminister, "fleet": access.ScopeObserve,
+	"drain": access.ScopeAdminister, "publish": access.ScopeAdminister, "fleet": access.ScopeObserve, metricsOperation: access.ScopeObserve,
 }
 
-// caller is the sender of an authenticated request.
+// caller is the sender of a request.
 type caller struct {
-	grant   *access.Grant
-	request *http.Request
+	// grant is nil only for publicPaths.
+	grant     *access.Grant
+	request   *http.Request
+	admission admission
 }
 
 type callerKey struct{}
@@ -44,7 +49,7 @@ func (s *server) requireAuthorization(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		writer.Header().Set("X-Content-Type-Options", "nosniff")
 		if publicPaths[request.URL.Path] {
-			next.ServeHTTP(writer, request)
+			next.ServeHTTP(writer, request.WithContext(context.WithValue(request.Context(), callerKey{}, &caller{request: request})))
 			return
 		}
 		scheme, secret, _ := strings.Cut(request.Header.Get("Authorization"), " ")
@@ -71,6 +76,7 @@ func (s *server) requireScope(ctx context.Context, scope access.Scope, purpose s
 	if from.grant.HasScope(scope) {
 		return nil
 	}
+	from.admission.end() // The answer may be delayed.
 	s.Guard.RecordRefusal(ctx, from.grant, append(from.describeRequest(), "missing_scope", scope)...)
 	return decision.NewError(decision.ErrorCode(client.CodeForbidden), "", "%s needs the scope %s, and token %q has only %v", purpose, scope, from.grant.Name, from.grant.Scopes)
 }

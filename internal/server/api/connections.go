@@ -5,79 +5,169 @@ import (
 	"context"
 	"crypto/tls"
 	"net"
-	"net/http"
 	"sync"
 	"syscall"
 )
 
+const (
+	// maxPendingBytes bounds the input of all requests that have not been admitted. net/http keeps up to 20 bytes for each byte of a header.
+	maxPendingBytes = 1 << 20
+	// usualClientHelloBytes do not count in maxPendingBytes once the TLS handshake has begun, so that simultaneous clients all connect.
+	usualClientHelloBytes = 4 << 10
+)
+
 type connectionKey struct{}
 
-// connectionTable bounds the number of connections. At the limit it closes the one that has been
-// without an authorized request for longest, so idle connections cannot lock a controller out.
+// connectionTable bounds the number of connections and their pending input. At either limit it closes the connection that has been
+// without an admitted request for longest, so neither idle connections nor refused requests can lock a caller out.
 type connectionTable struct {
 	limit int
 
-	mutex        sync.Mutex
-	byConnection map[net.Conn]*trackedConnection
-	// idle holds each *trackedConnection that is not serving an authorized request, oldest first.
+	mutex                       sync.Mutex
+	openCount, pendingByteCount int
+	// idle holds each open *trackedConnection that is not serving an admitted request, oldest first.
 	idle list.List
 }
 
+// trackedConnection is the connection below TLS.
 type trackedConnection struct {
 	net.Conn
-	table       *connectionTable
-	idleElement *list.Element
+	table *connectionTable
+
+	// The table's mutex guards these fields. idleElement is nil unless the connection is open and idle.
+	idleElement      *list.Element
+	pendingByteCount int
+	isClosed         bool
+	// cancel ends the context of the connection's requests, so that an evicted one frees its memory.
+	cancel context.CancelFunc
 }
 
-// addConnection is an http.Server.ConnContext.
-func (t *connectionTable) addConnection(ctx context.Context, connection net.Conn) context.Context {
-	added := &trackedConnection{Conn: connection, table: t}
+// trackingListener adds each accepted connection to table.
+type trackingListener struct {
+	net.Listener
+	table *connectionTable
+}
+
+func (l trackingListener) Accept() (net.Conn, error) {
+	connection, err := l.Listener.Accept()
+	if err != nil {
+		return nil, err
+	}
+	t := l.table
+	added := &trackedConnection{Conn: connection, table: t, cancel: func() {}}
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	t.byConnection[connection], added.idleElement = added, t.idle.PushBack(added)
-	if len(t.byConnection) > t.limit {
-		oldest := t.idle.Front().Value.(*trackedConnection)
-		t.removeLocked(oldest.Conn)
-		getSocket(oldest.Conn).Close() // Closing the TLS layer could block on the peer.
+	added.idleElement = t.idle.PushBack(added)
+	if t.openCount++; t.openCount > t.limit {
+		t.idle.Front().Value.(*trackedConnection).evictLocked()
 	}
-	return context.WithValue(ctx, connectionKey{}, added)
+	return added, nil
 }
 
-// handleStateChange is an http.Server.ConnState.
-func (t *connectionTable) handleStateChange(connection net.Conn, state http.ConnState) {
-	if state == http.StateClosed || state == http.StateHijacked {
-		t.mutex.Lock()
-		defer t.mutex.Unlock()
-		t.removeLocked(connection)
-	}
+func (c *trackedConnection) Read(data []byte) (int, error) {
+	byteCount, err := c.Conn.Read(data)
+	c.addPendingBytes(byteCount)
+	return byteCount, err
 }
 
-func (t *connectionTable) removeLocked(connection net.Conn) {
-	if tracked := t.byConnection[connection]; tracked != nil {
-		t.idle.Remove(tracked.idleElement) // It has no effect on a connection in use.
-		delete(t.byConnection, connection)
-	}
-}
-
-func (c *trackedConnection) setInUse(isInUse bool) {
+// addPendingBytes has no effect on a connection in use. byteCount may be negative.
+func (c *trackedConnection) addPendingBytes(byteCount int) {
 	t := c.table
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	t.idle.Remove(c.idleElement)
-	if !isInUse && t.byConnection[c.Conn] != nil {
-		c.idleElement = t.idle.PushBack(c)
+	if c.idleElement == nil {
+		return
+	}
+	byteCount = max(byteCount, -c.pendingByteCount)
+	c.pendingByteCount += byteCount
+	t.pendingByteCount += byteCount
+	for element := t.idle.Front(); element != nil && t.pendingByteCount > maxPendingBytes; {
+		oldest := element.Value.(*trackedConnection)
+		if element = element.Next(); oldest != c && oldest.pendingByteCount > 0 {
+			oldest.evictLocked()
+		}
 	}
 }
 
-// getSocket returns the connection below TLS.
-func getSocket(connection net.Conn) net.Conn {
-	if secured, ok := connection.(*tls.Conn); ok {
-		return secured.NetConn()
-	}
-	return connection
+func (c *trackedConnection) Close() error {
+	c.table.mutex.Lock()
+	c.removeLocked()
+	c.table.mutex.Unlock()
+	return c.Conn.Close()
 }
 
-// findConnection returns nil for a request that no http.Server of NewServer accepted.
+// CloseWrite lets net/http deliver a response before it closes a connection with unread input.
+func (c *trackedConnection) CloseWrite() error {
+	if socket, isTCP := c.Conn.(*net.TCPConn); isTCP {
+		return socket.CloseWrite()
+	}
+	return nil
+}
+
+func (c *trackedConnection) evictLocked() {
+	c.removeLocked()
+	c.Conn.Close()
+}
+
+func (c *trackedConnection) removeLocked() {
+	if !c.isClosed {
+		c.endIdleLocked()
+		c.isClosed = true
+		c.table.openCount--
+		c.cancel()
+	}
+}
+
+// newConnectionContext is an http.Server.ConnContext.
+func newConnectionContext(ctx context.Context, connection net.Conn) context.Context {
+	c := getTrackedConnection(connection)
+	c.table.mutex.Lock()
+	defer c.table.mutex.Unlock()
+	ctx, c.cancel = context.WithCancel(ctx)
+	if c.isClosed {
+		c.cancel()
+	}
+	return context.WithValue(ctx, connectionKey{}, c)
+}
+
+func (c *trackedConnection) endIdleLocked() {
+	if c.idleElement != nil {
+		c.table.idle.Remove(c.idleElement)
+		c.table.pendingByteCount -= c.pendingByteCount
+		c.idleElement, c.pendingByteCount = nil, 0
+	}
+}
+
+// startUse keeps the connection from being evicted until setIdle. It fails if maxShare of the limit is in use already.
+func (c *trackedConnection) startUse(maxShare float64) bool {
+	t := c.table
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if float64(t.openCount-t.idle.Len()) >= maxShare*float64(t.limit) {
+		return false
+	}
+	c.endIdleLocked()
+	return true
+}
+
+// setIdle makes the connection the newest idle one, with no pending input.
+func (c *trackedConnection) setIdle() {
+	c.table.mutex.Lock()
+	defer c.table.mutex.Unlock()
+	if c.endIdleLocked(); !c.isClosed {
+		c.idleElement = c.table.idle.PushBack(c)
+	}
+}
+
+// getTrackedConnection requires a connection that Server.Serve has accepted. Closing the result cannot block on the peer, as closing the TLS layer can.
+func getTrackedConnection(connection net.Conn) *trackedConnection {
+	if secured, isTLS := connection.(*tls.Conn); isTLS {
+		connection = secured.NetConn()
+	}
+	return connection.(*trackedConnection)
+}
+
+// findConnection returns nil for a request that Server.Serve did not accept.
 func findConnection(ctx context.Context) *trackedConnection {
 	connection, _ := ctx.Value(connectionKey{}).(*trackedConnection)
 	return connection
@@ -86,20 +176,9 @@ func findConnection(ctx context.Context) *trackedConnection {
 // findRawSocket returns the socket of the request's connection, or nil.
 func findRawSocket(ctx context.Context) (raw syscall.RawConn) {
 	if connection := findConnection(ctx); connection != nil {
-		if socket, ok := getSocket(connection.Conn).(syscall.Conn); ok {
+		if socket, ok := connection.Conn.(syscall.Conn); ok {
 			raw, _ = socket.SyscallConn() // It fails only for a connection without a descriptor.
 		}
 	}
 	return raw
-}
-
-// trackConnectionUse keeps a connection from being closed as idle while next serves an authorized request on it.
-func trackConnectionUse(next http.Handler) http.Handler {
-	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		if connection := findConnection(request.Context()); connection != nil && !publicPaths[request.URL.Path] {
-			connection.setInUse(true)
-			defer connection.setInUse(false)
-		}
-		next.ServeHTTP(writer, request)
-	})
 }

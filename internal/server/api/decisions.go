@@ -2,6 +2,7 @@ package api
 
 import (
 	"context"
+	"fmt"
 	"time"
 
 	"github.com/pelham-grid/gonogo/client"
@@ -212,8 +213,14 @@ func (c *viewConverter) respondWithView(view decision.View, err error) (*respons
 	return &response[client.Decision]{c.convertView(&view)}, nil
 }
 
+// maxIDYear leaves every time of a decision within the four digits of RFC 3339.
+const maxIDYear = 9998
+
 func parseID(field, text string) (decision.ID, error) {
 	id, err := decision.ParseID(text)
+	if year := id.CreatedAt().Year(); year > maxIDYear {
+		err = fmt.Errorf("decision ID %q is dated in the year %d, after %d", text, year, maxIDYear)
+	}
 	if err != nil {
 		return id, decision.NewError(decision.CodeInvalid, field, "%v", err)
 	}

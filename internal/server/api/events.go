@@ -18,7 +18,6 @@ import (
 	"github.com/pelham-grid/gonogo/internal/base/clock"
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
 	"github.com/pelham-grid/gonogo/internal/domain/protocol"
-	"github.com/pelham-grid/gonogo/internal/server/access"
 )
 
 const (
@@ -69,9 +68,7 @@ type eventStream struct {
 func (s *server) streamEvents(ctx context.Context, input *eventsInput) (*huma.StreamResponse, error) {
 	executor, isStation := s.Backend.(Executor)
 	if input.Role == client.RoleController {
-		if err := s.requireScope(ctx, access.ScopeControl, "the controller role"); err != nil {
-			return nil, err
-		} else if !isStation {
+		if !isStation {
 			return nil, decision.NewError(decision.CodeInvalid, "role", "a control centre never sends execute; connect the controller to its station")
 		} else if !input.Heartbeat {
 			return nil, decision.NewError(decision.CodeInvalid, "Gonogo-Heartbeat",
@@ -124,7 +121,7 @@ func (e *eventStream) runUpgraded(ctx context.Context, writer http.ResponseWrite
 	if err != nil {
 		return err
 	}
-	defer getSocket(connection.Conn).Close()
+	defer findConnection(ctx).Close()
 	e.output, e.calls = connection, e.newCallReader(connection.input)
 	go func() {
 		defer e.disconnect()

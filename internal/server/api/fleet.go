@@ -45,7 +45,7 @@ func (h *centreHandlers) getFleetFile(context.Context, *struct{}) (*huma.StreamR
 	}), nil
 }
 
-// publishInput leaves the body unread until the token's scope has been checked.
+// publishInput leaves the body unread until its deadline has been extended.
 type publishInput struct{ request huma.Context }
 
 // Resolve implements huma.Resolver.

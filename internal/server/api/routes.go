@@ -40,12 +40,15 @@ func (s *server) newRouter() http.Handler {
 		Formats:                      map[string]huma.Format{"application/json": strictJSONFormat, "json": strictJSONFormat},
 		RejectUnknownQueryParameters: true,
 	})
-	router.UseMiddleware(s.requireUnambiguousQuery)
+	router.UseMiddleware(func(ctx huma.Context, next func(huma.Context)) {
+		request, writer := humago.Unwrap(ctx)
+		s.serveIfAdmitted(writer, request, ctx.Operation().OperationID, func() { next(ctx) })
+	}, s.requireUnambiguousQuery)
 	s.registerOperations(router)
 	s.registerEquipmentOperations(router)
 	s.registerCentreOperations(router)
 	router.OpenAPI().AddOperation(&huma.Operation{
-		OperationID: "metrics", Method: http.MethodGet, Path: "/metrics", Summary: "Get the node's metrics",
+		OperationID: metricsOperation, Method: http.MethodGet, Path: "/metrics", Summary: "Get the node's metrics",
 		Security:  []map[string][]string{{"token": {string(access.ScopeObserve)}}},
 		Responses: map[string]*huma.Response{"200": {Description: "The Prometheus text format.", Content: map[string]*huma.MediaType{"text/plain": {}}}},
 	})
@@ -67,7 +70,9 @@ func (s *server) newRouter() http.Handler {
 		writer.WriteHeader(http.StatusMethodNotAllowed)
 	})
 	if s.Metrics != nil {
-		mux.Handle("GET /metrics", s.Metrics)
+		mux.HandleFunc("GET /metrics", func(writer http.ResponseWriter, request *http.Request) {
+			s.serveIfAdmitted(writer, request, metricsOperation, func() { s.Metrics.ServeHTTP(writer, request) })
+		})
 	}
 	mux.HandleFunc("/", func(writer http.ResponseWriter, request *http.Request) {
 		message := fmt.Sprintf("no operation %.16s %.128q; see /openapi.json", request.Method, request.URL.Path)
@@ -164,11 +169,7 @@ func register[I, O any](s *server, router huma.API, handler func(context.Context
 		operation.Security = append(operation.Security, map[string][]string{"token": {string(access.ScopeControl)}})
 	}
 	huma.Register(router, operation, func(ctx context.Context, input *I) (*O, error) {
-		if !isPublic && !s.isControllerCancellation(ctx, operation.OperationID) {
-			if err := s.requireScope(ctx, scope, operation.OperationID); err != nil {
-				return nil, s.describeError(err)
-			}
-		}
+		getCaller(ctx).admission.endDecoding()
 		output, err := handler(ctx, input)
 		if err != nil {
 			return nil, s.describeError(err)

@@ -2,15 +2,20 @@ package api
 
 import (
 	"context"
+	"crypto/tls"
 	"errors"
+	"log"
 	"log/slog"
 	"net"
 	"net/http"
+	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/danielgtaylor/huma/v2"
 	"golang.org/x/sync/semaphore"
+	"golang.org/x/time/rate"
 
 	"github.com/pelham-grid/gonogo/client"
 	"github.com/pelham-grid/gonogo/internal/centre"
@@ -61,11 +66,13 @@ type Config struct {
 type server struct {
 	Config
 	// centre is nil at a station.
-	centre           *centre.Centre
-	views            *viewConverter
-	waiters, exports *semaphore.Weighted
-	schemas          huma.Registry
-	upgradedStreams  sync.WaitGroup
+	centre                          *centre.Centre
+	views                           *viewConverter
+	waiters, exports, largeRequests *semaphore.Weighted
+	// turnsByGrant maps each *access.Grant in use to its tokenTurns.
+	turnsByGrant    sync.Map
+	schemas         huma.Registry
+	upgradedStreams sync.WaitGroup
 	// closed ends with Server.Close.
 	closed context.Context
 }
@@ -73,8 +80,29 @@ type server struct {
 // Server is an http.Server whose Shutdown and Close also cover the event connections that have been upgraded.
 type Server struct {
 	*http.Server
+	// GetCertificate, if set before Serve, makes the server use TLS.
+	GetCertificate func() *tls.Certificate
+
+	connections          *connectionTable
+	handshakes           handshakeGate
 	upgradedStreams      *sync.WaitGroup
 	closeUpgradedStreams func()
+}
+
+// Serve accepts connections on listener, within the server's limits.
+func (s *Server) Serve(listener net.Listener) error {
+	listener = trackingListener{listener, s.connections}
+	if s.GetCertificate != nil {
+		listener = tls.NewListener(listener, &tls.Config{
+			GetConfigForClient: func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
+				getTrackedConnection(hello.Conn).addPendingBytes(-usualClientHelloBytes)
+				s.handshakes.waitForTurn()
+				return nil, nil
+			},
+			GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return s.GetCertificate(), nil },
+		})
+	}
+	return s.Server.Serve(listener)
 }
 
 // Shutdown waits for the requests in progress and for the event streams, which Hub.Close ends.
@@ -93,8 +121,7 @@ func (s *Server) Close() error {
 	return s.Server.Close()
 }
 
-// NewServer returns a server with its handler, limits and timeouts set. The caller may set TLSConfig,
-// and calls Serve or ServeTLS.
+// NewServer returns a server with its handler, limits and timeouts set.
 func NewServer(config Config) (*Server, error) {
 	if config.Guard == nil {
 		return nil, errors.New("the API has no Guard")
@@ -105,25 +132,47 @@ func NewServer(config Config) (*Server, error) {
 	if config.GetStatus == nil {
 		config.GetStatus = config.Backend.GetStatus
 	}
-	s := &server{Config: config, waiters: semaphore.NewWeighted(maxWaiters), exports: semaphore.NewWeighted(maxExports)}
+	s := &server{Config: config, waiters: semaphore.NewWeighted(maxWaiters), exports: semaphore.NewWeighted(maxExports), largeRequests: semaphore.NewWeighted(maxLargeRequests)}
 	s.centre, _ = config.Backend.(*centre.Centre)
 	s.views = &viewConverter{backend: config.Backend, history: config.NameHistory, centre: s.centre}
-	result := &Server{upgradedStreams: &s.upgradedStreams}
+	result := &Server{upgradedStreams: &s.upgradedStreams, connections: &connectionTable{limit: getConnectionLimit()}}
 	s.closed, result.closeUpgradedStreams = context.WithCancel(context.Background())
-	connections := &connectionTable{limit: getConnectionLimit(), byConnection: map[net.Conn]*trackedConnection{}}
 	// With HTTP/1 a stream is one TCP connection, so a stalled export cannot delay an execute.
 	var protocols http.Protocols
 	protocols.SetHTTP1(true)
 	result.Server = &http.Server{
-		Handler:        s.addPage(s.requireAuthorization(trackConnectionUse(s.newRouter()))),
+		Handler:        s.addPage(s.requireAuthorization(s.newRouter())),
 		Protocols:      &protocols,
 		MaxHeaderBytes: maxHeaderBytes,
 		ReadTimeout:    readTimeout,
 		WriteTimeout:   client.MaxWait + 2*backendTimeout, // Streams replace it before each write.
 		IdleTimeout:    2 * time.Minute,
-		ErrorLog:       slog.NewLogLogger(config.Logger.Handler(), slog.LevelWarn),
-		ConnState:      connections.handleStateChange,
-		ConnContext:    connections.addConnection,
+		ErrorLog:       log.New(&limitedLog{logger: config.Logger, limiter: rate.NewLimiter(1, serverErrorBurst)}, "", 0),
+		ConnState: func(connection net.Conn, state http.ConnState) {
+			if state == http.StateIdle {
+				getTrackedConnection(connection).setIdle()
+			}
+		},
+		ConnContext: newConnectionContext,
 	}
 	return result, nil
+}
+
+// serverErrorBurst of net/http's errors are logged at once, and then one a second.
+const serverErrorBurst = 20
+
+// limitedLog takes net/http's errors, most of which any client can cause, such as a failed TLS handshake.
+type limitedLog struct {
+	logger        *slog.Logger
+	limiter       *rate.Limiter
+	unloggedCount atomic.Uint64
+}
+
+func (l *limitedLog) Write(line []byte) (int, error) {
+	if l.limiter.Allow() {
+		l.logger.Warn(strings.TrimSpace(string(line)), "unlogged_errors", l.unloggedCount.Swap(0))
+	} else {
+		l.unloggedCount.Add(1)
+	}
+	return len(line), nil
 }

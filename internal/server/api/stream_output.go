@@ -68,7 +68,11 @@ func upgradeConnection(ctx context.Context, writer http.ResponseWriter) (upgrade
 	if err != nil {
 		return upgradedConnection{}, err
 	}
-	context.AfterFunc(ctx, func() { getSocket(connection).Close() }) // Closing the TLS layer could block on the peer.
+	tracked := getTrackedConnection(connection)
+	context.AfterFunc(ctx, func() { tracked.Close() })
+	if connection == tracked {
+		connection = tracked.Conn // rawio needs the socket.
+	}
 	wrapped := rawio.WrapConnection(connection)
 	upgraded := upgradedConnection{wrapped, io.MultiReader(copyBuffered(buffers.Reader), wrapped)}
 	return upgraded, upgraded.writeBy(time.Now().Add(streamWriteTimeout), []byte(upgradeResponse))

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"bytes"
 	"encoding/json"
 	"errors"
 	"maps"
@@ -32,6 +33,9 @@ func unmarshalStrictly(data []byte, value any) error {
 func checkBody(data []byte) *decision.Error {
 	_, err := jsontext.AppendFormat(nil, data)
 	if err == nil {
+		if refusal := checkValues(data); refusal != nil {
+			return refusal
+		}
 		return checkExplicitZeros(data)
 	}
 	var field string
@@ -40,6 +44,33 @@ func checkBody(data []byte) *decision.Error {
 		err = syntaxError.Err
 	}
 	return decision.NewError(decision.CodeInvalid, field, "invalid JSON: %v", err)
+}
+
+// maxBodyValues holds the largest equipment report. Validation keeps an error for each invalid value.
+const maxBodyValues = 100_000
+
+// nonNullFields change whether, when, how often or at which risk an action switches if they are absent, and validation takes null for that.
+var nonNullFields = []string{"test", "execute_at", "cancel_time", "max_risk", "rounds", "retry_of", "idempotency_key"}
+
+// checkValues requires valid JSON.
+func checkValues(data []byte) *decision.Error {
+	decoder := jsontext.NewDecoder(bytes.NewBuffer(data))
+	for valueCount := 0; valueCount <= maxBodyValues; {
+		container, length := decoder.StackIndex(decoder.StackDepth())
+		token, _ := decoder.ReadToken() // It fails only at the end.
+		if token.Kind() == jsontext.KindInvalid {
+			return nil
+		}
+		if isName := container == '{' && length%2 == 0; !isName && token.Kind() != ']' {
+			valueCount++
+		}
+		if token.Kind() == 'n' && decoder.StackDepth() == 1 {
+			if field := decoder.StackPointer().LastToken(); slices.Contains(nonNullFields, field) {
+				return decision.NewError(decision.CodeInvalid, field, "is null; give a value or omit the field")
+			}
+		}
+	}
+	return decision.NewError(decision.CodeInvalid, "", "the body has more than the limit of %d JSON values", maxBodyValues)
 }
 
 // checkExplicitZeros refuses the times that the request types cannot tell from an absent field.

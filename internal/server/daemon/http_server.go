@@ -1,7 +1,6 @@
 package daemon
 
 import (
-	"crypto/tls"
 	"errors"
 	"net"
 	"net/http"
@@ -47,9 +46,7 @@ func listenHTTP(config *Config, certificate *apiCertificate, apiConfig api.Confi
 		return nil, &fieldError{field: "api.listen_address", cause: err}
 	}
 	if certificate.served.Load() != nil {
-		s.listener = tls.NewListener(s.listener, &tls.Config{
-			GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return certificate.served.Load(), nil },
-		})
+		s.GetCertificate = certificate.served.Load
 	}
 	return s, nil
 }
