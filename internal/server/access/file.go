@@ -45,7 +45,7 @@ func ReadFile(path string) ([]Token, error) {
 	}
 	var tokens []Token
 	if err := decimal.UnmarshalYAML(content, &tokens); err != nil {
-		return nil, fmt.Errorf("%s is not a list of tokens with name, scopes and sha256: %s", path, yaml.FormatError(err, false, false))
+		return nil, fmt.Errorf("%s is not a list of tokens with name, scopes and sha256: %w", path, err)
 	}
 	for index := range tokens {
 		tokens[index].Digest = strings.ToLower(tokens[index].Digest)

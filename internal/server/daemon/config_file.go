@@ -58,14 +58,12 @@ func parseConfigFile(path string) (*configFile, error) {
 		return nil, err
 	}
 	file := &configFile{path: path, config: DefaultConfig()}
-	syntax, err := decimal.ParseYAML(content)
-	if err != nil {
+	if file.root, err = decimal.ParseYAML(content); err != nil {
 		return nil, file.locateErrors(err)
 	}
-	if len(syntax.Docs) != 1 || syntax.Docs[0].Body == nil {
+	if file.root == nil {
 		return nil, fmt.Errorf("%s: expected one YAML document with the keys station, fleet_file, key_file and data_directory", path)
 	}
-	file.root = syntax.Docs[0].Body
 	if err := file.decodeKeys(); err != nil {
 		return nil, err
 	}
@@ -107,6 +105,9 @@ func (f *configFile) decodeKeys() error {
 	}
 	var problems []error
 	for _, pair := range mapping.Values {
+		if key := pair.Key.String(); pair.Value.Type() == ast.NullType && (key == "api" || key == "log") {
+			continue // These sections always apply, so an empty one omits nothing.
+		}
 		if err := decimal.DecodeYAMLNode(pair, &f.config); err != nil {
 			problems = append(problems, &fieldError{field: pair.Key.String(), cause: err})
 		} else if pair.Key.String() == "station" && pair.Value.Type() == ast.BoolType {

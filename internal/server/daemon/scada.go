@@ -1,7 +1,6 @@
 package daemon
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"net"
@@ -25,12 +24,8 @@ func loadScadaConfig(config *Config, isCentre bool) (*scada.Config, error) {
 	if err != nil {
 		return nil, &fieldError{field: "scada_file", cause: err}
 	}
-	loaded, keys := new(scada.Config), map[string]any{}
-	if err = cmp.Or(decimal.UnmarshalYAML(content, loaded), decimal.UnmarshalYAML(content, &keys)); err == nil {
-		// A key with no value must not turn TLS off.
-		if _, hasTLS := keys["tls"]; hasTLS {
-			loaded.TLS = cmp.Or(loaded.TLS, new(scada.TLSFiles))
-		}
+	loaded := new(scada.Config)
+	if err = decimal.UnmarshalYAML(content, loaded); err == nil {
 		loaded.ResolvePaths(filepath.Dir(config.ScadaFile))
 		err = loaded.Validate()
 	}

@@ -10,10 +10,8 @@ import (
 	"strings"
 	"time"
 
+	"github.com/goccy/go-yaml"
 	"github.com/goccy/go-yaml/ast"
-	"github.com/goccy/go-yaml/lexer"
-	"github.com/goccy/go-yaml/parser"
-	"github.com/goccy/go-yaml/token"
 
 	"github.com/pelham-grid/gonogo/internal/base/decimal"
 	"github.com/pelham-grid/gonogo/internal/domain/fleet"
@@ -52,47 +50,17 @@ type mapping struct {
 
 // parseDocument returns the body of a single YAML document, or nil if it is empty.
 func (d *decoder) parseDocument(text string) (ast.Node, error) {
-	tokens := lexer.Tokenize(text)
-	if err := checkNesting(tokens); err != nil {
+	body, err := decimal.ParseYAML([]byte(text))
+	if syntax, isSyntax := errors.AsType[*yaml.SyntaxError](err); isSyntax {
+		return nil, fmt.Errorf("line %d: %s", syntax.Token.Position.Line, syntax.Message)
+	} else if body == nil {
 		return nil, err
 	}
-	file, err := parser.Parse(tokens, 0)
-	if err != nil {
-		return nil, err
-	}
-	var body ast.Node
-	for _, document := range file.Docs {
-		if document.Body == nil || document.Body.Type() == ast.DirectiveType {
-			continue
-		}
-		if body != nil {
-			return nil, fmt.Errorf("line %d: expected one YAML document, found a second", document.Body.GetToken().Position.Line)
-		}
-		body = document.Body
-		for _, node := range ast.Filter(ast.AnchorType, body) {
-			anchor := node.(*ast.AnchorNode)
-			d.anchors[anchor.Name.GetToken().Value] = anchor.Value
-		}
+	for _, node := range ast.Filter(ast.AnchorType, body) {
+		anchor := node.(*ast.AnchorNode)
+		d.anchors[anchor.Name.GetToken().Value] = anchor.Value
 	}
 	return body, nil
-}
-
-// checkNesting runs before the parser, whose memory grows with the square of the depth.
-func checkNesting(tokens token.Tokens) error {
-	flowDepth := 0
-	for _, t := range tokens {
-		switch t.Type {
-		case token.SequenceStartType, token.MappingStartType:
-			flowDepth++
-		case token.SequenceEndType, token.MappingEndType:
-			flowDepth--
-		}
-		// Each level of a block sequence takes two columns.
-		if flowDepth > maxNesting || t.Type == token.SequenceEntryType && t.Position.Column > 2*maxNesting {
-			return fmt.Errorf("line %d: nesting is deeper than the limit of %d levels", t.Position.Line, maxNesting)
-		}
-	}
-	return nil
 }
 
 // getChild returns the value at v.path.key, from an override if there is one and from node otherwise.

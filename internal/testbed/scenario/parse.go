@@ -25,7 +25,6 @@ import (
 // Limits of a scenario. They bound the memory of its World.
 const (
 	maxFileBytes    = 256 << 10
-	maxNesting      = 32
 	maxStations     = 200_000
 	maxWiredRelays  = 1000
 	maxCentres      = 2
