@@ -144,7 +144,8 @@ func (s *Store) detectDiskLoss() error {
 	migrated, migratedErr := readFingerprint(&s.options, identityName, segmentNames, omitChangeTime)
 	archivedSequence, archiveErr := s.archive.Get().getSequenceOr(s.working.archivedSequence)
 	unmodified, isLogUntouched, unmodifiedErr := readContentFingerprint(&s.options)
-	if err := errors.Join(unmodifiedErr, currentErr, migratedErr, archiveErr); err != nil {
+	stored, identityErr := readIdentity(s.options.FS, s.options.Directory, s.options.Station)
+	if err := errors.Join(identityErr, unmodifiedErr, currentErr, migratedErr, archiveErr); err != nil {
 		return err
 	}
 	// This file exists only if migrateInPlace was interrupted. After an error the fingerprint matches no other.
@@ -153,8 +154,9 @@ func (s *Store) detectDiskLoss() error {
 		logDamagedTail(s.options.Logger, s.working.sequence)
 	}
 	current = joinFingerprints(current, unmodified)
-	marker := s.marker.readEvidence(s.log)
-	isCopy := !current.matchesSaved(s.working.fingerprint, isLogUntouched || marker == markerShowsCurrentLog) && !slices.Contains([]fingerprint{migrated, interrupted}, s.working.fingerprint)
+	isJustMigrated := slices.Contains([]fingerprint{migrated, interrupted}, s.working.fingerprint)
+	marker := s.marker.readEvidence(s.log, stored.Format >= firstCanaryFormat && !isJustMigrated)
+	isCopy := !current.matchesSaved(s.working.fingerprint, isLogUntouched || marker == markerShowsCurrentLog) && !isJustMigrated
 	// A copy may leave the identity file alone, since that never changes.
 	isCopy = isCopy || marker == markerShowsRestore || !isLogUntouched && marker != markerShowsCurrentLog
 	s.isLogBehindArchive = archivedSequence > s.working.sequence

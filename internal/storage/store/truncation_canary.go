@@ -38,10 +38,12 @@ func (s *segment) hasCanary() bool {
 	return found
 }
 
-// reserveCanary requires that the log holds every confirmed write, or says that the disk is lost. After an error a
-// change of the segment's attributes counts as a restore.
-func (s *segment) reserveCanary() {
-	if found, err := findCanary(s.file.Fd()); err == nil && !found && unix.Fallocate(int(s.file.Fd()), unix.FALLOC_FL_KEEP_SIZE, canaryOffset, pageBytes) == nil {
-		_ = s.file.Sync()
+// reserveCanary reports whether the canary is on disk. It requires that the log holds every confirmed write, or says that the
+// disk is lost. After an error a change of the segment's attributes counts as a restore.
+func (s *segment) reserveCanary() bool {
+	found, err := findCanary(s.file.Fd())
+	if err != nil || !found && unix.Fallocate(int(s.file.Fd()), unix.FALLOC_FL_KEEP_SIZE, canaryOffset, pageBytes) != nil {
+		return false
 	}
+	return s.file.Sync() == nil && s.hasCanary()
 }

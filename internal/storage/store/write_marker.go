@@ -25,15 +25,19 @@ import (
 // It is a counter of the log's frames that no copy can set: the assignment of a fixed set of inodes to a fixed set of names.
 // Each write of the log exchanges two of them before it is confirmed. Each start creates new inodes.
 // They are empty directories, because cp fails on a regular file that is exchanged while it copies it.
-// Their birth times identify them, because overlayfs can give a directory another inode number at any time.
+// Their birth times identify them, because overlayfs can give a directory another inode number at any time. Without birth times the numbers do.
 //
 // The exchanges are not synced, so after a power loss the counter may lag. Only one that is ahead of the log shows a restore.
 const (
 	markerName      = "LAST_WRITE"
 	draftMarkerName = "LAST_WRITE.draft"
-	// scopeName is a file that a copy keeps if it drops empty directories. It is empty, except in format 4.
-	scopeName       = "SCOPE"
-	markerSlotCount = 12
+	// scopeName is a file that a copy keeps if it drops empty directories. It is empty, or has canaryNote or the note of format 4.
+	scopeName = "SCOPE"
+	// canaryNote says that both canaries were on disk before the marker.
+	canaryNote = "the log has canaries\n"
+	// firstCanaryFormat is the first disk format that has a marker or canaries wherever the file system permits.
+	firstCanaryFormat = 5
+	markerSlotCount   = 12
 	// markerModulus is the factorial of markerSlotCount.
 	markerModulus = 479_001_600
 	// maxMarkerLag frames can follow the last state of the marker that reached the disk.
@@ -68,12 +72,13 @@ type writeMarker struct {
 
 func (m *writeMarker) getSlotPath(slot int) string { return m.path + "/" + strconv.Itoa(slot) }
 
+// readBirthTime returns the inode number, as nanoseconds, on a file system without birth times.
 func readBirthTime(path string) (time.Time, error) {
 	var status unix.Statx_t
-	if err := unix.Statx(unix.AT_FDCWD, path, 0, unix.STATX_BTIME, &status); err != nil {
+	if err := unix.Statx(unix.AT_FDCWD, path, 0, unix.STATX_BTIME|unix.STATX_INO, &status); err != nil {
 		return time.Time{}, err
 	} else if status.Mask&unix.STATX_BTIME == 0 {
-		return time.Time{}, errors.ErrUnsupported
+		return time.Unix(0, int64(status.Ino)), nil
 	}
 	return time.Unix(status.Btime.Sec, int64(status.Btime.Nsec)), nil
 }
@@ -187,6 +192,10 @@ func (k *markerKeeper) replace(log *writeAheadLog) error {
 	if k.current = nil; !log.hasInodes() {
 		return nil
 	}
+	var scope []byte
+	if hasFirst, hasSecond := log.segments[0].reserveCanary(), log.segments[1].reserveCanary(); hasFirst && hasSecond {
+		scope = []byte(canaryNote)
+	}
 	fs, path := k.options.FS, k.options.getPath(markerName)
 	marker := &writeMarker{path: k.options.getPath(draftMarkerName)}
 	draftPath := marker.path
@@ -198,7 +207,7 @@ func (k *markerKeeper) replace(log *writeAheadLog) error {
 			return err
 		},
 		func() error { return marker.setCounter(log.last.sequence) },
-		func() error { return kv.WriteNewFile(fs, fs.PathJoin(draftPath, scopeName), nil) },
+		func() error { return kv.WriteNewFile(fs, fs.PathJoin(draftPath, scopeName), scope) },
 		func() error { return durable.SyncDirectory(fs.OpenDir, draftPath) },
 		func() error { return removeMarker(fs, path) },
 		func() error { return fs.Rename(draftPath, path) },
@@ -208,9 +217,6 @@ func (k *markerKeeper) replace(log *writeAheadLog) error {
 		return err
 	}
 	marker.path, k.current = path, marker
-	for index := range log.segments {
-		log.segments[index].reserveCanary()
-	}
 	return nil
 }
 
@@ -253,22 +259,28 @@ func (k *markerKeeper) update(log *writeAheadLog, isCheckpoint bool, guard kv.Gu
 	return err
 }
 
-func (k *markerKeeper) readEvidence(log *writeAheadLog) markerEvidence {
+// readEvidence takes a log with neither a marker nor canaries for a restored one if isRequired.
+func (k *markerKeeper) readEvidence(log *writeAheadLog, isRequired bool) markerEvidence {
 	if !log.hasInodes() {
 		return markerShowsNothing
 	}
 	marker, err := loadMarker(k.options.getPath(markerName))
 	scope, scopeErr := kv.ReadFile(k.options.FS, k.options.getPath(markerName, scopeName))
+	hasCanaries := log.segments[0].hasCanary() && log.segments[1].hasCanary()
 	if errors.Is(err, os.ErrNotExist) && scopeErr == nil {
 		return markerShowsRestore // A copy has dropped the empty directories.
+	} else if err != nil && isRequired && !hasCanaries {
+		return markerShowsRestore
 	} else if err != nil {
 		return markerShowsNothing
 	}
 	switch sequence := log.last.sequence; {
 	case marker.getLag(sequence) > maxMarkerLag:
 		return markerShowsRestore
-	case log.segments[0].hasCanary() && log.segments[1].hasCanary():
+	case hasCanaries:
 		return markerShowsCurrentLog
+	case string(scope) == canaryNote:
+		return markerShowsRestore
 	// Format 4 has no canaries, and leaves this note at a stop.
 	case string(scope) == fmt.Sprintf("marker %016x was closed at frame %d\n", marker.inodeDigest, sequence):
 		return markerShowsCurrentLog
