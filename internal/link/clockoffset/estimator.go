@@ -75,6 +75,9 @@ type peerClock struct {
 	hasQuorum      bool
 	// widening is how much the own pauses have added to the width of own and reference.
 	widening time.Duration
+	// referenceBeforePause is the last reference that no pause of the peer has widened. It applies until widenedUntil, which is zero for a narrow reference.
+	referenceBeforePause epochRange
+	widenedUntil         time.Duration
 	// isCell means that the sample is from a cell node of a wired relay.
 	isCell bool
 	// holdUntil is nonzero if own and reference are from before a delayed sample.
@@ -108,10 +111,27 @@ func (c *peerClock) holdIfDelayed(last *peerClock) {
 	}
 }
 
+// keepReferenceBeforePause notes that the peer has widened its reference for a pause of its own.
+func (c *peerClock) keepReferenceBeforePause(last *peerClock) {
+	before, until := last.referenceBeforePause, last.widenedUntil
+	if c.sampledAt >= until {
+		before = last.reference
+	}
+	if c.pausedTime-last.pausedTime > minChange {
+		until = c.sampledAt + maxHoldTime
+	}
+	if c.sampledAt < until && c.reference.getWidth() > before.getWidth()+minDatingGain {
+		c.referenceBeforePause, c.widenedUntil = before, until
+	}
+}
+
 // vote is a peer's reference as it is in use.
 type vote struct {
 	reference epochRange
 	hasQuorum bool
+	// referenceBeforePause applies if isWidened.
+	referenceBeforePause epochRange
+	isWidened            bool
 }
 
 // getWeight returns the least number of clocks that the vote stands for.
@@ -210,7 +230,8 @@ func (e *Estimator) AddSample(now clock.Now, peer fleet.StationID, sample Sample
 		return
 	}
 	next.holdIfDelayed(last)
-	if last.hasQuorum != next.hasQuorum || last.own.getDistance(next.own) != 0 || last.reference.getDistance(next.reference) != 0 ||
+	next.keepReferenceBeforePause(last)
+	if last.hasQuorum != next.hasQuorum || last.widenedUntil != next.widenedUntil || last.own.getDistance(next.own) != 0 || last.reference.getDistance(next.reference) != 0 ||
 		now.Mono-last.sampledAt > sampleLifetime/2 {
 		e.invalidateCache()
 	}
@@ -282,7 +303,7 @@ func (e *Estimator) addPeerVotes(now time.Duration) {
 		}
 		if age < sampleLifetime || !e.hasQuorum {
 			e.references.add(c.reference.widen(drift))
-			e.votes = append(e.votes, vote{c.reference.widen(drift), c.hasQuorum})
+			e.votes = append(e.votes, vote{c.reference.widen(drift), c.hasQuorum, c.referenceBeforePause.widen(drift), now < c.widenedUntil})
 		}
 		e.isFresh = e.isFresh || age < sampleLifetime
 		e.hasQuorum = e.hasQuorum || c.hasQuorum || index+1 >= quorumSize
@@ -325,6 +346,21 @@ func (e *Estimator) IsDisputed(now clock.Now, limit time.Duration) bool {
 	allowed := epochRange{getEpoch(now), getEpoch(now)}.widen(limit)
 	return e.references.lows[e.references.count()-1] > allowed.high && e.isDisputedBy(func(r epochRange) bool { return r.low > allowed.high }) ||
 		e.references.highs[0] < allowed.low && e.isDisputedBy(func(r epochRange) bool { return r.high < allowed.low })
+}
+
+// IsHiddenByPause reports whether only the peers' pauses make their references wide enough to include now.Wall.
+// Either the clock is wrong by more than limit or the station has shared the pause, and the next narrow reference shows which.
+func (e *Estimator) IsHiddenByPause(now clock.Now, limit time.Duration) (isHidden bool) {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	e.refreshCache(now.Mono)
+	for _, v := range e.votes {
+		if !v.isWidened {
+			return false
+		}
+		isHidden = isHidden || v.referenceBeforePause.getProvenOffset(getEpoch(now)).Abs() > limit
+	}
+	return isHidden
 }
 
 // isDisputedBy weighs the votes that isAgainst selects, of which there is at least one, against those

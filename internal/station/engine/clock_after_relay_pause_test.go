@@ -2,57 +2,56 @@ package engine_test
 
 import (
 	"fmt"
-	"slices"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/pelham-grid/gonogo/internal/base/testutil"
-	"github.com/pelham-grid/gonogo/internal/domain/alarm"
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
 )
 
-// openAfterClockStep pauses the only wired relay for pause, and 200 ms later steps a member's clock by step. It returns after the decision.
-func openAfterClockStep(t *testing.T, timing decision.Timing, pause, step time.Duration) (*testFleet, towerTrial) {
+// openAfterClockStep pauses the only wired relay for pause, and opens a decision openDelay later. It steps a member's clock by step
+// just before the opening, or with isStepFirst before the pause. It returns after the decision.
+func openAfterClockStep(t *testing.T, timing decision.Timing, pause, openDelay, step time.Duration, isStepFirst bool) (*testFleet, towerTrial) {
 	const wiredRelay = 16
 	f := startFleetFrom(t, "stations: 16, towers: 4, wired_relays: 1", fixThreshold(1))
 	f.timing = timing
 	f.advance(23 * time.Second)
 	trial := towerTrial{members: f.world.Towers[0].Stations[:3]}
 	request := f.buildShortestRequest(trial.members...)
+	if isStepFirst {
+		f.stepClock(trial.members[1], step)
+	}
 	if pause > 0 {
 		f.PauseMachine(wiredRelay, pause)
 		f.advance(pause)
 		f.stepClock(wiredRelay, pause)
 	}
-	f.advance(200 * time.Millisecond)
-	f.stepClock(trial.members[1], step)
+	if f.advance(openDelay); !isStepFirst {
+		f.stepClock(trial.members[1], step)
+	}
 	trial.id = f.open(trial.members[0], request)
 	f.advance(time.Minute)
 	return f, trial
 }
 
-// For a few round trips the relay's clock reference is as wide as its pause, and confirms the wrong clock.
-func TestKnownIssueWrongClockExecutesEarlyJustAfterAWiredRelayPause(t *testing.T) {
+// For a few round trips the relay's clock reference is as wide as its pause, and includes the wrong clock.
+func TestWrongClockDoesNotExecuteJustAfterAWiredRelayPause(t *testing.T) {
 	const pause, step = 5 * time.Second, 1500 * time.Millisecond
 	for _, timing := range bothTimings {
 		t.Run(fmt.Sprint(timing), func(t *testing.T) {
 			t.Parallel()
-			f, trial := openAfterClockStep(t, timing, 0, step)
+			f, trial := openAfterClockStep(t, timing, 0, 200*time.Millisecond, step, false)
 			require.Empty(t, f.executeTimes[trial.id], "executions without the pause")
-
-			f, trial = openAfterClockStep(t, timing, pause, step)
-			var violation error
-			if times := f.executeTimes[trial.id]; len(times) > 0 {
+			for openDelay := time.Duration(0); openDelay <= 400*time.Millisecond; openDelay += 100 * time.Millisecond {
+				f, trial = openAfterClockStep(t, timing, pause, openDelay, step, false)
+				assert.Empty(t, f.executeTimes[trial.id], "executions with a wrong clock, opened %v after the pause", openDelay)
+				f, trial = openAfterClockStep(t, timing, pause, openDelay, step, true)
+				assert.Empty(t, f.executeTimes[trial.id], "executions with a clock that was wrong before the pause, opened %v after it", openDelay)
+				f, trial = openAfterClockStep(t, timing, pause, openDelay, 0, false)
 				f.requireExecuted(trial.id, trial.members...)
-				require.InDelta(t, step, slices.Max(times)-slices.Min(times), float64(10*time.Millisecond), "time between the executions")
-				for _, member := range trial.members {
-					require.Equal(t, alarm.Counts{}, f.getStatus(member).OpenAlarms, "open alarms at station %d", member)
-				}
-				violation = fmt.Errorf("a member executed %v before the others, with no alarm", step)
 			}
-			testutil.RequireKnownIssue(t, violation)
 		})
 	}
 }

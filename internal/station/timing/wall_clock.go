@@ -15,7 +15,7 @@ const (
 	ClockConfirmed ClockState = iota
 	// ClockUnsampled means that no peer's clock is known.
 	ClockUnsampled
-	// ClockDisputed means that some peer proves an error, and neither side has a majority.
+	// ClockDisputed means that some peer proves an error, and neither side has a majority, or that a peer's pause has voided such a proof.
 	ClockDisputed
 	// ClockWrong means that a quorum proves an error beyond the limit.
 	ClockWrong
@@ -29,7 +29,7 @@ func (m *Monitor) ClassifyClock(now clock.Now) (ClockState, clockoffset.Offset) 
 		return ClockUnsampled, offset
 	case isBeyondLimit && offset.HasQuorum:
 		return ClockWrong, offset
-	case isBeyondLimit || m.clocks.IsDisputed(now, m.maxError):
+	case isBeyondLimit || m.clocks.IsDisputed(now, m.maxError) || m.clocks.IsHiddenByPause(now, m.maxError):
 		return ClockDisputed, offset
 	default:
 		return ClockConfirmed, offset

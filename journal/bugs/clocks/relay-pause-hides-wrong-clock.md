@@ -20,6 +20,6 @@ wide for up to two keepalive periods. In a trace that was over 65 s. The relay's
 | A member keeps its last narrow interval | Not built. That one may be from the relay's answers before it knew of the pause, and is wrong if the member shared the pause |
 | Widen a sample only by the part of the pause that was proven after its frame | Not built. An idle link would still have no new sample |
 
-**What remains.** The reference is wide for a few round trips. With earliest execution and a threshold of 1, 3 of 144 decisions that opened within 1 s of the pause had an execution, all within 0.2 s.
+**What remained,** until a [second fix](wide-reference-confirms-wrong-clock.md). The reference is wide for a few round trips. With earliest execution and a threshold of 1, 3 of 144 decisions that opened within 1 s of the pause had an execution, all within 0.2 s.
 
 **Test.** The last script of `testdata/clocks/wired_relay`.
