@@ -71,6 +71,10 @@ type AlarmList struct {
 
 	Acknowledged     []Alarm `json:"acknowledged,omitempty" doc:"The acknowledged alarms of unresolved decisions, newest decision first. Their controllers keep their interlocks."`
 	MoreAcknowledged bool    `json:"more_acknowledged,omitempty" doc:"More such decisions exist than limit."`
+
+	UnresolvedCount  int               `json:"unresolved_count" doc:"The number of decisions with an open or an acknowledged alarm, listed or not."`
+	UnresolvedCounts map[AlarmType]int `json:"unresolved_counts" doc:"The same for each type of alarm about a decision."`
+	Incomplete       string            `json:"incomplete,omitempty" doc:"Why the centre may lack open alarms, other than those of silent stations."`
 }
 
 // AlarmSubject is what an alarm is about.

@@ -23,7 +23,7 @@ func newStationsCommand() *cobra.Command {
 }
 
 func newAlarmsCommand() *cobra.Command {
-	command := &cobra.Command{Use: "alarms", Short: "List the fleet's open alarms, most severe first", Args: cobra.NoArgs}
+	command := &cobra.Command{Use: "alarms", Short: "List the fleet's open alarms, most severe first, and the acknowledged ones of unresolved incidents", Args: cobra.NoArgs}
 	limit := command.Flags().Int("limit", 100, "most alarms of each type, up to 2000")
 	command.AddCommand(newAlarmHistoryCommand())
 	return newClientCommand(command, func(ctx context.Context, centre *stationSession, _ []string) error {
@@ -42,7 +42,13 @@ func newAlarmsCommand() *cobra.Command {
 		if centre.useJSON && omittedCount > 0 {
 			defer fmt.Fprintf(centre.stderr, "stopped at --limit %d; %d more open alarms exist\n", *limit, omittedCount)
 		}
-		return printRows(centre, list.Alarms, display.FormatAlarmList(list))
+		if centre.useJSON && list.MoreAcknowledged {
+			defer fmt.Fprintf(centre.stderr, "stopped at --limit %d; more acknowledged incidents exist\n", *limit)
+		}
+		if list.Incomplete != "" {
+			fmt.Fprintln(centre.stderr, display.Escape("the list may be incomplete: "+list.Incomplete))
+		}
+		return printRows(centre, slices.Concat(list.Alarms, list.Acknowledged), display.FormatAlarmList(list))
 	})
 }
 
@@ -102,7 +108,7 @@ func addAlarmNumbersFlag(command *cobra.Command, numbers *[]int) {
 
 func newAcknowledgeCommand() *cobra.Command {
 	command := &cobra.Command{
-		Use: "acknowledge ID...", Short: "Close alarms of decisions at this centre, without telling the members", Args: cobra.MinimumNArgs(1),
+		Use: "acknowledge ID...", Short: "Mark alarms of decisions as seen at this centre; the incidents stay until they are resolved", Args: cobra.MinimumNArgs(1),
 	}
 	var numbers []int
 	addAlarmNumbersFlag(command, &numbers)

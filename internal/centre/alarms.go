@@ -2,10 +2,6 @@ package centre
 
 import (
 	"context"
-	"log/slog"
-	"maps"
-	"slices"
-	"sync"
 	"time"
 
 	"github.com/pelham-grid/gonogo/internal/centre/database"
@@ -13,19 +9,11 @@ import (
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
 )
 
-// historyScanCount bounds the time for which the search for acknowledged alarms holds the disk.
-const historyScanCount = 1000
-
 // DecisionAlarms lists and acknowledges the alarms about decisions. It is safe for concurrent use.
 type DecisionAlarms struct {
 	db        *database.Database
 	readClock func() time.Time
 	writer    *writer
-
-	mutex sync.Mutex
-	// acknowledgedCounts has the decisions that may have an acknowledged alarm whose incident is unresolved. The count tells a
-	// further acknowledgement from the one that a listing has found settled.
-	acknowledgedCounts map[decision.ID]int
 }
 
 // DecisionAlarm is an alarm about a decision. View has no Members.
@@ -88,74 +76,42 @@ func (a *DecisionAlarms) ScanAlarmHistory(span database.HistorySpan, visit func(
 
 // AcknowledgeAlarms is database.Summary.Acknowledge. It has no effect at the other centre or the members.
 func (a *DecisionAlarms) AcknowledgeAlarms(ctx context.Context, id decision.ID, numbers []int, caller string) (decision.View, error) {
-	// The write may take effect after ctx has ended.
-	err := runUntilCancelled(ctx, func() error {
-		defer a.addAcknowledged(id)
-		return a.writer.editSummary(context.WithoutCancel(ctx), id, func(summary *database.Summary, now time.Time) error { return summary.Acknowledge(now, numbers, caller) })
-	})
+	err := a.writer.editSummary(ctx, id, func(summary *database.Summary, now time.Time) error { return summary.Acknowledge(now, numbers, caller) })
 	if err != nil {
 		return decision.View{}, err
 	}
 	return a.writer.readView(id)
 }
 
-func (a *DecisionAlarms) addAcknowledged(id decision.ID) {
-	a.mutex.Lock()
-	defer a.mutex.Unlock()
-	a.acknowledgedCounts[id]++
-}
-
-// isAwaitingResolution reports whether the alarm at index is acknowledged, and the controllers still hold their interlocks for its cause.
-func isAwaitingResolution(summary *database.Summary, index int) bool {
-	occurrence := &summary.Alarms[index]
-	return summary.Spec != nil && summary.Resolution == nil && occurrence.EndedAt.IsZero() && !occurrence.AcknowledgedAt.IsZero()
-}
-
-// findAcknowledgedAlarms reads the alarm history once after a start, newest first, since no index has these.
-func (a *DecisionAlarms) findAcknowledgedAlarms(ctx context.Context, logger *slog.Logger) {
-	var span database.HistorySpan
-	for isDone := false; !isDone && ctx.Err() == nil; {
-		scannedCount := 0
-		cursor, err := a.db.ScanHistory(span, func(entry database.HistoryEntry) bool {
-			if entry.Summary != nil && isAwaitingResolution(entry.Summary, entry.Number-1) {
-				a.addAcknowledged(entry.Summary.ID)
-			}
-			scannedCount++
-			return scannedCount <= historyScanCount
-		})
-		if err != nil {
-			logger.Error("cannot list the acknowledged incidents from before the start; see the alarm history", "error", err)
-		}
-		span.Cursor, isDone = cursor, err != nil || cursor == nil
-	}
-}
-
 // ListAcknowledgedAlarms returns the acknowledged alarms of the newest limit decisions that await a resolution, and whether there are others.
 func (a *DecisionAlarms) ListAcknowledgedAlarms(limit int) (alarms []DecisionAlarm, hasMore bool) {
-	a.mutex.Lock()
-	counts, listedCount := maps.Clone(a.acknowledgedCounts), 0
-	a.mutex.Unlock()
-	for _, id := range slices.Backward(slices.SortedFunc(maps.Keys(counts), decision.CompareIDs)) {
+	ids := a.db.ListIncidents(true)
+	for _, id := range ids[:min(len(ids), limit)] {
 		// A damaged block must not hide the open alarms. The disk's fault is shown with them.
-		summary, err := a.db.FindSummary(id)
-		earlierCount := len(alarms)
+		summary, _ := a.db.FindSummary(id)
 		for index := 0; summary != nil && index < len(summary.Alarms); index++ {
-			if !isAwaitingResolution(summary, index) {
-				continue
-			} else if listedCount == limit {
-				return alarms, true
+			if summary.IsAwaitingResolution(&summary.Alarms[index]) {
+				alarms = append(alarms, a.describePresentAlarm(summary, index+1))
 			}
-			alarms = append(alarms, a.describePresentAlarm(summary, index+1))
-		}
-		if len(alarms) > earlierCount {
-			listedCount++
-		} else if err == nil {
-			a.mutex.Lock()
-			if a.acknowledgedCounts[id] == counts[id] {
-				delete(a.acknowledgedCounts, id)
-			}
-			a.mutex.Unlock()
 		}
 	}
-	return alarms, false
+	return alarms, len(ids) > limit
+}
+
+// CountIncidents is database.Database.CountIncidents.
+func (a *DecisionAlarms) CountIncidents() (incidentCount int, byType alarm.Counts) {
+	return a.db.CountIncidents()
+}
+
+// ListIncidentViews returns the decisions with an open alarm, or an acknowledged one that awaits a resolution.
+func (a *DecisionAlarms) ListIncidentViews() (views []decision.View, err error) {
+	for _, id := range a.db.ListIncidents(false) {
+		summary, err := a.db.FindSummary(id)
+		if err != nil {
+			return nil, err
+		} else if summary != nil {
+			views = append(views, summary.BuildView(a.readClock()))
+		}
+	}
+	return views, nil
 }

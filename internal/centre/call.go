@@ -118,7 +118,7 @@ func (c *caller) saveReply(ctx context.Context, timeout time.Duration, reply rec
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), timeout)
 	defer cancel()
 	return runUntilCancelled(ctx, func() error {
-		return c.writer.updateInGroup(func(t *database.Transaction) { t.AddEntry(reply.from, reply.Entry) })
+		return c.writer.saveEntry(reply)
 	})
 }
 

@@ -81,6 +81,8 @@ type Centre struct {
 	keyedSpecs    chan *decision.Spec
 	observeEvents atomic.Pointer[func([]decision.Event)]
 
+	awaitedSpecs awaitedSpecCache
+
 	namesMutex sync.Mutex
 	// namedFleet is the last fleet whose names are in the database.
 	namedFleet *fleet.Fleet
@@ -90,17 +92,17 @@ type Centre struct {
 func New(config Config) *Centre {
 	c := &Centre{Node: config.Node, config: config, db: config.Database, contacts: &contactLog{}, keyedSpecs: make(chan *decision.Spec, maxQueuedRequests)}
 	c.contacts.restoreSilence(c.db.GetStationAlarms())
-	c.writer = &writer{db: c.db, readClock: config.ReadClock, publishEvents: c.publishEvents}
+	c.writer = &writer{db: c.db, readClock: config.ReadClock, publishEvents: c.publishEvents, unsaved: map[decision.ID][]receivedReply{}}
 	c.caller = &caller{node: config.Node, db: c.db, readClock: config.ReadClock, contacts: c.contacts, writer: c.writer}
-	c.refresher = &refresher{caller: c.caller, refreshes: map[decision.ID]*refresh{}}
-	c.Alarms = &DecisionAlarms{db: c.db, readClock: config.ReadClock, writer: c.writer, acknowledgedCounts: map[decision.ID]int{}}
+	c.refresher = &refresher{caller: c.caller, refreshes: map[decision.ID]*refresh{}, requestedAt: map[decision.ID]time.Time{}}
+	c.Alarms = &DecisionAlarms{db: c.db, readClock: config.ReadClock, writer: c.writer}
 	c.Stations = &StationMonitor{node: config.Node, self: config.Self, db: c.db, readClock: config.ReadClock, contacts: c.contacts}
 	if err := c.db.ScanActions(c.Stations.Catalogue.RestoreActions); err != nil {
 		config.Logger.Error("cannot read the stored actions; the catalogue lacks those of silent stations", "error", err)
 	}
 	c.Stations.updateRefills()
 	c.collector = &collector{
-		node: config.Node, db: c.db, readClock: config.ReadClock, stations: c.Stations,
+		node: config.Node, db: c.db, readClock: config.ReadClock, stations: c.Stations, logger: config.Logger, malformedLog: rate.Sometimes{Interval: time.Minute},
 		alarmReports: make(chan ReceivedReport, maxQueuedReports), otherReports: make(chan ReceivedReport, maxQueuedReports),
 		requests: make(chan rpc.Event, maxQueuedRequests), livenessRequests: make(chan rpc.Event, maxQueuedRequests),
 	}
@@ -113,7 +115,6 @@ func (c *Centre) Run(ctx context.Context) {
 	for _, run := range []func(context.Context){c.greetStations, c.collector.serveRequests, c.collector.serveLiveness, c.watchOverdue, c.reviewKeys, c.indexMigratedHistory} {
 		maintenance.Go(func() { run(ctx) })
 	}
-	maintenance.Go(func() { c.Alarms.findAcknowledgedAlarms(ctx, c.config.Logger) })
 	repeat := func(interval time.Duration, name string, task func(context.Context) error) {
 		maintenance.Go(func() { c.repeatTask(ctx, interval, name, task) })
 	}
@@ -127,7 +128,7 @@ func (c *Centre) Run(ctx context.Context) {
 	repeat(diskCheckInterval, "use the disk", c.checkDisk)
 	repeat(actionSaveInterval, "save the stations' actions", c.Stations.saveActions)
 	repeat(pauseCheckInterval, "check for a pause", c.contacts.checkForPause)
-	c.collector.storeReports(ctx, c.config.Logger, c.publishEvents)
+	c.collector.storeReports(ctx, c.publishEvents)
 	// A deferred call would keep a panic from ending the process.
 	maintenance.Wait()
 }
@@ -181,13 +182,13 @@ func (c *Centre) publishEvents(events []decision.Event) {
 	}
 }
 
-// GetStatus returns the node's status with the fleet's alarms. A centre needs no peer to be ready.
+// GetStatus returns the node's status with the fleet's alarms, acknowledged or not. A centre needs no peer to be ready.
 func (c *Centre) GetStatus(ctx context.Context) (engine.Status, error) {
 	status, err := c.Node.GetStatus(ctx)
 	if !status.Draining {
 		status.NotReadyReason = c.Stations.findNotReadyReason()
 		status.Ready = status.NotReadyReason == ""
 	}
-	status.OpenAlarms = c.db.GetAlarmCounts()
+	_, status.OpenAlarms = c.db.CountIncidents()
 	return status, err
 }

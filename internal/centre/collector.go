@@ -7,6 +7,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"github.com/pelham-grid/gonogo/internal/base/clock"
 	"github.com/pelham-grid/gonogo/internal/centre/database"
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
@@ -17,10 +19,12 @@ import (
 
 // collector queues the stations' reports and requests, and answers each once what it carries is on disk.
 type collector struct {
-	node      Node
-	db        *database.Database
-	readClock func() time.Time
-	stations  *StationMonitor
+	node         Node
+	db           *database.Database
+	readClock    func() time.Time
+	stations     *StationMonitor
+	logger       *slog.Logger
+	malformedLog rate.Sometimes
 
 	alarmReports, otherReports      chan ReceivedReport
 	requests, livenessRequests      chan rpc.Event
@@ -44,6 +48,10 @@ func (c *Centre) HandleEvent(event rpc.Event) {
 func (c *collector) queueReport(event *rpc.Event) {
 	report, err := DecodeReport(event)
 	if err != nil {
+		c.droppedReportCount.Add(1)
+		c.malformedLog.Do(func() {
+			c.logger.Error("cannot decode a report; its station repeats it, and may run a later release", "station_id", event.Peer, "error", err)
+		})
 		return
 	}
 	c.stations.contacts.recordContact(report.From)
@@ -60,12 +68,12 @@ func (c *collector) queueReport(event *rpc.Event) {
 }
 
 // storeReports runs until ctx ends.
-func (c *collector) storeReports(ctx context.Context, logger *slog.Logger, publishEvents func([]decision.Event)) {
+func (c *collector) storeReports(ctx context.Context, publishEvents func([]decision.Event)) {
 	takeReports := func() []ReceivedReport { return takeBatch(ctx, maxReportsPerSync, c.alarmReports, c.otherReports) }
 	for reports, isFailing := takeReports(), false; reports != nil; reports = takeReports() {
 		acknowledgements, events, err := SaveReports(c.db, c.readClock(), reports)
 		if err != nil && !isFailing {
-			logger.Error("cannot store reports; stations keep them", "error", err)
+			c.logger.Error("cannot store reports; stations keep them", "error", err)
 		}
 		if isFailing = err != nil; isFailing {
 			c.droppedReportCount.Add(uint64(len(reports)))

@@ -1,12 +1,10 @@
 package centre
 
 import (
-	"cmp"
 	"fmt"
 	"slices"
 	"time"
 
-	"github.com/pelham-grid/gonogo/client"
 	"github.com/pelham-grid/gonogo/internal/centre/database"
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
 	"github.com/pelham-grid/gonogo/internal/domain/fleet"
@@ -27,54 +25,43 @@ func (c *Centre) StartRefill() error {
 
 // deliveryState sorts the stations that may hold undelivered decisions of a time range.
 type deliveryState struct {
-	// refilling have yet to repeat what the database has lost. behind have a backlog, or fell silent unobserved and so may have one.
-	refilling, behind []string
-	// silentBehindCount is about behind, and silentCount about the stations in neither list.
-	silentBehindCount, silentCount int
+	// refilling have yet to repeat what the database has lost. behind are not silent, and have a backlog.
+	refilling, behind, silent []string
 	// hasSilentRefill means that waiting will not end the refill.
 	hasSilentRefill bool
-	// hasContact is about all stations, whatever the range.
-	hasContact bool
+	// hasContact is about all stations, whatever the range. isRangeOpen is false if each had delivered the whole range.
+	hasContact, isRangeOpen bool
 	// since is the earliest creation time of an undelivered decision. Zero is no limit.
 	since time.Time
 }
 
-func (c *Centre) readDeliveryState(now time.Time, from, before decision.ID) deliveryState {
-	state, contacts, refills := deliveryState{since: now}, c.contacts.takeReading(), c.db.ListRefills()
-	stations, alarms := c.GetFleet().Stations(), c.db.GetStationAlarms()
+func (c *Centre) readDeliveryState(reading coverageReading, from, before decision.ID) deliveryState {
+	state, stations := deliveryState{since: reading.now}, c.GetFleet().Stations()
 	for index := range stations {
 		station := &stations[index]
-		if station.IsCentre {
+		if !station.CanBeMember() {
 			continue
 		}
-		last, _ := c.db.FindStation(station.ID)
-		isSilent := contacts.isSilentWithin(station.ID, 0)
-		silentAt := cmp.Or(alarms[database.StationAlarmKey{Station: station.ID, Type: client.AlarmSilent}].RaisedAt, now)
-		state.hasContact = state.hasContact || !isSilent
-		switch {
-		case !before.IsZero() && !last.ResumeFrom.Before(before.CreatedAt()):
+		found := reading.findCoverage(station.ID)
+		state.hasContact = state.hasContact || !found.isSilent
+		if !before.IsZero() && !found.resumeFrom.Before(before.CreatedAt()) {
 			continue
-		case from.CreatedAt().Before(refills[station.ID]):
-			state.refilling, state.hasSilentRefill = append(state.refilling, station.Name), state.hasSilentRefill || isSilent
-		case isSilent && from.CreatedAt().Before(silentAt) && hasFallenSilentUnobserved(&last, silentAt):
-			state.behind, state.silentBehindCount = append(state.behind, station.Name), state.silentBehindCount+1
-		case isSilent:
-			state.silentCount++
+		}
+		switch state.isRangeOpen = true; {
+		case from.CreatedAt().Before(found.refillUntil):
+			state.refilling, state.hasSilentRefill = append(state.refilling, station.Name), state.hasSilentRefill || found.isSilent
+		case found.isCurrent(reading.now, maxReportLag):
 			continue
-		case now.Sub(last.CaughtUpAt).Abs() > maxReportLag:
+		case !found.isSilent:
 			state.behind = append(state.behind, station.Name)
+		case found.hasReported || !found.refillUntil.IsZero():
+			state.silent = append(state.silent, station.Name)
 		default:
-			continue
+			continue // It has not been installed yet.
 		}
-		state.since = slices.MinFunc([]time.Time{state.since, last.ResumeFrom}, time.Time.Compare)
+		state.since = slices.MinFunc([]time.Time{state.since, found.resumeFrom}, time.Time.Compare)
 	}
 	return state
-}
-
-// hasFallenSilentUnobserved reports whether the database lacks part of the time from a station's last contact until silentAt.
-// The centre was down then, or its disk has been rolled back and has lost reports. The two look the same.
-func hasFallenSilentUnobserved(station *database.Station, silentAt time.Time) bool {
-	return !station.LastContact.IsZero() && silentAt.Sub(station.LastContact) > silenceTimeout+minPause
 }
 
 func (s *deliveryState) describeRange() string {
@@ -84,55 +71,61 @@ func (s *deliveryState) describeRange() string {
 	return "decisions created from " + s.since.UTC().Format(time.RFC3339) + " on may be missing"
 }
 
-// CheckHistory fails if the centre has reason to think that it lacks a decision with an ID from from to below before, which is
-// zero for no limit. A station that it saw fall silent is no such reason: a large fleet always has some, and the other members report.
+// CheckHistory fails if the centre may lack a decision with an ID from from to below before, which is zero for no limit. One silent
+// station is no such reason: the other members report each of its decisions that they saw, and no other can have switched.
 // The error wraps decision.ErrHistorySweepPending if waiting may end it.
 func (c *Centre) CheckHistory(from, before decision.ID) error {
-	now := c.config.ReadClock()
-	state := c.readDeliveryState(now, from, before)
+	reading := c.readCoverage()
+	state := c.readDeliveryState(reading, from, before)
+	hasSilentGroup := len(state.silent) >= protocol.MinMembers
 	var cause string
 	switch {
 	case len(state.refilling) > 0:
 		cause = fmt.Sprintf("its database is new or restored, and %d stations (%s) have yet to send their decisions again; %s",
 			len(state.refilling), fleet.AbbreviateNames(state.refilling), state.describeRange())
-	case len(state.behind) >= protocol.MinMembers:
+	case len(state.behind) > 0:
 		cause = fmt.Sprintf("%d stations (%s) have yet to deliver their reports; %s", len(state.behind), fleet.AbbreviateNames(state.behind), state.describeRange())
-	case !state.hasContact && state.silentCount > 0:
+	case !state.hasContact && state.isRangeOpen:
 		cause = "every station is silent; decisions since their last contact may be missing"
+	case hasSilentGroup:
+		cause = fmt.Sprintf("%d stations (%s) are silent; %s", len(state.silent), fleet.AbbreviateNames(state.silent), state.describeRange())
 	default:
-		id, err := c.findAwaitedSpec(now, from, before)
-		if id.IsZero() {
+		end := decision.GetLowestID(reading.now.Add(-maxReportLag))
+		if !before.IsZero() && decision.CompareIDs(before, end) < 0 {
+			end = before
+		}
+		awaited, err := c.listAwaitedSpecs(reading.now, from, end, 1)
+		if len(awaited) == 0 {
 			return err
 		}
-		cause = fmt.Sprintf("it has yet to fetch the members and the action of decision %s", id)
+		cause = fmt.Sprintf("it has yet to fetch the members and the action of decision %s", awaited[0].ID)
 	}
 	incomplete := &incompleteError{cause: cause}
-	if state.hasContact && !state.hasSilentRefill && state.silentBehindCount < protocol.MinMembers && c.db.GetFault() == nil && !c.db.IsShortOfSpace() {
+	if state.hasContact && !state.hasSilentRefill && !hasSilentGroup && c.db.GetFault() == nil && !c.db.IsShortOfSpace() {
 		incomplete.pending = decision.ErrHistorySweepPending
 	}
 	return incomplete
 }
 
-// findAwaitedSpec returns a decision of the range that is older than maxReportLag and awaits its spec, or zero.
-func (c *Centre) findAwaitedSpec(now time.Time, from, before decision.ID) (decision.ID, error) {
-	end := decision.GetLowestID(now.Add(-maxReportLag))
-	if !before.IsZero() && decision.CompareIDs(before, end) < 0 {
-		end = before
-	}
-	for span := (database.Span{From: end, IsDescending: true, Limit: maxSpecFetches}); !span.From.IsZero(); {
-		summaries, err := c.db.ListSpecLacking(span)
+// listAwaitedSpecs returns the newest limit decisions with an ID from from to below before that await their spec.
+func (c *Centre) listAwaitedSpecs(now time.Time, from, before decision.ID, limit int) (awaited []*database.Summary, err error) {
+	for span := (database.Span{From: before, IsDescending: true, Limit: maxSpecFetches}); !span.From.IsZero() && err == nil; {
+		var summaries []*database.Summary
+		summaries, err = c.db.ListSpecLacking(span)
 		for _, summary := range summaries {
 			if decision.CompareIDs(summary.ID, from) < 0 {
-				return decision.ID{}, nil
-			} else if c.isAwaitingSpec(now, summary) {
-				return summary.ID, nil
+				return awaited, nil
+			}
+			if c.isAwaitingSpec(now, summary) {
+				awaited = append(awaited, summary)
+			}
+			if len(awaited) == limit {
+				return awaited, nil
 			}
 		}
-		if span.AdvanceCyclically(summaries); err != nil {
-			return decision.ID{}, err
-		}
+		span.AdvanceCyclically(summaries)
 	}
-	return decision.ID{}, nil
+	return awaited, err
 }
 
 // isAwaitingSpec reports whether a decision has no members and action yet, and a station in contact can supply them. Listings omit it meanwhile.

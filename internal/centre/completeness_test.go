@@ -42,11 +42,11 @@ func TestReplacedDatabaseIsIncompleteUntilEveryStationHasRefilledIt(t *testing.T
 				require.ErrorIs(t, err, decision.ErrHistorySweepPending, "before any station is silent")
 				require.ErrorContains(t, err, "new or restored")
 				f.runFor(70 * time.Second)
-				require.NoError(t, intact.CheckHistory(decision.ID{}, decision.ID{}), "silent stations alone")
+				require.ErrorContains(t, intact.CheckHistory(decision.ID{}, decision.ID{}), "2 stations (s3,s4) are silent")
 				err = replaced.CheckHistory(decision.ID{}, decision.ID{})
 				require.ErrorContains(t, err, "2 stations (s3,s4)")
 				require.NotErrorIs(t, err, decision.ErrHistoryCheckPending)
-				require.NoError(t, replaced.CheckHistory(decision.GetLowestID(time.Now().Add(-time.Minute)), decision.ID{}), "a range after the loss")
+				require.ErrorContains(t, replaced.CheckHistory(decision.GetLowestID(time.Now().Add(-time.Minute)), decision.ID{}), "are silent", "a range after the loss")
 
 				f.runFor(time.Minute)
 				require.NoError(t, replaced.CheckHistory(decision.ID{}, decision.ID{}), "after the refill")

@@ -108,7 +108,12 @@ func (l *contactLog) findContact(station fleet.StationID) contact {
 
 // hasRecentContact is false from a start until the station's first report, and may be so after a pause.
 func (r contactReading) hasRecentContact(station fleet.StationID) bool {
-	return r.readAt.Sub(r.log.findContact(station).heardAt) < silenceTimeout
+	return r.hasContactWithin(station, silenceTimeout)
+}
+
+// hasContactWithin counts the centre's pauses as part of period.
+func (r contactReading) hasContactWithin(station fleet.StationID, period time.Duration) bool {
+	return r.readAt.Sub(r.log.findContact(station).heardAt) < period
 }
 
 // isSilentWithin reports whether station is silent, or will be after lead unless it reports.

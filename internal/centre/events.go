@@ -52,16 +52,27 @@ func listEvents(now time.Time, changes []database.Change) (events []decision.Eve
 		}
 		addEvent(before.Resolution == nil && after.Resolution != nil, decision.EventResolved)
 		for _, occurrence := range change.After.Alarms[min(len(change.Before.Alarms), len(change.After.Alarms)):] {
-			eventType := decision.EventType(occurrence.Type.String())
-			addEvent(occurrence.Type == alarm.Uncertain, eventType)
-			// A conflict has an event for each member, so that a further member's has another ID.
-			if added := occurrence.Members; occurrence.Type == alarm.ConflictingResult || occurrence.Type == alarm.ConflictingResolution {
-				if len(change.Before.Alarms) > 0 {
-					added &^= change.Before.FindAlarmCauses()[occurrence.Type]
-				}
-				addMemberEvents(eventType, after.Spec.ListMembers(cmp.Or(added, occurrence.Members)), nil)
+			if len(change.Before.Alarms) > 0 {
+				occurrence.Members = cmp.Or(occurrence.Members&^change.Before.FindAlarmCauses()[occurrence.Type], occurrence.Members)
 			}
+			events = append(events, ListCentreAlarmEvents(&after, &occurrence)...)
 		}
+	}
+	return events
+}
+
+// ListCentreAlarmEvents returns the events of an alarm that only a centre raises, and otherwise nil. view is that of its decision.
+func ListCentreAlarmEvents(view *decision.View, occurrence *database.Alarm) (events []decision.Event) {
+	event := decision.Event{Type: decision.EventType(occurrence.Type.String()), View: *view}
+	switch occurrence.Type {
+	case alarm.Uncertain:
+		events = append(events, event)
+	case alarm.ConflictingResult, alarm.ConflictingResolution:
+		// A conflict has an event for each member, so that a further member's has another ID.
+		for _, event.Member = range view.Spec.ListMembers(occurrence.Members) {
+			events = append(events, event)
+		}
+	default:
 	}
 	return events
 }

@@ -23,7 +23,16 @@ func lacksLevel(state decision.MemberState) bool { return !state.HasLevel || lac
 
 // Get returns a decision. While that is in progress it asks a member first.
 func (c *Centre) Get(ctx context.Context, id decision.ID) (decision.View, error) {
-	summary, err := c.db.FindSummary(id)
+	return c.getView(ctx, id, 0)
+}
+
+// GetRecent is Get for a caller that polls. It accepts a member's answer from the last refreshInterval.
+func (c *Centre) GetRecent(ctx context.Context, id decision.ID) (decision.View, error) {
+	return c.getView(ctx, id, refreshInterval)
+}
+
+func (c *Centre) getView(ctx context.Context, id decision.ID, maxAge time.Duration) (decision.View, error) {
+	summary, err := c.writer.findSummary(id)
 	if err != nil {
 		return decision.View{}, err
 	}
@@ -45,8 +54,8 @@ func (c *Centre) Get(ctx context.Context, id decision.ID) (decision.View, error)
 	if fault := c.db.GetFault(); fault != nil {
 		return decision.View{}, decision.NewRetryError(decision.CodeUnavailable, "%v; ask a member or the other centre for the current state of decision %s", fault, id)
 	}
-	last := c.refresher.refreshDecision(ctx, id, summary)
-	summary, err = c.db.FindSummary(id)
+	last := c.refresher.refreshDecision(ctx, id, summary, maxAge)
+	summary, err = c.writer.findSummary(id)
 	switch {
 	case err != nil:
 		return decision.View{}, err

@@ -32,6 +32,9 @@ func SaveLiveness(db *database.Database, stations *fleet.Fleet, now time.Time, r
 				isCaughtUp := !station.CaughtUpAt.IsZero() && !station.CaughtUpAt.Before(station.LastContact)
 				if isCaughtUp && placement.Get(stations).HaveSameSite(member, request.Peer) && now.Sub(station.ReportedAt).Abs() < feed.IdleHeartbeatInterval+silenceTimeout {
 					station.LastContact, station.CaughtUpAt, heard = decision.TruncateTime(now), now, append(heard, member)
+					if reply.NeedsHeartbeats = reply.NeedsHeartbeats || station.HasBacklog; !station.HasBacklog {
+						station.DeliveredUntil = now
+					}
 					t.SetStation(member, station)
 				} else {
 					reply.NeedsHeartbeats = true

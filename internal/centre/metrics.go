@@ -20,11 +20,12 @@ var (
 	stationAlarmMetric   = newDescription("station_alarm", "1 while the alarm is open, and absent otherwise.", "station", "alarm")
 	towerAlarmMetric     = newDescription("tower_alarm", "1 while the alarm is open, and 0 otherwise.", "tower", "alarm")
 	stationAlarmsMetric  = newDescription("stations_with_alarm", "Stations that have the alarm.", "alarm")
-	decisionAlarmsMetric = newDescription("decisions_with_alarm", "Decisions that have the alarm open.", "alarm")
+	decisionAlarmsMetric = newDescription("decisions_with_alarm", "Decisions that have the alarm open, or acknowledged and unresolved.", "alarm")
+	incidentsMetric      = newDescription("unresolved_incidents", "Decisions that have any such alarm.")
 	controllerMetric     = newDescription("station_controller_connected", "1 if the station last reported a controller.", "station")
 	monthBytesMetric     = newDescription("station_month_bytes", "Bytes that the station has sent and received in this calendar month (UTC).", "station", "link")
 	reportsMetric        = newDescription("reports_total", "Reports stored.")
-	droppedReportsMetric = newDescription("reports_dropped_total", "Reports that were not stored in time. Stations repeat them.")
+	droppedReportsMetric = newDescription("reports_dropped_total", "Reports that were not stored in time, or could not be decoded. Stations repeat them.")
 	diskMetric           = newDescription("disk_bytes", "Size of the fleet's history.")
 )
 
@@ -72,7 +73,9 @@ func (c *Centre) Collect(out chan<- prometheus.Metric) {
 		}
 		sendGauge(stationAlarmsMetric, count, string(alarmType))
 	}
-	for alarmType, count := range c.db.GetAlarmCounts() {
+	incidentCount, byType := c.db.CountIncidents()
+	sendGauge(incidentsMetric, float64(incidentCount))
+	for alarmType, count := range byType {
 		sendGauge(decisionAlarmsMetric, float64(count), alarm.Type(alarmType).String())
 	}
 	sendGauge(diskMetric, float64(c.db.GetDiskBytes()))

@@ -1,7 +1,6 @@
 package centre
 
 import (
-	"cmp"
 	"context"
 	"maps"
 	"sync"
@@ -16,68 +15,102 @@ import (
 )
 
 const (
-	// refreshInterval is the least time between questions about one decision, however many clients follow it.
+	// refreshInterval is the least time between the questions about one decision for GetRecent, and between requests for its reports.
 	refreshInterval = 800 * time.Millisecond
+	// minQuestionInterval is the least time between any two questions about one decision, however many clients read it.
+	minQuestionInterval = 100 * time.Millisecond
 	// refreshTimeout lets a question reach a second member.
 	refreshTimeout = 1500 * time.Millisecond
-	// maxRefreshes bounds the decisions that are followed at once. Others still change by reports.
-	maxRefreshes = 4096
+	// maxReportRequests bounds the decisions whose reports are requested at once. The others' arrive in their turn.
+	maxReportRequests = 4096
 )
 
-// refresher asks members about the decisions that clients follow, at a bounded rate. It is safe for concurrent use.
+// refresher asks members about the decisions that clients read, at a bounded rate. It is safe for concurrent use.
 type refresher struct {
-	caller    *caller
-	mutex     sync.Mutex
-	refreshes map[decision.ID]*refresh
+	caller *caller
+	mutex  sync.Mutex
+	// refreshes has the newest question about each decision, and requestedAt the time of its last requestReports.
+	refreshes   map[decision.ID]*refresh
+	requestedAt map[decision.ID]time.Time
 }
 
-// refresh is the last question to a member about a decision, and the parts of the answer that are not stored.
+// refresh is a question to a member about a decision, and the parts of the answer that are not stored.
 type refresh struct {
-	askedAt   time.Time
-	progress  feed.Progress
-	isUnknown bool
-}
-
-// beginRefresh reports whether it is time to ask about the decision again.
-func (r *refresher) beginRefresh(id decision.ID) bool {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	last := r.refreshes[id]
-	switch {
-	case last == nil && len(r.refreshes) < maxRefreshes:
-		r.refreshes[id] = &refresh{askedAt: time.Now()}
-	case last != nil && time.Since(last.askedAt) >= refreshInterval:
-		last.askedAt = time.Now()
-	default:
-		return false
-	}
-	return true
+	// askedAt is zero while the question waits for the previous one. It requires refresher.mutex.
+	askedAt time.Time
+	// done is closed once the following fields are set.
+	done     chan struct{}
+	progress feed.Progress
+	// isAbandoned means that the context of the caller that asked has ended.
+	isUnknown, isAbandoned bool
 }
 
 func (r *refresher) expireRefreshes(context.Context) error {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	maps.DeleteFunc(r.refreshes, func(_ decision.ID, last *refresh) bool { return time.Since(last.askedAt) > 2*refreshTimeout })
+	maps.DeleteFunc(r.refreshes, func(_ decision.ID, last *refresh) bool {
+		return !last.askedAt.IsZero() && time.Since(last.askedAt) > 2*refreshTimeout
+	})
+	maps.DeleteFunc(r.requestedAt, func(_ decision.ID, at time.Time) bool { return time.Since(at) >= refreshInterval })
 	return nil
 }
 
-// refreshDecision asks a member, which is faster than its next report, unless a recent answer is still current.
-func (r *refresher) refreshDecision(ctx context.Context, id decision.ID, summary *database.Summary) refresh {
-	isAsked, peers := r.beginRefresh(id), r.caller.listPeers(id, summary)
-	var reply *feed.Reply
-	var err error
-	if isAsked {
-		reply, err = r.caller.callStations(ctx, refreshTimeout, feed.Call{Operation: feed.OperationGet, Decision: id}, peers...)
-	}
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	last := cmp.Or(r.refreshes[id], &refresh{})
-	if isAsked {
-		if last.isUnknown = len(peers) == 0 || decision.GetErrorCode(err) == decision.CodeNotFound; reply != nil {
-			last.progress = reply.Progress
+// refreshDecision returns the end of a question that was sent less than maxAge before the call, or after it. Concurrent calls share one.
+func (r *refresher) refreshDecision(ctx context.Context, id decision.ID, summary *database.Summary, maxAge time.Duration) *refresh {
+	for ctx.Err() == nil {
+		r.mutex.Lock()
+		previous := r.refreshes[id]
+		if previous == nil || !previous.askedAt.IsZero() && time.Since(previous.askedAt) >= maxAge {
+			next := &refresh{done: make(chan struct{})}
+			r.refreshes[id] = next
+			r.mutex.Unlock()
+			r.askMembers(ctx, id, summary, next, previous)
+			return next
+		}
+		r.mutex.Unlock()
+		select {
+		case <-previous.done:
+			if !previous.isAbandoned {
+				return previous
+			}
+			maxAge = 0
+		case <-ctx.Done():
 		}
 	}
-	return *last
+	return &refresh{}
+}
+
+// askMembers runs next after previous, which is nil or has been sent.
+func (r *refresher) askMembers(ctx context.Context, id decision.ID, summary *database.Summary, next, previous *refresh) {
+	defer close(next.done)
+	if previous != nil {
+		select {
+		case <-previous.done:
+			next.progress = previous.progress
+			time.Sleep(time.Until(previous.askedAt.Add(minQuestionInterval)))
+		case <-ctx.Done():
+		}
+	}
+	r.mutex.Lock()
+	next.askedAt = time.Now()
+	r.mutex.Unlock()
+	peers := r.caller.listPeers(id, summary)
+	reply, err := r.caller.callStations(ctx, refreshTimeout, feed.Call{Operation: feed.OperationGet, Decision: id}, peers...)
+	if next.isUnknown = len(peers) == 0 || decision.GetErrorCode(err) == decision.CodeNotFound; reply != nil {
+		next.progress = reply.Progress
+	}
+	next.isAbandoned = reply == nil && ctx.Err() != nil
+}
+
+// beginReportRequest reports whether it is time to request the reports of the decision again.
+func (r *refresher) beginReportRequest(id decision.ID) bool {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if time.Since(r.requestedAt[id]) < refreshInterval || len(r.requestedAt) >= maxReportRequests {
+		return false
+	}
+	r.requestedAt[id] = time.Now()
+	return true
 }
 
 // requestReports asks the members whose state isMissing to send their queued entries now. It does not wait for them.
@@ -88,7 +121,7 @@ func (r *refresher) requestReports(summary *database.Summary, isMissing func(dec
 			members = append(members, summary.Stations[index])
 		}
 	}
-	if len(members) == 0 || !r.beginRefresh(summary.ID) {
+	if len(members) == 0 || !r.beginReportRequest(summary.ID) {
 		return
 	}
 	body := (&feed.Call{Operation: feed.OperationGet, Decision: summary.ID}).Encode()

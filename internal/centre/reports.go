@@ -55,6 +55,10 @@ func SaveReports(db *database.Database, now time.Time, reports []ReceivedReport)
 				station.CaughtUpAt = now
 				t.EndRefill(report.From)
 			}
+			lag, isLagKnown := report.GetLag()
+			if station.HasBacklog = lag > 0 || !isLagKnown; isLagKnown && isCurrentSeries && !acknowledgement.MustResume {
+				station.DeliveredUntil = now.Add(-lag)
+			}
 			acknowledgement.IsThrottling, acknowledgement.NeedsName = db.IsShortOfSpace(), db.HasNames() && station.NeedsName()
 			acknowledgement.AddEarlier(&station.LastAcknowledgement)
 			station.LastAcknowledgement = *acknowledgement

@@ -62,7 +62,10 @@ func (c *Centre) deliverResolution(ctx context.Context, summary *database.Summar
 				return nil
 			}
 			return c.writer.editSummary(ctx, summary.ID, func(stored *database.Summary, _ time.Time) error {
-				stored.States[slices.Index(stored.Stations, member)].HasResolution = true
+				// A summary that was rebuilt after damage may lack the member.
+				if index := slices.Index(stored.Stations, member); index >= 0 {
+					stored.States[index].HasResolution = true
+				}
 				return nil
 			})
 		})

@@ -76,7 +76,7 @@ func (m *StationMonitor) DescribeFleet() client.Fleet {
 func (m *StationMonitor) visitStations(stations *fleet.Fleet, now time.Time, visit func(fleet.StationID, client.StationState)) {
 	contacts, isFaulty, revision := m.contacts.takeReading(), m.db.GetFault() != nil, stations.GetRevision()
 	month, isSpreading, savedAlarms := feed.GetMonth(now), m.isSpreading(stations), m.db.GetStationAlarms()
-	isOnSilentTower, revisionText := findStationsOfSilentTowers(stations, contacts), revision.String()
+	isOnSilentTower, revisionText := findStationsOfSilentTowers(stations, contacts, savedAlarms), revision.String()
 	for index := range stations.Stations() {
 		station := &stations.Stations()[index]
 		if station.IsCentre {
@@ -103,7 +103,7 @@ func (m *StationMonitor) visitStations(stations *fleet.Fleet, now time.Time, vis
 			state.Alarms = []client.AlarmType{client.AlarmSilent}
 		} else if hasReported {
 			if state.Controller {
-				state.DeviceFault = m.Catalogue.DescribeFaults(station.ID)
+				state.DeviceFault = m.describeDeviceFault(station.ID, savedAlarms)
 			}
 			_, hasMismatchAlarm := savedAlarms[database.StationAlarmKey{Station: station.ID, Type: client.AlarmFleetMismatch}]
 			state.Alarms = listHealthAlarms(&state, last.Health.Revision != revision && (hasMismatchAlarm || !isSpreading))
@@ -113,6 +113,15 @@ func (m *StationMonitor) visitStations(stations *fleet.Fleet, now time.Time, vis
 		}
 		visit(station.ID, state)
 	}
+}
+
+// describeDeviceFault keeps a saved alarm open until the station has sent its devices again, as after a restart of the centre.
+func (m *StationMonitor) describeDeviceFault(station fleet.StationID, savedAlarms map[database.StationAlarmKey]database.StationAlarm) string {
+	faults, isCurrent := m.Catalogue.DescribeFaults(station)
+	if isCurrent {
+		return faults
+	}
+	return cmp.Or(faults, savedAlarms[database.StationAlarmKey{Station: station, Type: client.AlarmDeviceUnreadable}].Detail)
 }
 
 type firstSeenKey struct{ monitor *StationMonitor }
@@ -229,14 +238,15 @@ func (m *StationMonitor) describeTraffic(station fleet.StationID, month feed.Mon
 	return nil
 }
 
-// CountOpenAlarms returns the number of open alarms by code. The error says why the counts may be out of date.
-func (m *StationMonitor) CountOpenAlarms() (map[string]int, error) {
+// CountOpenAlarms returns the number of alarms by code. An acknowledged one counts until its decision is resolved.
+func (m *StationMonitor) CountOpenAlarms() map[string]int {
 	counts := map[string]int{alarm.NotReady.String(): len(m.listOwnAlarms())}
-	for alarmType, count := range m.db.GetAlarmCounts() {
+	_, byType := m.db.CountIncidents()
+	for alarmType, count := range byType {
 		counts[alarm.Type(alarmType).String()] = count
 	}
 	for key := range m.db.GetStationAlarms() {
 		counts[string(key.Type)]++
 	}
-	return counts, m.db.GetFault()
+	return counts
 }

@@ -41,7 +41,7 @@ func newSweep(limit int, list func(database.Span) ([]*database.Summary, error), 
 func (c *Centre) fetchLackingSpec(ctx context.Context, summary *database.Summary) error {
 	initiator := summary.ID.Initiator()
 	if c.GetFleet().FindByID(initiator) == nil || c.contacts.isSilent(initiator) || c.config.ReadClock().Sub(summary.ChangedAt).Abs() > specTimeout {
-		c.refresher.refreshDecision(ctx, summary.ID, summary)
+		c.refresher.refreshDecision(ctx, summary.ID, summary, refreshInterval)
 	}
 	return nil
 }

@@ -4,6 +4,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/pelham-grid/gonogo/client"
+	"github.com/pelham-grid/gonogo/internal/centre/database"
 	"github.com/pelham-grid/gonogo/internal/domain/fleet"
 )
 
@@ -42,15 +44,19 @@ func listTowers(stations *fleet.Fleet) []towerStations {
 	}).([]towerStations)
 }
 
-// findStationsOfSilentTowers returns the stations of each tower from which none has reported.
-func findStationsOfSilentTowers(stations *fleet.Fleet, contacts contactReading) map[fleet.StationID]bool {
+// findStationsOfSilentTowers returns the stations of each tower from which none has reported. A restart or a pause of the centre
+// postpones silence, so a saved alarm ends only with a report.
+func findStationsOfSilentTowers(stations *fleet.Fleet, contacts contactReading, savedAlarms map[database.StationAlarmKey]database.StationAlarm) map[fleet.StationID]bool {
 	found := map[fleet.StationID]bool{}
 	for _, tower := range listTowers(stations) {
 		var lead time.Duration
 		if len(tower.stations) >= minEarlyStationCount {
 			lead = towerSilenceLead
 		}
-		if !slices.ContainsFunc(tower.stations, func(station *fleet.Station) bool { return !contacts.isSilentWithin(station.ID, lead) }) {
+		_, hasAlarm := savedAlarms[database.StationAlarmKey{Station: tower.stations[0].ID, Type: client.AlarmTowerSilent}]
+		if !slices.ContainsFunc(tower.stations, func(station *fleet.Station) bool {
+			return !contacts.isSilentWithin(station.ID, lead) && (!hasAlarm || contacts.hasContactWithin(station.ID, silenceTimeout-lead))
+		}) {
 			for _, station := range tower.stations {
 				found[station.ID] = true
 			}

@@ -10,7 +10,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pelham-grid/gonogo/internal/base/clock"
-	"github.com/pelham-grid/gonogo/internal/base/testutil"
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
 	"github.com/pelham-grid/gonogo/internal/domain/protocol"
 )
@@ -93,7 +92,7 @@ func TestExportAtARolledBackCentreFailsUntilTheSilentStationsReturn(t *testing.T
 			err := node.centre.CheckHistory(decision.ID{}, decision.ID{})
 			require.ErrorContains(t, err, "2 stations (s3,s4)")
 			require.NotErrorIs(t, err, decision.ErrHistoryCheckPending)
-			require.NoError(t, node.centre.CheckHistory(decision.GetLowestID(time.Now().Add(-time.Minute)), decision.ID{}), "a range after the rollback")
+			require.Error(t, node.centre.CheckHistory(decision.GetLowestID(time.Now().Add(-time.Minute)), decision.ID{}), "a range in their silence")
 			f.startCentreOnDisk(node, disk.CrashClone(vfs.CrashCloneCfg{}))
 		}
 		for _, station := range f.stations {
@@ -105,35 +104,38 @@ func TestExportAtARolledBackCentreFailsUntilTheSilentStationsReturn(t *testing.T
 	})
 }
 
-func TestStationsThatWereSilentBeforeARestartOfTheCentreFailNoExport(t *testing.T) {
+// Two silent stations may have switched together, and one alone cannot have.
+func TestExportFailsOnlyWhileSilentStationsCanFormAGroup(t *testing.T) {
 	runVirtualFleet(t, 5, func(f *virtualFleet) {
 		node, disk := f.nodes[5], vfs.NewCrashableMem()
 		f.startCentreOnDisk(node, disk)
 		f.runFor(time.Minute)
-		f.stations[3].stopProcess()
 		f.stations[4].stopProcess()
+		f.runFor(2 * time.Minute)
+		require.NoError(t, node.centre.CheckHistory(decision.ID{}, decision.ID{}), "with one silent station")
+		f.stations[3].stopProcess()
+		for _, restartsCentre := range []bool{false, true} {
+			if restartsCentre {
+				f.startCentreOnDisk(node, disk.CrashClone(vfs.CrashCloneCfg{}))
+			}
+			f.runFor(2 * time.Minute)
+			err := node.centre.CheckHistory(decision.ID{}, decision.ID{})
+			require.ErrorContains(t, err, "2 stations (s4,s5) are silent")
+			require.NotErrorIs(t, err, decision.ErrHistoryCheckPending)
+			require.NoError(t, node.centre.CheckHistory(decision.ID{}, decision.GetLowestID(time.Now().Add(-2*time.Hour))), "a range before the silence")
+		}
+		f.stations[3].startProcess()
 		f.runFor(time.Minute)
-		saved := disk.CrashClone(vfs.CrashCloneCfg{})
-		// One station alone is no group.
-		f.stations[2].stopProcess()
-		f.runFor(time.Minute)
-		f.stations[0].startProcess()
-		f.stations[1].startProcess()
-		f.startCentreOnDisk(node, saved)
-		f.runFor(time.Minute)
-		require.NoError(t, node.centre.CheckHistory(decision.ID{}, decision.ID{}))
+		require.NoError(t, node.centre.CheckHistory(decision.ID{}, decision.ID{}), "after the return of one")
 	})
 }
 
 // The centre has the same disk and messages as if those stations had stayed dead.
-func TestKnownIssueExportAtARolledBackCentreLacksDecisionsOfStationsThatWereSilentInTheSnapshot(t *testing.T) {
+func TestExportAtARolledBackCentreFailsForStationsThatWereSilentInTheSnapshot(t *testing.T) {
 	runVirtualFleet(t, 4, func(f *virtualFleet) {
 		node, _ := f.rollBackCentre(time.Minute)
 		f.runFor(2 * time.Minute)
-		var violation error
-		if node.centre.CheckHistory(decision.ID{}, decision.ID{}) == nil && node.countListedDecisions() == 0 {
-			violation = errors.New("the export succeeds without a decision that the centre had stored")
-		}
-		testutil.RequireKnownIssue(t, violation)
+		require.Zero(t, node.countListedDecisions(), "decisions after the rollback")
+		require.ErrorContains(t, node.centre.CheckHistory(decision.ID{}, decision.ID{}), "2 stations (s3,s4)")
 	})
 }

@@ -124,7 +124,11 @@ func makeVirtualKey(id fleet.StationID) fleet.PrivateKey { return fleet.PrivateK
 func (f *virtualFleet) startCentre(node *virtualNode) { f.startCentreOnDisk(node, vfs.NewMem()) }
 
 func (f *virtualFleet) startCentreOnDisk(node *virtualNode, disk vfs.FS) {
-	db, err := database.Open(database.Options{Directory: "centre", FS: &sizedFS{FS: disk}})
+	f.startCentreOnSizedDisk(node, &sizedFS{FS: disk})
+}
+
+func (f *virtualFleet) startCentreOnSizedDisk(node *virtualNode, disk *sizedFS) {
+	db, err := database.Open(database.Options{Directory: "centre", FS: disk})
 	require.NoError(f.t, err)
 	started := centre.New(centre.Config{
 		Self: node.row.ID, Node: centreNode{node}, Database: db, Settings: engine.DefaultSettings(), ReadClock: time.Now, Logger: slog.New(slog.DiscardHandler),

@@ -3,6 +3,7 @@ package centre
 import (
 	"cmp"
 	"context"
+	"slices"
 	"sync"
 	"time"
 
@@ -19,6 +20,8 @@ type writer struct {
 	mutex sync.Mutex
 	// open collects the writes of concurrent calls while an earlier transaction syncs, or is nil.
 	open *writeGroup
+	// unsaved has the replies that saveEntry is writing. Each slice is immutable.
+	unsaved map[decision.ID][]receivedReply
 }
 
 type writeGroup struct {
@@ -70,6 +73,35 @@ func (w *writer) updateInGroup(change func(*database.Transaction)) error {
 	return group.err
 }
 
+// saveEntry stores the entry of reply, which findSummary shows meanwhile. The member has it on disk.
+func (w *writer) saveEntry(reply receivedReply) error {
+	id := reply.Entry.ID
+	w.mutex.Lock()
+	w.unsaved[id] = append(slices.Clip(w.unsaved[id]), reply)
+	w.mutex.Unlock()
+	defer func() {
+		w.mutex.Lock()
+		defer w.mutex.Unlock()
+		if w.unsaved[id] = slices.DeleteFunc(slices.Clone(w.unsaved[id]), func(other receivedReply) bool { return other == reply }); len(w.unsaved[id]) == 0 {
+			delete(w.unsaved, id)
+		}
+	}()
+	return w.updateInGroup(func(t *database.Transaction) { t.AddEntry(reply.from, reply.Entry) })
+}
+
+// findSummary is database.Database.FindSummary with the replies that are being written, so that no answer precedes an older one.
+func (w *writer) findSummary(id decision.ID) (*database.Summary, error) {
+	w.mutex.Lock()
+	replies := w.unsaved[id]
+	w.mutex.Unlock()
+	summary, err := w.db.FindSummary(id)
+	for _, reply := range replies {
+		summary = cmp.Or(summary, &database.Summary{ID: id})
+		summary.MergeEntry(reply.from, reply.Entry)
+	}
+	return summary, err
+}
+
 func (w *writer) updateOpening(key string, change func(stored *database.Opening) *database.Opening) error {
 	var readErr error
 	err := w.updateInGroup(func(t *database.Transaction) { readErr = t.UpdateOpening(key, change) })
@@ -78,7 +110,7 @@ func (w *writer) updateOpening(key string, change func(stored *database.Opening)
 
 // readView returns the stored decision after a write.
 func (w *writer) readView(id decision.ID) (decision.View, error) {
-	summary, err := w.db.FindSummary(id)
+	summary, err := w.findSummary(id)
 	if err != nil {
 		return decision.View{}, err
 	} else if summary == nil {

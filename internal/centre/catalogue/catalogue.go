@@ -27,6 +27,8 @@ type stationRecord struct {
 	current itemSet
 	// faults describes the devices of current that cannot be read.
 	faults string
+	// hasDevices means that current is a set that the station has sent, and not the stored actions.
+	hasDevices bool
 	// changes has what has arrived since current was updated. With isReplacement it takes the place of current.
 	changes       itemSet
 	isReplacement bool
@@ -124,7 +126,7 @@ func (c *Catalogue) showChanges(station fleet.StationID, record *stationRecord) 
 		}
 	}
 	delete(c.awaited, station)
-	record.changes, record.isReplacement, record.faults = nil, false, describeFaults(record.current)
+	record.changes, record.isReplacement, record.faults, record.hasDevices = nil, false, describeFaults(record.current), true
 }
 
 // listItems returns those of one kind, in order of name.
@@ -158,14 +160,23 @@ func (c *Catalogue) getItems(station fleet.StationID) itemSet {
 	return nil
 }
 
-// DescribeFaults returns the empty string if the station has reported no device that cannot be read.
-func (c *Catalogue) DescribeFaults(station fleet.StationID) string {
+// DescribeFaults returns the empty string if the station has reported no device that cannot be read. isCurrent is false from
+// the centre's start until the station's whole set has arrived.
+func (c *Catalogue) DescribeFaults(station fleet.StationID) (faults string, isCurrent bool) {
 	c.mutex.RLock()
 	defer c.mutex.RUnlock()
 	if record := c.stations[station]; record != nil {
-		return record.faults
+		return record.faults, record.hasDevices
 	}
-	return ""
+	return "", false
+}
+
+// IsAwaitingDevices reports whether the station is sending the whole set of its items.
+func (c *Catalogue) IsAwaitingDevices(station fleet.StationID) bool {
+	c.mutex.RLock()
+	defer c.mutex.RUnlock()
+	record := c.stations[station]
+	return record != nil && record.isReplacement
 }
 
 // FindFailureCause returns the empty string unless spec is the last failure of its action at station.

@@ -41,7 +41,8 @@ func TestFullCatalogueRefusesAStationAndFillsInNoGroup(t *testing.T) {
 		require.False(t, c.ApplyUpdate(3, refused), "request to send again")
 		require.False(t, c.ApplyUpdate(3, &feed.EquipmentUpdate{Process: 1, Base: 1, From: 1, To: 2, IsLast: true, Items: refused.Items[1:2]}), "request to send again")
 		require.Contains(t, findGroup(c), "lacks the equipment of c")
-		require.Contains(t, c.DescribeFaults(3), "catalogue is full")
+		faults, _ := c.DescribeFaults(3)
+		require.Contains(t, faults, "catalogue is full")
 		_, isFound := c.GetReport(stations, 3)
 		require.False(t, isFound, "report of the refused station")
 		require.Len(t, c.ListActions(stations, client.CatalogueRequest{Limit: 10}).Actions, 1)
@@ -58,6 +59,7 @@ func TestFullCatalogueRefusesAStationAndFillsInNoGroup(t *testing.T) {
 		require.True(t, c.ApplyUpdate(3, nil), "request to send again, once there is room")
 		c.ApplyUpdate(3, buildUpdate(1, 10, 3, 4))
 		require.Contains(t, findGroup(c), "several groups: (a,b), (c,d)")
-		require.Empty(t, c.DescribeFaults(3))
+		faults, _ = c.DescribeFaults(3)
+		require.Empty(t, faults)
 	}
 }

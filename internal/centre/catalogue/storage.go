@@ -19,7 +19,7 @@ func (c *Catalogue) RestoreActions(station fleet.StationID, actions []feed.Item)
 	c.ApplyUpdate(station, &feed.EquipmentUpdate{Process: 1, To: 1, IsLast: true, Items: actions})
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	c.stations[station].process = 0
+	c.stations[station].process, c.stations[station].hasDevices = 0, false
 	delete(c.unsaved, station)
 }
 

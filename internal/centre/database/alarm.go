@@ -48,10 +48,10 @@ func (s *Summary) GetOpenAlarms() (open alarm.Set) {
 // FindAlarmCauses returns, for each type of alarm, the members for which its cause holds. It requires a spec.
 func (s *Summary) FindAlarmCauses() (causes [alarm.DecisionTypeCount]protocol.MemberSet) {
 	view, all := s.BuildGroupView(time.Time{}), protocol.AllMembers(len(s.States))
-	switch view.Group {
-	case protocol.GroupSplit:
+	switch {
+	case view.Group == protocol.GroupSplit:
 		causes[alarm.Split] = all
-	case protocol.GroupUncertain:
+	case view.Group == protocol.GroupUncertain && !s.Spec.Test:
 		causes[alarm.Uncertain] = all&^s.selectMembers(hasSavedOutcome) | s.selectMembers(hasUnprovenNoGo)
 	}
 	positions := s.findPositions()

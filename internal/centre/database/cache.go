@@ -23,6 +23,8 @@ type cache struct {
 	refills map[fleet.StationID]time.Time
 	// timerStarts holds each Summary.GetTimerStart that is set.
 	timerStarts map[decision.ID]time.Time
+	// incidents holds the types of each one's acknowledged alarms.
+	incidents map[decision.ID]alarm.Set
 	// stationAlarms is replaced, never modified.
 	stationAlarms map[StationAlarmKey]StationAlarm
 }

@@ -50,6 +50,10 @@ type Station struct {
 	LastAcknowledgement feed.Acknowledgement
 	// CaughtUpAt is in memory only: the time of the last report that left the station with no backlog.
 	CaughtUpAt time.Time
+	// DeliveredUntil is in memory only: the database has every change that the station made before it. HasBacklog means that
+	// the station's last report left later changes undelivered.
+	DeliveredUntil time.Time
+	HasBacklog     bool
 	// contactStart is in memory only: the time of the first report after the last gap.
 	contactStart time.Time
 }
@@ -144,6 +148,7 @@ func (d *Database) loadState(isReadOnly bool) error {
 	if d.isNew.Store(!isFound && err == nil); d.isNew.Load() {
 		d.disk.header.stateIndexVersion = stateIndexVersion
 	}
+	d.disk.hasIncidentIndex = d.isNew.Load()
 	d.disk.header.fingerprint = cmp.Or(d.disk.header.fingerprint, d.disk.fingerprint)
 	if pebble.IsCorruptionError(err) && !isReadOnly {
 		return errHeaderDamaged
@@ -162,7 +167,13 @@ func (d *Database) loadState(isReadOnly bool) error {
 	if err != nil {
 		return err
 	}
-	return cmp.Or(d.cache.load(&d.disk), d.disk.tolerateDamage(d.loadTimers()))
+	if err = cmp.Or(d.cache.load(&d.disk), d.disk.tolerateDamage(d.loadTimers())); err != nil {
+		return err
+	}
+	if err = d.loadIncidents(); err == nil && !isReadOnly && !d.disk.hasIncidentIndex {
+		err = d.rebuildIncidentIndex()
+	}
+	return d.disk.tolerateDamage(err)
 }
 
 func (d *Database) prepareForWrites() (err error) {

@@ -126,6 +126,11 @@ func TestAlarmsOpenAndClose(t *testing.T) {
 
 	deleteBefore(t, d, benchmarkStart.Add(23*time.Hour))
 	report(3, decision.StatusGo, decision.ResultFailed, unconfirmed, alarm.Failed)
+	resolved := &incident{t, d, spec}
+	resolved.resolveDecision("alice", 0, 0)
+	for _, member := range spec.Members {
+		report(member, "", "", feed.GroupState{Resolution: resolved.getSummary().Resolution})
+	}
 	deleteBefore(t, d, benchmarkStart.Add(24*time.Hour))
 	_, err = d.Update(benchmarkStart.Add(24*time.Hour), func(transaction *Transaction) {
 		transaction.AddEntry(3, &feed.Entry{ID: spec.ID, Spec: spec, Own: decision.MemberState{Status: decision.StatusGo}, GroupState: unconfirmed, IsReplay: true})

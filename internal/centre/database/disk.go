@@ -48,6 +48,8 @@ type disk struct {
 	header         header
 	loadedAt       time.Time
 	uptimeAtLoad   time.Duration
+	// hasIncidentIndex means that the index of incidents is current.
+	hasIncidentIndex bool
 }
 
 // instance is one kv.Open of the directory.
@@ -149,7 +151,11 @@ func (d *disk) writeBatchWithHeader(next *header, fill func(*pebble.Batch) error
 			next.sequence, next.uptime = next.sequence+1, d.getUptime()
 			_ = batch.Set([]byte{headerKey}, encodeValue(next), nil)
 			_ = batch.Delete(makeSequenceKey(d.header.sequence), nil)
-			return batch.Set(makeSequenceKey(next.sequence), nil, nil)
+			var marker []byte
+			if d.hasIncidentIndex {
+				marker = incidentIndexMarker
+			}
+			return batch.Set(makeSequenceKey(next.sequence), marker, nil)
 		})
 		if err == nil {
 			d.header = *next

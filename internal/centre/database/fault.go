@@ -130,9 +130,10 @@ func (d *disk) openDirectory(load func(isReadOnly bool) error) error {
 }
 
 // verifySequence fails if writes are missing before the last one. The stations' positions would then hide the loss.
+// It also sets hasIncidentIndex.
 func (d *disk) verifySequence() error {
-	return d.scanPrefix([]byte{sequencePrefix}, func(key, _ []byte) error {
-		if !bytes.Equal(key, makeSequenceKey(d.header.sequence)) {
+	return d.scanPrefix([]byte{sequencePrefix}, func(key, value []byte) error {
+		if d.hasIncidentIndex = bytes.Equal(value, incidentIndexMarker); !bytes.Equal(key, makeSequenceKey(d.header.sequence)) {
 			return errors.New("some earlier writes are missing, as after a restore into a directory that was not empty")
 		}
 		return nil

@@ -121,7 +121,7 @@ func (d *Database) IndexMigratedSummaries(now time.Time) (isComplete bool, err e
 	if err != nil {
 		return false, err
 	}
-	return false, errors.Join(d.cache.countAlarms(&d.disk), d.loadTimers())
+	return false, errors.Join(d.cache.countAlarms(&d.disk), d.loadTimers(), d.loadIncidents())
 }
 
 // rederiveAlarms applies the current rules to a summary of an earlier format.

@@ -1,6 +1,7 @@
 package database
 
 import (
+	"cmp"
 	"encoding/hex"
 	"errors"
 	"os"
@@ -63,6 +64,15 @@ func TestFormat2OpensWhole(t *testing.T) {
 		newIncident(t, d, 0).reportRecord(1, setSwitched)
 		require.Equal(t, []any{3, alarm.Counts{alarm.Failed: 1}, 5, true, benchmarkStart}, []any{countDecisions(t, d), d.GetAlarmCounts(), countHistory(t, d), hasKey(t, d, "key"), d.ListStations()[1].ResumeFrom}, "decisions, open alarms, past alarms, key and position")
 		d = reopenDatabase(t, d, fs)
+	}
+	require.NoError(t, d.SetStationAlarms(benchmarkStart, nil))
+	unfinished, err := d.listUnfinished()
+	require.NoError(t, err)
+	for _, summary := range unfinished {
+		resolution := cmp.Or(summary.Resolution, &decision.Resolution{By: "alice", KnownFailed: 0b111, KnownConflicting: 0b111, KnownSwitched: 0b111})
+		for _, member := range summary.Stations {
+			addEntry(t, d, member, &feed.Entry{ID: summary.ID, GroupState: feed.GroupState{Resolution: resolution}})
+		}
 	}
 	deleteBefore(t, d, benchmarkStart.Add(3*oneDay))
 	require.Equal(t, []any{0, 0, false}, []any{countDecisions(t, d), countHistory(t, d), hasKey(t, d, "key")}, "decisions, past alarms and key after retention")

@@ -29,6 +29,8 @@ const (
 	tagIndexKey = 'G'
 	// headerKey maps to the header.
 	headerKey = 'h'
+	// incidentPrefix + ID is the index of the incidents.
+	incidentPrefix = 'i'
 	// openingPrefix + idempotency key maps to an Opening.
 	openingPrefix = 'k'
 	// memberPrefix + day + station + millisecond of the day is the index by member. With the day
@@ -48,7 +50,7 @@ const (
 	timerPrefix = 't'
 	// dayStatePrefix + day maps to a dayState.
 	dayStatePrefix = 'u'
-	// sequencePrefix + header.sequence has no value. Each write deletes that of the write before it.
+	// sequencePrefix + header.sequence maps to incidentIndexMarker, or has no value. Each write deletes that of the write before it.
 	sequencePrefix = 'w'
 	// historyPrefix + Unix milliseconds + number + ID is the index of all alarms about decisions, by onset.
 	// With the number 0, and station + type in place of the ID, it maps to a StationAlarm.
@@ -100,7 +102,7 @@ func findFirstID(millisecond int64) decision.ID {
 
 // listIDIndexPrefixes returns the indexes whose keys are a fixed prefix and an ID.
 func listIDIndexPrefixes() [][]byte {
-	prefixes := [][]byte{{specLackingPrefix}, {timerPrefix}, {undeliveredPrefix}}
+	prefixes := [][]byte{{specLackingPrefix}, {timerPrefix}, {undeliveredPrefix}, {incidentPrefix}}
 	for alarmType := range alarm.DecisionTypeCount {
 		prefixes = append(prefixes, makeAlarmPrefix(alarmType))
 	}
@@ -120,6 +122,9 @@ func listIndexPrefixes(summary *Summary) (prefixes []string) {
 	}
 	if summary.ListUndelivered() != nil {
 		prefixes = append(prefixes, string(rune(undeliveredPrefix)))
+	}
+	if summary.isIncident() {
+		prefixes = append(prefixes, string(rune(incidentPrefix)))
 	}
 	for index, occurrence := range summary.Alarms {
 		prefixes = append(prefixes, string(makeHistoryPrefix(occurrence.RaisedAt, index+1)))

@@ -29,6 +29,11 @@ func (s *Summary) GetTimerStart() time.Time {
 	}
 }
 
+// HasDoubt reports whether a report has shown an alarm, or an outcome other than GO. The members then send each change at once.
+func (s *Summary) HasDoubt() bool {
+	return len(s.Alarms) > 0 || s.selectMembers(hasSavedOutcome) != s.selectMembers(hasGo)
+}
+
 // MarkOverdue ends the decision's timer with an alarm, if its Summary.GetTimerStart is still set and before limit.
 func (t *Transaction) MarkOverdue(id decision.ID, limit time.Time) {
 	summary := t.loadSummary(id)

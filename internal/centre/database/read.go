@@ -72,7 +72,7 @@ func (d *Database) listIndexed(prefix []byte, span Span) ([]*Summary, error) {
 	return d.listByPrefix(prefix, span, func(key, _ []byte) (*Summary, error) {
 		summary, err := d.FindSummary(parseID(key))
 		if pebble.IsCorruptionError(err) {
-			d.disk.isIncomplete.CompareAndSwap(false, prefix[0] == timerPrefix || prefix[0] == alarmPrefix)
+			d.disk.isIncomplete.CompareAndSwap(false, prefix[0] == timerPrefix || prefix[0] == alarmPrefix || prefix[0] == incidentPrefix)
 			return &Summary{ID: parseID(key)}, nil
 		}
 		return summary, err

@@ -36,6 +36,13 @@ func (d *Database) ListRefills() map[fleet.StationID]time.Time {
 	return maps.Clone(d.cache.refills)
 }
 
+// FindRefill returns the time that ListRefills has for station, or zero.
+func (d *Database) FindRefill(station fleet.StationID) time.Time {
+	d.cache.mutex.Lock()
+	defer d.cache.mutex.Unlock()
+	return d.cache.refills[station]
+}
+
 // IsNew reports whether the database held nothing when it was opened.
 func (d *Database) IsNew() bool { return d.isNew.Load() }
 

@@ -11,15 +11,18 @@ type UnknownPositionsError []fleet.StationID
 func (UnknownPositionsError) Error() string { return "some members have no known result" }
 
 // Resolve stores resolution, with the positions that are known, and acknowledges the open alarms, all of which numbers
-// must cover. Repeating a resolution is harmless.
+// must cover. Repeating a resolution is harmless. A further one is accepted only for reports that no earlier one knew of.
 func (s *Summary) Resolve(resolution decision.Resolution, numbers []int, caller string) error {
 	for _, held := range s.Resolution.ListAll() {
-		if held.By == resolution.By && held.Note == resolution.Note && held.Switched == resolution.Switched && held.Failed == resolution.Failed {
+		if held.By == resolution.By && held.Note == resolution.Note && held.Switched.Covers(resolution.Switched) && held.Failed.Covers(resolution.Failed) &&
+			(s.Resolution.Next != nil || held.Switched|held.Failed == resolution.Switched|resolution.Failed) {
 			return nil
 		}
 	}
 	if s.Resolution != nil {
-		return decision.NewError(decision.CodeConflict, "", "%q has already resolved decision %s, and a resolution is final", s.Resolution.By, s.ID)
+		if err := s.extendResolution(&resolution); err != nil {
+			return err
+		}
 	}
 	if len(s.Alarms) == 0 {
 		return decision.NewError(decision.CodeConflict, "", "decision %s has had no alarm, so there is nothing to resolve", s.ID)
@@ -35,18 +38,40 @@ func (s *Summary) Resolve(resolution decision.Resolution, numbers []int, caller 
 	resolution.KnownMissed, resolution.KnownConflicting, resolution.KnownTimeUnverified = known.Missed, known.Conflicting, known.TimeUnverified
 	// The operator may not have seen a report of switched, which raises no alarm. A manual result against it has to.
 	resolution.KnownSwitched &^= resolution.Failed &^ known.Conflicting
-	s.Resolution = &resolution
+	s.addResolutions(&resolution)
 	return s.checkNoneOpen()
+}
+
+// extendResolution gives next the earlier manual results that it does not replace. It fails unless an alarm that the members have too has followed those.
+func (s *Summary) extendResolution(next *decision.Resolution) error {
+	found, earlier := s.Resolution.FindContradictions(s.findPositions()), s.Resolution.ListAll()
+	if found.Failed|found.Missed|found.Conflicting|found.TimeUnverified == 0 || len(earlier) == decision.MaxResolutions {
+		return decision.NewError(decision.CodeConflict, "", "%q has already resolved decision %s, and a resolution is final", s.Resolution.By, s.ID)
+	}
+	// A member that was entered as switched, and has reported otherwise since, has to be checked again.
+	if unchecked := s.Spec.ListMembers(found.Failed &^ (next.Switched | next.Failed)); unchecked != nil {
+		return UnknownPositionsError(unchecked)
+	}
+	for _, held := range earlier {
+		entered := next.Switched | next.Failed
+		next.Switched, next.Failed = next.Switched|held.Switched&^entered, next.Failed|held.Failed&^entered
+	}
+	return nil
+}
+
+// addResolutions takes a list, which may be nil. No member counts as having the result if that differs.
+func (s *Summary) addResolutions(added *decision.Resolution) {
+	if merged := decision.MergeResolutions(s.Resolution, added); merged != s.Resolution {
+		s.Resolution = merged
+		for index := range s.States {
+			s.States[index].HasResolution = false
+		}
+	}
 }
 
 // mergeResolution takes those that the member at index has on disk, which may be nil.
 func (s *Summary) mergeResolution(index int, reported *decision.Resolution) {
-	if merged := decision.MergeResolutions(s.Resolution, reported); merged != s.Resolution {
-		s.Resolution = merged
-		for other := range s.States {
-			s.States[other].HasResolution = false
-		}
-	}
+	s.addResolutions(reported)
 	// A member that reports fewer may have lost its disk. If the entry was merely delayed, that costs one more call.
 	s.States[index].HasResolution = reported != nil && decision.MergeResolutions(reported, s.Resolution) == reported
 }

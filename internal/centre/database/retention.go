@@ -43,7 +43,7 @@ func (d *Database) IsExpired(now, createdAt time.Time) bool {
 }
 
 // DeleteExpired deletes the decisions, alarms and keys of each day that is older than the retention period both by now
-// and by the uptime, so no wrong clock can shorten their life.
+// and by the uptime, so no wrong clock can shorten their life. It keeps the decisions of listUnfinished, and the open alarms about stations.
 func (d *Database) DeleteExpired(ctx context.Context, now time.Time) error {
 	if err := d.refillErasedHistory(now); err != nil {
 		return err
@@ -108,9 +108,13 @@ func (d *Database) deleteDay(day int64, expected dayState) error {
 	if _, err := d.disk.readValue(makeDayStateKey(day), &state); err != nil || state != expected {
 		return err
 	}
+	unfinished, err := d.listUnfinished()
+	if err != nil {
+		return err
+	}
 	next := d.disk.header
 	next.prunedBefore = selectLatestTime(next.prunedBefore, getDayStart(day+1))
-	err := d.disk.writeBatchWithHeader(&next, func(batch *pebble.Batch) error {
+	err = d.disk.writeBatchWithHeader(&next, func(batch *pebble.Batch) error {
 		ranges := listDayRanges(day)
 		for _, prefix := range listIDIndexPrefixes() {
 			ranges = append(ranges, makeIDRange(prefix, day))
@@ -118,12 +122,52 @@ func (d *Database) deleteDay(day int64, expected dayState) error {
 		for _, span := range ranges {
 			_ = batch.DeleteRange(span.Start, span.End, nil)
 		}
-		return batch.Delete(makeDayStateKey(day), nil)
+		_ = batch.Delete(makeDayStateKey(day), nil)
+		d.restoreUnfinished(batch, day, unfinished)
+		return nil
 	})
 	if err != nil {
 		return err
 	}
-	return errors.Join(d.cache.countAlarms(&d.disk), d.loadTimers())
+	return errors.Join(d.cache.countAlarms(&d.disk), d.loadTimers(), d.loadIncidents())
+}
+
+// listUnfinished returns the incidents, and the decisions whose resolution a member lacks.
+// It omits a damaged summary, which cannot be written again.
+func (d *Database) listUnfinished() (summaries []*Summary, err error) {
+	if summaries, err = d.ListUndelivered(Span{}); err != nil {
+		return nil, err
+	}
+	for _, id := range d.ListIncidents(false) {
+		summary, err := d.FindSummary(id)
+		if err = d.disk.tolerateDamage(err); err != nil {
+			return nil, err
+		}
+		summaries = append(summaries, summary)
+	}
+	return slices.DeleteFunc(summaries, func(summary *Summary) bool { return summary == nil || summary.Spec == nil }), nil
+}
+
+// restoreUnfinished writes again what batch has deleted of unfinished and of the open alarms about stations. That restarts the retention period of day.
+func (d *Database) restoreUnfinished(batch *pebble.Batch, day int64, unfinished []*Summary) {
+	for _, summary := range unfinished {
+		isRaisedOnDay := slices.ContainsFunc(summary.Alarms, func(occurrence Alarm) bool { return getDay(occurrence.RaisedAt) == day })
+		if getDay(summary.ID.CreatedAt()) != day && !isRaisedOnDay {
+			continue
+		}
+		_ = batch.Set(makeSummaryKey(summary.ID), encodeValue(summary), nil)
+		addLookupKeys(batch, Change{Before: &Summary{}, After: summary})
+		for _, prefix := range listIndexPrefixes(summary) {
+			_ = batch.Set(makeKey([]byte(prefix), summary.ID), nil, nil)
+		}
+		d.disk.markDay(batch, getDayStart(day))
+	}
+	for key, open := range d.cache.stationAlarms {
+		if getDay(open.RaisedAt) == day {
+			_ = batch.Set(key.appendTo(makeHistoryPrefix(open.RaisedAt, 0)), encodeValue(&open), nil)
+			d.disk.markDay(batch, open.RaisedAt)
+		}
+	}
 }
 
 // openingsPerDeletion bounds the time for which retention delays other writes.

@@ -61,7 +61,7 @@ func TestRetentionNeedsBothTheClockAndTheUptime(t *testing.T) {
 	}{{7168 * oneDay, 0, 1}, {7168 * oneDay, 44 * oneDay, 1}, {89 * oneDay, 100 * oneDay, 1}, {92 * oneDay, 46 * oneDay, 0}} {
 		fs := vfs.NewMem()
 		d := reopenDatabase(t, nil, fs)
-		newIncident(t, d, 0).reportRecord(0, setFailed)
+		addFinishedDecision(t, d, 0)
 		require.NoError(t, useKeys(d, benchmarkStart, "old"))
 		for range 2 {
 			d.disk.uptimeAtLoad += test.uptimePerStart
@@ -69,7 +69,7 @@ func TestRetentionNeedsBothTheClockAndTheUptime(t *testing.T) {
 			d = reopenDatabase(t, d, fs)
 		}
 		require.NoError(t, d.DeleteExpired(t.Context(), benchmarkStart.Add(test.clockAge)))
-		require.Equal(t, []any{test.expectedCount, test.expectedCount, test.expectedCount == 1, true}, []any{countDecisions(t, d), d.GetAlarmCounts()[alarm.Failed], hasKey(t, d, "old"), hasKey(t, d, "new")}, "decisions, alarms, old key and new key")
+		require.Equal(t, []any{test.expectedCount, test.expectedCount == 1, true}, []any{countDecisions(t, d), hasKey(t, d, "old"), hasKey(t, d, "new")}, "decisions, old key and new key")
 		require.NoError(t, d.Close())
 	}
 }

@@ -37,6 +37,11 @@ func inferYesVotes(states []decision.MemberState) []decision.MemberState {
 	return states
 }
 
+// MergeEntry adds the entry of station to s, in memory only.
+func (s *Summary) MergeEntry(station fleet.StationID, entry *feed.Entry) {
+	s.mergeEntry(station, entry)
+}
+
 // BuildViewWithEntry merges the entry of station into s, in memory only, and returns BuildView.
 func (s *Summary) BuildViewWithEntry(now time.Time, station fleet.StationID, entry *feed.Entry) decision.View {
 	s.mergeEntry(station, entry)

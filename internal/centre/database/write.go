@@ -100,13 +100,14 @@ func (d *Database) Update(now time.Time, change func(*Transaction)) ([]Change, e
 	t.applyRefills()
 	for _, c := range changes {
 		d.cache.setTimer(c.After)
+		d.cache.setIncident(c.After)
 	}
 	return changes, nil
 }
 
-func (d *Database) updateIndexes(batch *pebble.Batch, c Change, alarmCounts *alarm.Counts) {
-	id := c.After.ID
-	createdAt := id.CreatedAt().UnixMilli()
+// addLookupKeys extends the indexes by member and by tag.
+func addLookupKeys(batch *pebble.Batch, c Change) {
+	createdAt := c.After.ID.CreatedAt().UnixMilli()
 	for _, station := range c.After.Stations {
 		if _, isIndexed := slices.BinarySearch(c.Before.Stations, station); !isIndexed {
 			_ = batch.Set(makeMemberKey(createdAt/dayMilliseconds, station, createdAt%dayMilliseconds), nil, nil)
@@ -115,7 +116,11 @@ func (d *Database) updateIndexes(batch *pebble.Batch, c Change, alarmCounts *ala
 	if c.Before.Spec == nil && c.After.Spec != nil {
 		addTagKeys(batch, c.After.Spec)
 	}
-	if len(c.Before.Stations) == 0 {
+}
+
+func (d *Database) updateIndexes(batch *pebble.Batch, c Change, alarmCounts *alarm.Counts) {
+	id := c.After.ID
+	if addLookupKeys(batch, c); len(c.Before.Stations) == 0 {
 		d.disk.markDay(batch, id.CreatedAt())
 	}
 	for _, occurrence := range c.After.Alarms[min(len(c.Before.Alarms), len(c.After.Alarms)):] {

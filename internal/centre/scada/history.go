@@ -112,51 +112,6 @@ func (h history) hasDecision(id decision.ID) bool {
 	return slices.ContainsFunc(h, func(view decision.View) bool { return view.Spec.ID == id })
 }
 
-// keepRelevant returns the pending decisions, the newest NO-GO, and the last that may have switched. No other can affect findState again.
-func (h history) keepRelevant(now time.Time) (kept history) {
-	hasNoGo := false
-	for index := range h {
-		state := classifyView(&h[index], now)
-		if !isShown(&h[index]) || state == StateNone || state == StateNoGo && hasNoGo {
-			continue
-		}
-		if kept, hasNoGo = append(kept, h[index]), hasNoGo || state == StateNoGo; state.mayHaveSwitched() {
-			break
-		}
-	}
-	return kept
-}
-
-// findState takes the result of keepRelevant. It returns StateNoGo only if that decision was opened after every result of the one before it.
-func (h history) findState(now time.Time) State {
-	if len(h) == 0 {
-		return StateNone
-	}
-	last := &h[len(h)-1]
-	switch lastState := classifyView(last, now); {
-	case lastState == StateGo || lastState.needsResolution():
-		return lastState
-	case slices.ContainsFunc(h, func(view decision.View) bool { return classifyView(&view, now) == StatePending }):
-		return StatePending
-	case len(h) > 1 && h[0].Spec.ID.CreatedAt().After(findEndTime(last)):
-		return StateNoGo
-	default:
-		return lastState
-	}
-}
-
-// findEndTime returns the time of the last result or of the resolution.
-func findEndTime(view *decision.View) time.Time {
-	times := []time.Time{view.ExecuteAt()}
-	for _, member := range view.Members {
-		times = append(times, member.ResultAt)
-	}
-	if view.Resolution != nil {
-		times = append(times, view.Resolution.At)
-	}
-	return slices.MaxFunc(times, time.Time.Compare)
-}
-
 // findExecutionTime returns ExecuteAt, or an earlier result. With max_skew, ExecuteAt is only the latest time.
 func findExecutionTime(view *decision.View) time.Time {
 	earliest := view.ExecuteAt()

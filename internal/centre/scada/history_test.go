@@ -38,6 +38,7 @@ func TestRefusedDecisionReplacesOnlyAStateThatHadEnded(t *testing.T) {
 	} {
 		later := decision.View{Spec: decision.Spec{ID: decision.GetLowestID(openedAt.Add(test.delay))}, Status: decision.StatusNoGo, Reason: test.reason}
 		now := openedAt.Add(2 * time.Minute)
-		require.Equal(t, test.expected, history{later, switched}.keepRelevant(now).findState(now), "%+v", test)
+		state, _ := history{later, switched}.keepRelevant(now).findState(now)
+		require.Equal(t, test.expected, state, "%+v", test)
 	}
 }

@@ -49,13 +49,13 @@ type actionPoint struct {
 type group struct {
 	ids   []fleet.StationID
 	names []string
+	// acceptsAnyGroup means that a member's controller runs the action with other groups too.
+	acceptsAnyGroup bool
 }
 
-// findGroup refuses an action that no controller of the group has.
-func (p *actionPoint) findGroup() (*group, error) {
-	stations := p.server.centre.GetFleet()
-	listed := p.server.centre.Stations.Catalogue.ListActions(stations, client.CatalogueRequest{Action: p.Action.Action, Limit: len(stations.Stations())})
-	found := &group{}
+// findMembers fails if the fleet file lacks a member.
+func (p *actionPoint) findMembers() (*group, error) {
+	stations, found := p.server.centre.GetFleet(), &group{}
 	for _, name := range p.Members {
 		member := stations.FindByName(name)
 		if member == nil {
@@ -67,9 +67,23 @@ func (p *actionPoint) findGroup() (*group, error) {
 	for _, id := range found.ids {
 		found.names = append(found.names, stations.FindByID(id).Name)
 	}
-	if !slices.ContainsFunc(listed.Actions, func(entry client.CatalogueEntry) bool {
-		return slices.Equal(entry.Members, found.names) || entry.AnyGroup && slices.ContainsFunc(entry.Members, func(name string) bool { return slices.Contains(found.names, name) })
-	}) {
+	return found, nil
+}
+
+// findGroup refuses an action that no controller of the group has.
+func (p *actionPoint) findGroup() (*group, error) {
+	found, err := p.findMembers()
+	if err != nil {
+		return nil, err
+	}
+	stations, isListed := p.server.centre.GetFleet(), false
+	for _, entry := range p.server.centre.Stations.Catalogue.ListActions(stations, client.CatalogueRequest{Action: p.Action.Action, Limit: len(stations.Stations())}).Actions {
+		if entry.AnyGroup && slices.ContainsFunc(entry.Members, func(name string) bool { return slices.Contains(found.names, name) }) {
+			found.acceptsAnyGroup = true
+		}
+		isListed = isListed || found.acceptsAnyGroup || slices.Equal(entry.Members, found.names)
+	}
+	if !isListed {
 		return nil, errors.New("no controller has reported the action with these members")
 	}
 	return found, nil
@@ -193,7 +207,7 @@ func (p *actionPoint) waitForEnd(ctx context.Context, started operation) (decisi
 		if id.IsZero() {
 			view, err = p.server.centre.GetByKey(ctx, started.key)
 		} else {
-			view, err = p.server.centre.Get(ctx, id)
+			view, err = p.server.centre.GetRecent(ctx, id)
 		}
 		now := p.server.readClock()
 		isFound := err == nil && view.Spec.Rounds > 0

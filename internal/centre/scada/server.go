@@ -15,7 +15,6 @@ import (
 	protocol "github.com/otfabric/go-iec104"
 	"github.com/otfabric/go-iec104/asdu"
 	"github.com/otfabric/go-iec104/server"
-	"golang.org/x/sync/semaphore"
 
 	"github.com/pelham-grid/gonogo/internal/centre"
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
@@ -25,8 +24,6 @@ import (
 const (
 	// maxSessions covers redundant masters, and connections that have died and await t1.
 	maxSessions = 32
-	// alarmInterval is that at which the centre updates the alarms about stations.
-	alarmInterval = 500 * time.Millisecond
 )
 
 // pointValue is the value of a state point or, with isAlarm, of an alarm's single point.
@@ -44,7 +41,6 @@ type Server struct {
 	// pointsByCommand and pointsByText are constant.
 	pointsByCommand map[commandKey]*actionPoint
 	pointsByText    map[string][]*statePoint
-	searches        *semaphore.Weighted
 	tasks           sync.WaitGroup
 	// sessions maps each *server.Session to its *session.
 	sessions sync.Map
@@ -58,7 +54,7 @@ type Server struct {
 // New takes a valid config.
 func New(config Config, served *centre.Centre, readClock func() time.Time, logger *slog.Logger) *Server {
 	s := &Server{
-		config: config, centre: served, readClock: readClock, logger: logger.With("component", "scada"), searches: semaphore.NewWeighted(1),
+		config: config, centre: served, readClock: readClock, logger: logger.With("component", "scada"),
 		pointsByCommand: map[commandKey]*actionPoint{}, pointsByText: map[string][]*statePoint{}, values: map[asdu.IOA]pointValue{}, changed: make(chan struct{}),
 	}
 	for _, action := range config.Actions {
@@ -117,6 +113,7 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 			s.tasks.Go(func() { point.followState(taskCtx) })
 		}
 	}
+	s.tasks.Go(func() { s.searchStates(taskCtx) })
 	s.tasks.Go(func() { s.followAlarms(taskCtx) })
 	defer context.AfterFunc(ctx, func() { outstation.Close() })()
 	if err := outstation.Serve(listener); ctx.Err() == nil {
@@ -164,18 +161,6 @@ func (s *Server) observeEvents(events []decision.Event) {
 		view := &events[index].View
 		for _, point := range s.pointsByText[feed.NormalizeAction(view.Spec.Action)] {
 			point.observeView(view)
-		}
-	}
-}
-
-func (s *Server) followAlarms(ctx context.Context) {
-	for {
-		counts, err := s.centre.Stations.CountOpenAlarms()
-		for code, address := range s.config.Alarms {
-			s.setValue(asdu.IOA(address), pointValue{isAlarm: true, isValid: err == nil, number: int16(min(counts[code], 1))})
-		}
-		if sleep(ctx, alarmInterval) != nil {
-			return
 		}
 	}
 }

@@ -9,20 +9,26 @@ import (
 
 	"github.com/otfabric/go-iec104/asdu"
 
+	"github.com/pelham-grid/gonogo/internal/centre"
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
+	"github.com/pelham-grid/gonogo/internal/domain/fleet"
+	"github.com/pelham-grid/gonogo/internal/domain/protocol"
+	"github.com/pelham-grid/gonogo/internal/station/feed"
 )
 
 const (
-	// groupInterval is that of the checks for a change of an action's group.
+	// groupInterval is that of the checks of an action's group and of its members' reports.
 	groupInterval = 5 * time.Second
 	// clockMargin covers an initiator whose clock is behind the centre's.
 	clockMargin = time.Second
+	// latestOpening after the start of a command, no member can open its decision any more.
+	latestOpening = openTimeout + feed.CallLifetime
 )
 
-// statePoint shows the State of one action. It searches the history only when the group changes, and otherwise follows events.
+// statePoint shows the State of one action. Server.searchStates gives it the history of each new group, and otherwise it follows events.
 type statePoint struct {
 	action *actionPoint
-	// group is nil while the catalogue has none.
+	// group is nil while the fleet file lacks a member.
 	group atomic.Pointer[group]
 	// observed has the decision.ID of each event since the last update as a key, and wake a signal after each.
 	observed sync.Map
@@ -30,14 +36,15 @@ type statePoint struct {
 
 	// mutex is held for a whole update, so that an older reading cannot follow a newer one.
 	mutex sync.Mutex
-	// followed has the relevant decisions of searchedGroup, which is nil after an error.
-	followed      history
-	searchedGroup *group
+	// followed has the relevant decisions of searchedIDs, which is nil before the first search.
+	followed    history
+	searchedIDs []fleet.StationID
 	// unansweredAt is the start of the last command whose decision was not found, or zero.
 	unansweredAt time.Time
 }
 
-// recordUnansweredCommand makes the point invalid until it has a decision that may be that command's, or a later one.
+// recordUnansweredCommand makes the point invalid until it has a decision that may be that command's, or a later one, or every
+// member's reports show that the command has opened none.
 func (p *statePoint) recordUnansweredCommand(startedAt time.Time) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
@@ -46,13 +53,17 @@ func (p *statePoint) recordUnansweredCommand(startedAt time.Time) {
 
 // observeView takes a decision with the action's text. It never blocks.
 func (p *statePoint) observeView(view *decision.View) {
-	if members := p.group.Load(); members != nil && !view.Spec.Test && slices.Equal(view.Spec.Members, members.ids) {
+	if members := p.group.Load(); members != nil && !view.Spec.Test && sharesMember(view, members.ids) {
 		p.observeDecision(view.Spec.ID)
 	}
 }
 
 func (p *statePoint) observeDecision(id decision.ID) {
 	p.observed.Store(id, true)
+	p.requestUpdate()
+}
+
+func (p *statePoint) requestUpdate() {
 	select {
 	case p.wake <- struct{}{}:
 	default:
@@ -75,38 +86,47 @@ func (p *statePoint) followState(ctx context.Context) {
 	}
 }
 
-// updateState returns StateNone if the history cannot be read.
 func (p *statePoint) updateState(ctx context.Context) State {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	err := p.updateHistory(ctx)
-	if err != nil {
-		p.followed, p.searchedGroup = nil, nil
-	}
 	server := p.action.server
-	state := p.followed.findState(server.readClock())
-	isCurrent := p.unansweredAt.IsZero() || len(p.followed) > 0 && p.unansweredAt.Sub(p.followed[0].Spec.ID.CreatedAt()) < clockMargin
-	server.setValue(asdu.IOA(p.action.State), pointValue{isValid: err == nil && isCurrent, number: int16(state)})
+	err := p.updateHistory(ctx)
+	state, shown := p.followed.findState(server.readClock())
+	server.setValue(asdu.IOA(p.action.State), pointValue{isValid: err == nil && p.isProven(state, shown), number: int16(state)})
 	return state
 }
 
-// updateHistory requires mutex.
-func (p *statePoint) updateHistory(ctx context.Context) error {
+// isProven reports whether state, which is that of shown, describes the action's latest decision. It requires mutex.
+func (p *statePoint) isProven(state State, shown *decision.View) bool {
 	server := p.action.server
 	members, err := p.action.findGroup()
-	if p.group.Store(members); err != nil {
-		return err
+	if err != nil || !slices.Equal(p.searchedIDs, members.ids) {
+		return false
 	}
-	if p.searchedGroup == nil || !slices.Equal(p.searchedGroup.ids, members.ids) {
-		// One search at a time, so that a start with thousands of actions takes one processor.
-		if err := server.searches.Acquire(ctx, 1); err != nil {
-			return err
+	if state == StateSwitched && slices.ContainsFunc(members.ids, func(member fleet.StationID) bool { return !slices.Contains(shown.Spec.Members, member) }) {
+		return false // A smaller group has switched, for which no State is true.
+	}
+	if !p.unansweredAt.IsZero() {
+		hasDecision := len(p.followed) > 0 && p.unansweredAt.Sub(p.followed[0].Spec.ID.CreatedAt()) < clockMargin
+		isRuledOut := server.readClock().Sub(p.unansweredAt) > latestOpening+centre.MaxGroupLag && server.centre.CheckGroup(members.ids, len(members.ids)) == nil
+		if !hasDecision && !isRuledOut {
+			return false
 		}
-		p.followed, _, err = p.action.searchHistory(members)
-		server.searches.Release(1)
-		if p.searchedGroup = members; err != nil {
-			return err
-		}
+		p.unansweredAt = time.Time{}
+	}
+	requiredCount := 1
+	if members.acceptsAnyGroup && !state.mayHaveSwitched() {
+		requiredCount = len(members.ids) - protocol.MinMembers + 1 // The others can form no group.
+	}
+	// An incident stays until its resolution, whatever follows it.
+	return state.needsResolution() || server.centre.CheckGroup(members.ids, requiredCount) == nil
+}
+
+// updateHistory reads the observed decisions, and those in progress. After an error the next call repeats the rest. It requires mutex.
+func (p *statePoint) updateHistory(ctx context.Context) error {
+	server := p.action.server
+	if p.searchedIDs == nil {
+		return nil
 	}
 	for _, view := range p.followed {
 		if classifyView(&view, server.readClock()).isInProgress() {
@@ -115,13 +135,12 @@ func (p *statePoint) updateHistory(ctx context.Context) error {
 	}
 	for key := range p.observed.Range {
 		p.observed.Delete(key)
-		view, err := server.centre.Get(ctx, key.(decision.ID))
+		view, err := server.centre.GetRecent(ctx, key.(decision.ID))
 		if err != nil {
+			p.observed.Store(key, true)
 			return err
 		}
-		p.followed = append(slices.DeleteFunc(p.followed, func(other decision.View) bool { return other.Spec.ID == view.Spec.ID }), view)
+		p.followed = p.followed.replaceView(&view, p.searchedIDs, server.readClock())
 	}
-	slices.SortFunc(p.followed, func(a, b decision.View) int { return decision.CompareIDs(b.Spec.ID, a.Spec.ID) })
-	p.followed = p.followed.keepRelevant(server.readClock())
 	return nil
 }

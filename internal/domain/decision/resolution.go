@@ -11,8 +11,8 @@ import (
 	"github.com/pelham-grid/gonogo/internal/domain/protocol"
 )
 
-// maxResolutions of one decision fit into a control message. A centre adds a second one only after it has lost its disk.
-const maxResolutions = 8
+// MaxResolutions of one decision fit into a control message. A centre adds a further one after it has lost its disk, or for a later alarm.
+const MaxResolutions = 8
 
 // Resolution is an operator's statement that the position of every member's equipment is known, and
 // that the incident is closed. It is immutable, and changes no Result or Confirmation.
@@ -42,7 +42,7 @@ func (r *Resolution) Code(c *codec.Coder) {
 		return
 	}
 	for count := 1; r != nil; count, r = count+1, r.Next {
-		c.Require(count <= maxResolutions)
+		c.Require(count <= MaxResolutions)
 		r.codeFields(c)
 		codec.Optional(c, &r.Next, func(*Resolution) {})
 	}
@@ -88,7 +88,7 @@ func MergeResolutions(held, received *Resolution) (merged *Resolution) {
 	all := slices.Concat(held.ListAll(), received.ListAll())
 	slices.SortFunc(all, compareResolutions)
 	all = slices.CompactFunc(all, isEqual)
-	if all = all[:min(len(all), maxResolutions)]; slices.EqualFunc(all, held.ListAll(), isEqual) {
+	if all = all[:min(len(all), MaxResolutions)]; slices.EqualFunc(all, held.ListAll(), isEqual) {
 		return held
 	}
 	for _, resolution := range slices.Backward(all) {

@@ -26,7 +26,7 @@ func TestMergeKeepsEveryResolutionInAnyOrder(t *testing.T) {
 
 func TestResolutionAsSwitchedSurvivesTheLimitAndTheEncoding(t *testing.T) {
 	var merged *Resolution
-	for index := range int64(maxResolutions) {
+	for index := range int64(MaxResolutions) {
 		merged = MergeResolutions(merged, &Resolution{At: time.UnixMilli(index).UTC(), KnownFailed: 1, KnownSwitched: 2, KnownReportedFailed: 3, KnownMissed: 4, KnownConflicting: 5})
 	}
 	merged = MergeResolutions(merged, &Resolution{At: time.UnixMilli(1e12).UTC(), Switched: 1})

@@ -58,13 +58,20 @@ func (h *centreHandlers) convertHistoryEntry(entry database.HistoryEntry) client
 }
 
 func (h *centreHandlers) listAlarms(_ context.Context, input *alarmsInput) (*response[client.AlarmList], error) {
+	// A gap can close after the listing has missed an alarm.
+	incomplete := h.centre.FindAlarmGaps().Describe("")
 	alarms, counts, err := h.centre.Alarms.ListDecisionAlarms(input.Limit)
 	if err != nil {
 		return nil, err
 	}
-	list := client.AlarmList{Counts: map[client.AlarmType]int{}, Alarms: []client.Alarm{}}
+	unresolvedCount, unresolvedCounts := h.centre.Alarms.CountIncidents()
+	list := client.AlarmList{
+		Counts: map[client.AlarmType]int{}, Alarms: []client.Alarm{},
+		UnresolvedCount: unresolvedCount, UnresolvedCounts: map[client.AlarmType]int{}, Incomplete: incomplete,
+	}
 	for alarmType := range alarm.DecisionTypeCount {
-		list.Counts[client.AlarmType(alarmType.String())] = counts[alarmType]
+		code := client.AlarmType(alarmType.String())
+		list.Counts[code], list.UnresolvedCounts[code] = counts[alarmType], unresolvedCounts[alarmType]
 	}
 	for _, occurrence := range alarms {
 		list.Alarms = append(list.Alarms, h.convertDecisionAlarm(occurrence))

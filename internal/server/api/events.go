@@ -133,7 +133,7 @@ func (e *eventStream) runUpgraded(ctx context.Context, writer http.ResponseWrite
 }
 
 func (e *eventStream) run(ctx context.Context, from cursor) error {
-	var replayed <-chan []decision.View
+	var replayed <-chan replayBatch
 	if !e.resumed {
 		e.catchUp = cursor{time: cmp.Or(from.time, e.position.time)}
 		if err := e.writeBacklog(ctx); err != nil {
@@ -169,8 +169,8 @@ func (e *eventStream) run(ctx context.Context, from cursor) error {
 		checkpointDue = false
 		select {
 		case <-e.wake:
-		case views, hasMore := <-replayed:
-			if err := e.writeReplayed(ctx, views, from.time); err != nil {
+		case batch, hasMore := <-replayed:
+			if err := e.writeReplayed(ctx, batch, from.time); err != nil {
 				return err
 			}
 			if checkpointDue = true; !hasMore {

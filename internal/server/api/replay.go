@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/pelham-grid/gonogo/internal/centre"
+	"github.com/pelham-grid/gonogo/internal/centre/database"
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
 	"github.com/pelham-grid/gonogo/internal/domain/protocol"
 )
@@ -19,13 +20,33 @@ const maxConfirmTime = 10 * time.Minute
 // replayRetryInterval applies while the store cannot be read.
 const replayRetryInterval = time.Second
 
+// replayBatch has decisions that may have had an event, and at a centre the events of the alarms that no view implies.
+type replayBatch struct {
+	views       []decision.View
+	alarmEvents []decision.Event
+}
+
 // startReplay reads the decisions that may have had an event after since, and closes the channel at the
 // end. It runs beside the stream, so that neither a long replay nor a faulty disk can delay an execute.
-func (s *server) startReplay(ctx context.Context, since time.Time) <-chan []decision.View {
-	batches := make(chan []decision.View)
+func (s *server) startReplay(ctx context.Context, since time.Time) <-chan replayBatch {
+	batches, from := make(chan replayBatch), since.Add(-alarmLookback)
+	span, next, hasAlarms := database.HistorySpan{Since: from}, findFirstID(from), s.centre != nil
+	readBatch := func() (batch replayBatch, isLast bool, err error) {
+		if hasAlarms {
+			var cursor []byte
+			if batch, cursor, err = s.readAlarmBatch(span); err == nil {
+				span.Cursor, hasAlarms = cursor, cursor != nil
+			}
+			return batch, false, err
+		}
+		if batch.views, err = s.listBatch(ctx, centre.Hint{}, next, false); err == nil && len(batch.views) == scanBatchSize {
+			next = batch.views[len(batch.views)-1].Spec.ID.GetNext()
+		}
+		return batch, len(batch.views) < scanBatchSize, err
+	}
 	go func() {
-		for next, hasLogged := findFirstID(since.Add(-alarmLookback)), false; ctx.Err() == nil; {
-			views, err := s.listBatch(ctx, centre.Hint{}, next, false)
+		for hasLogged := false; ctx.Err() == nil; {
+			batch, isLast, err := readBatch()
 			if err != nil {
 				if !hasLogged && ctx.Err() == nil {
 					s.Logger.Warn("cannot replay past events; retrying", "error", err)
@@ -35,34 +56,61 @@ func (s *server) startReplay(ctx context.Context, since time.Time) <-chan []deci
 				continue
 			}
 			select {
-			case batches <- views:
+			case batches <- batch:
 			case <-ctx.Done():
 				return
 			}
-			if len(views) < scanBatchSize {
+			if isLast {
 				close(batches)
 				return
 			}
-			next = views[len(views)-1].Spec.ID.GetNext()
 		}
 	}()
 	return batches
 }
 
-// writeReplayed writes the events of views that may have been published after since, except those of the backlog.
-func (e *eventStream) writeReplayed(ctx context.Context, views []decision.View, since time.Time) error {
-	for i := range views {
-		if createdAt := views[i].Spec.ID.CreatedAt(); createdAt.After(e.catchUp.time) {
+// readAlarmBatch reads a page of a centre's alarm history. It includes the views of the decisions from before span, which the scan by ID omits.
+func (s *server) readAlarmBatch(span database.HistorySpan) (batch replayBatch, cursor []byte, err error) {
+	scannedCount := 0
+	cursor, err = s.centre.Alarms.ScanAlarmHistory(span, func(entry database.HistoryEntry) bool {
+		if scannedCount++; entry.Summary == nil || scannedCount > scanBatchSize {
+			return scannedCount <= scanBatchSize
+		}
+		described := s.centre.Alarms.DescribeAlarm(entry.Summary, entry.Number)
+		batch.alarmEvents = append(batch.alarmEvents, centre.ListCentreAlarmEvents(&described.View, &described.Alarm)...)
+		if entry.Summary.ID.CreatedAt().Before(span.Since) {
+			batch.views = append(batch.views, described.View)
+		}
+		return true
+	})
+	return batch, cursor, err
+}
+
+// writeReplayed writes the events of batch that may have been published after since, except those of the backlog.
+func (e *eventStream) writeReplayed(ctx context.Context, batch replayBatch, since time.Time) error {
+	if err := e.writeUnlessInBacklog(ctx, batch.alarmEvents); err != nil {
+		return err
+	}
+	for i := range batch.views {
+		view := &batch.views[i]
+		if createdAt := view.Spec.ID.CreatedAt(); createdAt.After(e.catchUp.time) {
 			e.catchUp.time = createdAt
 		}
-		views[i].Members = nil
-		for _, event := range regenerateEvents(&views[i], since) {
-			if e.backlogIDs[event.FormatID()] {
-				continue
-			}
-			if err := e.writeEvent(ctx, event); err != nil {
-				return err
-			}
+		view.Members = nil
+		if err := e.writeUnlessInBacklog(ctx, regenerateEvents(view, since)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (e *eventStream) writeUnlessInBacklog(ctx context.Context, events []decision.Event) error {
+	for _, event := range events {
+		if e.backlogIDs[event.FormatID()] {
+			continue
+		}
+		if err := e.writeEvent(ctx, event); err != nil {
+			return err
 		}
 	}
 	return nil

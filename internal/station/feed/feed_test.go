@@ -82,7 +82,7 @@ func TestReportSkipsTheFieldsOfALaterRelease(t *testing.T) {
 	entry := expected.Encode()[len(header):]
 	header[flagsIndex] |= reportFlag
 	entry[0] |= entryFlag
-	decoded, err := DecodeReport(slices.Concat(header, []byte{4, isAbsent, isAbsent, 0xff, 0xff}, entry, extension))
+	decoded, err := DecodeReport(slices.Concat(header, []byte{5, isAbsent, isAbsent, isAbsent, 0xff, 0xff}, entry, extension))
 	require.NoError(t, err)
 	require.Equal(t, expected, decoded)
 }

@@ -64,7 +64,23 @@ type Report struct {
 	// Equipment and Traffic may be nil.
 	Equipment *EquipmentUpdate
 	Traffic   *Traffic
-	Entries   []*Entry
+	// Backlog is nil if the station has none, or if it has IsBehind and cannot tell the age.
+	Backlog *Backlog
+	Entries []*Entry
+}
+
+// Backlog describes the changes that are neither in a report nor acknowledged.
+type Backlog struct {
+	// AgeSeconds is the time for which the oldest has waited, rounded up.
+	AgeSeconds uint32
+}
+
+// GetLag returns the age of the oldest change that a centre with this report may lack.
+func (r *Report) GetLag() (lag time.Duration, isKnown bool) {
+	if r.Backlog == nil {
+		return 0, !r.IsBehind
+	}
+	return time.Duration(r.Backlog.AgeSeconds) * time.Second, true
 }
 
 // Encode returns the body of the request.
@@ -81,7 +97,7 @@ func (r *Report) codeFields(c *codec.Coder) {
 	codeUint32(c, &r.Sequence)
 	codec.Unsigned(c, &r.Receipt, math.MaxUint64)
 	c.Time(&r.ResumeFrom)
-	hasName, hasExtension := r.Name != "", r.Equipment != nil || r.Traffic != nil
+	hasName, hasExtension := r.Name != "", r.Equipment != nil || r.Traffic != nil || r.Backlog != nil
 	if c.Flags(&hasName, &r.IsBehind, &hasExtension); hasName {
 		c.Text(&r.Name, fleet.MaxNameBytes)
 	}
@@ -90,6 +106,9 @@ func (r *Report) codeFields(c *codec.Coder) {
 		c.Delimited(func(c *codec.Coder) {
 			codec.Optional(c, &r.Equipment, func(update *EquipmentUpdate) { update.codeFields(c) })
 			codec.Optional(c, &r.Traffic, func(traffic *Traffic) { traffic.codeFields(c) })
+			if r.Backlog != nil || c.HasInput() {
+				codec.Optional(c, &r.Backlog, func(backlog *Backlog) { codec.Unsigned(c, &backlog.AgeSeconds, math.MaxUint32) })
+			}
 		})
 	}
 	var entries entryCoder

@@ -2,6 +2,7 @@ package feed
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"time"
 
@@ -30,7 +31,12 @@ type item struct {
 	isQueued bool
 	// isOverdue means that the decision has been undelivered since a start or an outage.
 	isOverdue bool
+	// changedAt is the monotonic time of the oldest unacknowledged change, or unknownChangeTime.
+	changedAt time.Duration
 }
+
+// unknownChangeTime is the item.changedAt of an entry that was read from the disk.
+const unknownChangeTime time.Duration = math.MinInt64
 
 // outbox holds what one centre has not acknowledged.
 type outbox struct {
@@ -42,8 +48,8 @@ type outbox struct {
 	scans       [scanKindCount]scan
 }
 
-// addEntry replaces the decision's previous entry, and keeps that entry's spec, priority and transient alarms.
-func (o *outbox) addEntry(entry *Entry, requested priority) {
+// addEntry replaces the decision's previous entry, and keeps that entry's spec, priority, changedAt and transient alarms.
+func (o *outbox) addEntry(entry *Entry, requested priority, changedAt time.Duration) {
 	added := o.items[entry.ID]
 	switch {
 	case added != nil:
@@ -54,7 +60,7 @@ func (o *outbox) addEntry(entry *Entry, requested priority) {
 			entry = new(*entry)
 			entry.Raised |= ended
 		}
-		requested = min(requested, added.priority)
+		requested, changedAt = min(requested, added.priority), min(changedAt, added.changedAt)
 	case len(o.items) < maxQueuedEntries || requested == priorityUrgent && len(o.items) < 2*maxQueuedEntries || o.evictOldest():
 		added = new(item)
 		o.items[entry.ID] = added
@@ -66,7 +72,7 @@ func (o *outbox) addEntry(entry *Entry, requested priority) {
 		o.queues[requested] = append(o.queues[requested], added)
 	}
 	o.markDequeued(added)
-	*added = item{entry: entry, priority: requested, isQueued: true, isOverdue: added.isOverdue || entry.IsReplay}
+	*added = item{entry: entry, priority: requested, isQueued: true, isOverdue: added.isOverdue || changedAt == unknownChangeTime, changedAt: changedAt}
 	o.queuedBytes[requested] += entry.estimateBytes()
 }
 
@@ -120,7 +126,7 @@ func (o *outbox) countQueuedBytes(lowest priority) (byteCount int) {
 func (o *outbox) requeueEntries(entries []*Entry) {
 	for _, entry := range entries {
 		if lost := o.items[entry.ID]; lost != nil && lost.entry == entry {
-			o.addEntry(entry, min(lost.priority, priorityBulk))
+			o.addEntry(entry, min(lost.priority, priorityBulk), lost.changedAt)
 		}
 	}
 }
@@ -165,6 +171,19 @@ func (o *outbox) hasOverdueEntries() bool {
 		}
 	}
 	return o.scans[scanFull].isActive || o.scans[scanOld].isActive
+}
+
+// findOldestChange returns the earliest item.changedAt outside sent, or limit if that is earlier.
+func (o *outbox) findOldestChange(limit time.Duration, sent []*Entry) time.Duration {
+	if o.scans[scanFull].isActive {
+		return unknownChangeTime
+	}
+	for _, held := range o.items {
+		if held.changedAt < limit && !slices.Contains(sent, held.entry) {
+			limit = held.changedAt
+		}
+	}
+	return limit
 }
 
 // findOldest returns the earlier of limit and the creation time of the oldest undelivered decision.

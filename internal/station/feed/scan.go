@@ -47,7 +47,7 @@ func (o *outbox) requestScan(from decision.ID) {
 func (s *sender) resumeScans(now clock.Now, acknowledgement *Acknowledgement) {
 	for _, id := range slices.SortedFunc(maps.Keys(s.station.unfinished), decision.CompareIDs) {
 		if state := s.station.unfinished[id]; state.hasAlarmed {
-			s.addEntry(state.entry, priorityUrgent)
+			s.addEntry(state.entry, priorityUrgent, unknownChangeTime)
 		}
 	}
 	position := decision.GetLowestID(acknowledgement.ResumeFrom)
@@ -121,8 +121,8 @@ func (s *sender) offerScanned(kind scanKind, entry *Entry, isNewerThanPosition b
 func (o *outbox) addScanned(entry *Entry, requested priority) {
 	switch held := o.items[entry.ID]; {
 	case held == nil || held.entry.IsReplay:
-		o.addEntry(entry, requested)
+		o.addEntry(entry, requested, unknownChangeTime)
 	case entry.Spec != nil && held.entry.Spec == nil:
-		o.addEntry(held.entry.copyWithSpec(entry.Spec), requested)
+		o.addEntry(held.entry.copyWithSpec(entry.Spec), requested, unknownChangeTime)
 	}
 }

@@ -44,6 +44,8 @@ type sender struct {
 	isNameRequested bool
 	// isCatchingUp means that the centre awaits a report without IsBehind.
 	isCatchingUp bool
+	// hasReportedBacklog means that the centre awaits a report without Backlog.
+	hasReportedBacklog bool
 	// isThrottled is the last Acknowledgement.IsThrottling.
 	isThrottled bool
 	// sentHealth is in the newest report that has not been withdrawn, and deliveredHealth in the last
@@ -71,7 +73,7 @@ func newSender(now clock.Now, station *Station, centre fleet.StationID) *sender 
 
 func (s *sender) offerEntry(now clock.Now, entry *Entry, requested priority) {
 	s.arrivalBytes.Add(now.Mono, float64(entry.estimateBytes()))
-	s.addEntry(entry, requested)
+	s.addEntry(entry, requested, now.Mono)
 	s.wake(now)
 }
 
@@ -206,7 +208,7 @@ func (s *sender) hasUrgentData() bool {
 
 // hasDeliveredAll reports whether a heartbeat would tell the centre only that the station is alive.
 func (s *sender) hasDeliveredAll() bool {
-	return len(s.sent) == 0 && s.countQueuedBytes(priorityBacklog) == 0 && !s.isCatchingUp && s.equipmentVersion == s.station.equipment.version
+	return len(s.sent) == 0 && s.countQueuedBytes(priorityBacklog) == 0 && !s.isCatchingUp && !s.hasReportedBacklog && s.equipmentVersion == s.station.equipment.version
 }
 
 // getSendAt returns when the next report is due.
@@ -277,24 +279,35 @@ func (s *sender) sendReport(now clock.Now) {
 	if s.canSendEquipment() {
 		report.Equipment = station.equipment.buildUpdate(s.equipmentVersion)
 	}
+	// Backlog depends on the entries that fit, so the first encoding only measures them.
+	report.Backlog = s.describeBacklog(now, report)
 	c := codec.Coder{Output: report.Encode()}
 	var entries entryCoder
 	for next := s.findFirst(lowest); next != nil; next = s.findFirst(lowest) {
-		length := len(c.Output)
 		if entries.codeEntry(&c, next.entry); len(c.Output) > targetReportBytes && (len(report.Entries) > 0 || report.Name != "") {
-			c.Output = c.Output[:length]
 			break
 		}
 		s.markDequeued(next)
 		report.Entries = append(report.Entries, next.entry)
 	}
-	s.startCall(now, report, c.Output, isUrgent, isFull && !s.isReportDue)
+	report.Backlog = s.describeBacklog(now, report)
+	s.hasReportedBacklog = report.Backlog != nil
+	s.startCall(now, report, report.Encode(), isUrgent, isFull && !s.isReportDue)
 	if !isUrgent && !s.isReportDue {
 		s.partialsPaidAt = min(max(s.partialsPaidAt, now.Mono)+partialInterval, now.Mono+partialBurst*partialInterval)
 	}
 	// The jitter spreads the heartbeats of stations that started together.
 	s.heartbeatAt = now.Mono + clock.Scale(HeartbeatInterval, 1-station.config.Random.Float64()/8)
 	s.isReportDue, s.sentHealth, s.lastSentAt = false, report.Health, now.Mono
+}
+
+// describeBacklog returns Report.Backlog.
+func (s *sender) describeBacklog(now clock.Now, report *Report) *Backlog {
+	changedAt := s.findOldestChange(now.Mono, report.Entries)
+	if changedAt == unknownChangeTime || !report.IsBehind && now.Mono-changedAt < minReportedLag {
+		return nil
+	}
+	return &Backlog{AgeSeconds: uint32((now.Mono - changedAt + time.Second - 1) / time.Second)}
 }
 
 // startCall sends report. isFollowed means that another report will follow soon.

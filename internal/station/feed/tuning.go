@@ -49,6 +49,8 @@ const (
 	urgentInterval = 100 * time.Millisecond
 	// scanInterval spaces the reads of the disk, also after an error.
 	scanInterval = 100 * time.Millisecond
+	// minReportedLag keeps Report.Backlog out of the reports of a station that merely awaits an acknowledgement.
+	minReportedLag = 3 * time.Second
 	// holdTime after the deadline, an entry is sent although its decision is unfinished.
 	holdTime = 30 * time.Second
 )

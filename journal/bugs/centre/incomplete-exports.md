@@ -1,5 +1,7 @@
 # Exports that lacked decisions and succeeded
 
+The rules for silent stations and backlogs have been replaced: see [what a centre may lack](../../decisions/centre-coverage.md).
+
 **Problem.** After `centre/` was moved away, an export had no rows and exited with 0. Only stations checked their history. The same held after a
 restored backup, and for the decisions of a centre's downtime until the stations had sent their backlog.
 

@@ -114,12 +114,16 @@ func FormatAlarmHistory(alarms []client.Alarm) string {
 // FormatRemainingAlarms returns one line about those of a decision's alarms that are open.
 func FormatRemainingAlarms(id string, alarms []client.Alarm) string {
 	var open []string
+	isUnresolved := false
 	for _, alarm := range alarms {
 		if alarm.EndedAt.IsZero() && alarm.AcknowledgedAt.IsZero() {
 			open = append(open, fmt.Sprintf("%d (%s)", alarm.Number, alarm.Type))
 		}
+		isUnresolved = isUnresolved || alarm.EndedAt.IsZero() && alarm.Decision != nil && alarm.Decision.Resolution == nil
 	}
-	if len(open) == 0 {
+	if len(open) == 0 && isUnresolved {
+		return Escape(id) + " is acknowledged, and stays an incident until it is resolved\n"
+	} else if len(open) == 0 {
 		return Escape(id) + " has no open alarm now\n"
 	}
 	return Escape(id+" still has open alarms: "+strings.Join(open, ", ")) + "\n"

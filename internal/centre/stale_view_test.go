@@ -2,7 +2,6 @@ package centre_test
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 	"sync/atomic"
@@ -61,16 +60,11 @@ func getStatusAfterCancellation(t *testing.T, syncTime time.Duration) (status de
 	return status
 }
 
-// The answer to a cancellation includes a member's reply even if the centre has not saved it yet. Get reads only the database.
-func TestKnownIssueCentreShowsRecoveringAfterTheNoGoOfACancellation(t *testing.T) {
+// The answer to a cancellation includes a member's reply even if the centre has not saved it yet.
+func TestCentreKeepsTheNoGoOfACancellationWhileItsWriteIsQueued(t *testing.T) {
 	t.Parallel()
 	require.Equal(t, decision.StatusNoGo, getStatusAfterCancellation(t, 0), "the outcome without queued writes")
-	var violation error
-	if status := getStatusAfterCancellation(t, 8*time.Second); status != decision.StatusNoGo {
-		require.Equal(t, decision.StatusRecovering, status)
-		violation = errors.New("the centre showed no_go, and recovering 3 s later")
-	}
-	testutil.RequireKnownIssue(t, violation)
+	require.Equal(t, decision.StatusNoGo, getStatusAfterCancellation(t, 8*time.Second), "the outcome with queued writes")
 }
 
 // runTestDecisions requests a test decision of all stations in each interval, at each station in turn.
@@ -114,14 +108,9 @@ func getStatePointUnderLoad(t *testing.T, interval time.Duration) (value string)
 	return value
 }
 
-// The stations' reports fall behind, and their age does not affect a point's quality.
-func TestKnownIssueStatePointKeepsAnEarlierNoGoInAnOverload(t *testing.T) {
+func TestStatePointKeepsNoEarlierNoGoInAnOverload(t *testing.T) {
 	testutil.SkipIfShort(t)
 	t.Parallel()
 	require.Equal(t, fmt.Sprint(scada.StateSwitched, " good"), getStatePointUnderLoad(t, time.Second), "the point at one decision a second")
-	var violation error
-	if getStatePointUnderLoad(t, 50*time.Millisecond) == fmt.Sprint(scada.StateNoGo, " good") {
-		violation = errors.New("30 s after every member had switched, the state point was a valid NO-GO")
-	}
-	testutil.RequireKnownIssue(t, violation)
+	require.NotEqual(t, fmt.Sprint(scada.StateNoGo, " good"), getStatePointUnderLoad(t, 50*time.Millisecond), "the point 30 s after every member has switched")
 }

@@ -1,0 +1,7 @@
+# An export succeeded without decisions that were minutes old
+
+- **Found by:** an independent model's test of 5ae720cf.
+- **Symptom:** Exit code 0 in an overload, during one station's backlog, with silent stations, and after a rollback in place.
+- **Cause:** A queue did not count as a backlog, one station that was behind did not count, and silence counted as having nothing.
+- **Fix and cost:** See [what a centre may lack](../../decisions/centre-coverage.md).
+- **Tests:** `TestExportSucceedsUnderLoadOnlyWithEveryOldDecision`, `TestExportWaitsForTheBacklogOfOneStation`, `TestExportFailsOnlyWhileSilentStationsCanFormAGroup`, `TestExportAtARolledBackCentreFailsForStationsThatWereSilentInTheSnapshot`.
