@@ -277,3 +277,21 @@ func TestShortDelaysOfAFastLinkCauseNoCopies(t *testing.T) {
 	p.runLevels(opened, accepted, 20*time.Second)
 	require.Zero(t, p.countBackupBytes())
 }
+
+// A host whose primary interface is down may route that link's datagrams through the backup one.
+func TestLinkWithoutRoleStartsWhileThePrimaryLinkOnlySends(t *testing.T) {
+	p := newBackedUpPair(t, 1, backupLayouts[2])
+	p.uplinks[0][fleet.Primary].dropsInbound = true
+	for _, e := range p.ends {
+		e.link.SetRole(p.now, Role{})
+	}
+	hasAnswer := false
+	p.handleEvent = func(side int, event Event) {
+		if event.Kind == EventMessage && side == 1 {
+			event.Link.SendMessage(p.now, []byte("answer"), testDemand, p.now.Mono+3*time.Second)
+		}
+		hasAnswer = hasAnswer || event.Kind == EventMessage && side == 0
+	}
+	p.ends[0].link.SendMessage(p.now, []byte("request"), testDemand, p.now.Mono+3*time.Second)
+	p.advanceUntil("the answer arrives", 3*time.Second, func() bool { return hasAnswer })
+}

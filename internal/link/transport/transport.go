@@ -264,6 +264,10 @@ func (t *Transport) acceptOn(now clock.Now, uplink fleet.UplinkID, delivery *mux
 		probeUntil := max(l.liveness.probeUntil, now.Mono+l.GetTimeout())
 		l.Announce(now)
 		l.liveness.probeUntil = probeUntil
+		// While the primary link still sends, the peer drops each copy on the backup link as a duplicate, and never learns its address.
+		if p := l.paths.findPath(l.paths.newest.path); p != nil && uplink == fleet.Backup && p.isDown {
+			l.sendPathProbe(now.Mono, p, wire.PathRequest)
+		}
 	default:
 		l.receiveFrame(now, l.paths.identifyArrival(uplink, from), received.Counter, &t.received, wireBytes)
 	}

@@ -211,9 +211,16 @@ func (r *controlRouter) paceCentreRequests(now clock.Now, destination *fleet.Sta
 	}
 }
 
+// chargeRelayLink reports whether the link of a field relay has room for a message that no budget of its members covers, and charges it.
+func (r *controlRouter) chargeRelayLink(now clock.Now, relay *fleet.Station, messageBytes int) bool {
+	budget, rate := &r.ensureControlPath(relay.ID).relayedMessages, admission.ControlShare*scheduler.GetUsableRate(relay.Link.Rate)
+	budget.SetRate(now, rate, rate*controlBurst.Seconds())
+	return budget.Spend(now, messageBytes)
+}
+
 // allowForwarding charges a relay's budgets for another station's message. Beyond the ledger's share,
 // the relay and the next hop must both have spare capacity.
-func (r *controlRouter) allowForwarding(now clock.Now, envelope *wire.Envelope, messageBytes int) bool {
+func (r *controlRouter) allowForwarding(now clock.Now, envelope *wire.Envelope, messageBytes int, nextHop *fleet.Station) bool {
 	b, relayRate := &r.budgets, scheduler.GetUsableRate(r.config.Self.Link.Rate)
 	if r.cell != nil || r.config.Self.RelayOnly && r.home != nil {
 		relayRate = r.getCellRate()
@@ -230,11 +237,7 @@ func (r *controlRouter) allowForwarding(now clock.Now, envelope *wire.Envelope, 
 	if b.forwarded.Spend(now, messageBytes) || isAllowed {
 		return true
 	}
-	source, destination := r.config.Fleet.FindByID(envelope.Source), r.config.Fleet.FindByID(envelope.Destination)
-	if source == nil || destination == nil {
-		return false
-	}
-	intervalScale := max(r.scheduler.GetIntervalScale(), r.getIntervalScale(now, r.listHops(source, destination)[0]))
+	intervalScale := max(r.scheduler.GetIntervalScale(), r.getIntervalScale(now, nextHop))
 	// The budget has the rate of the largest share, so with a lower one a message costs more.
 	spareShare := getSpareShare(intervalScale, relayRate, envelope.Class)
 	return spareShare >= minSpareShare && b.spare.Spend(now, int(spareControlShare/spareShare*float64(messageBytes+scheduler.FrameBytes))-scheduler.FrameBytes)

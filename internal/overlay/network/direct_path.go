@@ -24,6 +24,8 @@ type controlPath struct {
 	mismatchUntil time.Duration
 	// urgentRequests and otherRequests limit what a centre asks of the peer.
 	urgentRequests, otherRequests scheduler.ControlBudget
+	// relayedMessages is the budget of chargeRelayLink.
+	relayedMessages scheduler.ControlBudget
 }
 
 // ensureControlPath requires that peer is in the fleet.
@@ -57,16 +59,18 @@ func (r *controlRouter) recordRelayMismatch(now clock.Now, source fleet.StationI
 }
 
 func (r *controlRouter) getDirectAttemptDelay(destination fleet.StationID) time.Duration {
-	conditions := r.linkState.GetConditions()
+	conditions, isReplaced := r.linkState.GetConditions(), false
 	for _, cell := range [...]*placement.Cell{r.home, r.placement.FindAreaCell(destination)} {
 		if cell == nil {
 			continue
 		}
-		if anomaly := conditions.GetAnomaly(cell.Relay.ID); anomaly.IsUnreachable && !anomaly.IsReplaced {
+		anomaly := conditions.GetAnomaly(cell.Relay.ID)
+		if anomaly.IsUnreachable && !anomaly.IsReplaced {
 			return outageAttemptDelay
 		}
+		isReplaced = isReplaced || anomaly.IsReplaced
 	}
-	if conditions.GetAnomaly(destination).IsUnreachable || r.linkState.HasRelayStoppedAdvertising() {
+	if isReplaced || conditions.GetAnomaly(destination).IsUnreachable || r.linkState.HasRelayStoppedAdvertising() {
 		return mismatchAttemptDelay
 	}
 	return directAttemptDelay

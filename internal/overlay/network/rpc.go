@@ -66,16 +66,16 @@ func (r *controlRouter) sendPacket(now clock.Now, packet *rpc.Packet) {
 		direct := r.transport.EnsureLink(packet.Peer)
 		direct.Probe(now)
 		// A cut takes several seconds to be noticed, which is too long for an alarm or an operator. After that, routeEnvelope takes the relay.
-		if r.routeEnvelope(now, envelope); envelope.Class != wire.ClassNormal && direct.IsReachable() {
+		if r.routeEnvelope(now, envelope, destination); envelope.Class != wire.ClassNormal && direct.IsReachable() {
 			r.budgets.chargePacket(now, packet)
-			r.sendEnvelope(now, envelope, r.listHops(self, destination)[1:], false)
+			r.sendEnvelope(now, envelope, r.listOwnHops(destination)[1:], false)
 		}
 	default:
 		// Each hop repeats what it loses, so a copy before the reply is due would only add load, and get a reply of its own.
 		if packet.HasRequests && !self.IsCentre && !destination.IsCentre {
 			r.rpc.DelayRetransmissions(packet, now.Mono+r.estimateRoundTrip(destination))
 		}
-		r.routeEnvelope(now, envelope)
+		r.routeEnvelope(now, envelope, destination)
 	}
 }
 

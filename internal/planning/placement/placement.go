@@ -226,10 +226,10 @@ func (l *layout) HaveSameSite(a, b fleet.StationID) bool {
 	return l.findPosition(a).site == l.findPosition(b).site
 }
 
-// CanRelay reports whether node is a cell node, or the relay of a field cell, whether or not it serves a cell now.
+// CanRelay reports whether node is a cell node, or the relay or secondary relay of a field cell, whether or not it serves a cell now.
 func (l *layout) CanRelay(node fleet.StationID) bool {
 	cell := l.findPosition(node).cell
-	return node.IsCell() || cell != nil && cell.Relay.ID == node
+	return node.IsCell() || cell != nil && (cell.Relay.ID == node || cell.SecondaryRelay != nil && cell.SecondaryRelay.ID == node)
 }
 
 // GetCapacity returns what a node may send and receive. A relay and its secondary relay have their cell's share of the tower.

@@ -78,6 +78,14 @@ func startFleetFrom(t *testing.T, fleetKeys string, configure func(station int, 
 // startScenario is startFleet for a scenario that lacks only the duration and the load.
 func startScenario(t *testing.T, text string, configure func(station int, config *engine.Config)) *testFleet {
 	t.Helper()
+	f := newTestFleet(t, text, configure)
+	f.advance(3 * time.Second)
+	return f
+}
+
+// newTestFleet is startScenario before the start of any station.
+func newTestFleet(t *testing.T, text string, configure func(station int, config *engine.Config)) *testFleet {
+	t.Helper()
 	parsed, err := scenario.Parse([]byte("duration: 1h\nload: {rate: 0}\n" + text))
 	require.NoError(t, err)
 	f := &testFleet{
@@ -104,7 +112,6 @@ func startScenario(t *testing.T, text string, configure func(station int, config
 		},
 	})
 	require.NoError(t, err)
-	f.advance(3 * time.Second)
 	return f
 }
 
