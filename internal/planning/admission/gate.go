@@ -50,6 +50,7 @@ func NewGate(conditions *prediction.Conditions, s *scheduler.Scheduler, phase fl
 // SetFleet replaces the fleet, and the station's capacity in it. Reservations stay.
 func (g *Gate) SetFleet(now time.Duration, self *fleet.Station, f *fleet.Fleet, capacity scheduler.Capacity) {
 	g.self, g.fleet = self, f
+	g.ledger.replacePeers(f)
 	g.ledger.SetCapacity(now, NewCapacity(self.ID, capacity))
 	if home := placement.Get(f).FindAreaCell(self.ID); home != nil {
 		g.offerCredit.SetCapacity(NewCapacity(home.Relay.ID, home.Capacity), len(home.Members), scheduler.GetUsableRate(self.Link.Rate))

@@ -1,6 +1,7 @@
 package admission
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"time"
@@ -66,6 +67,13 @@ func NewLedger(capacity Capacity) *Ledger {
 	l := &Ledger{capacity: capacity, capacityShare: 1, frameRatio: 1, accounts: map[fleet.StationID]*account{}, messages: newWorkRate()}
 	l.updateQueue(0)
 	return l
+}
+
+// replacePeers takes the links of the peers that f has. SetCapacity must follow.
+func (l *Ledger) replacePeers(f *fleet.Fleet) {
+	for peer, a := range l.accounts {
+		a.Peer = cmp.Or(f.FindByID(peer), a.Peer)
+	}
 }
 
 // SetCapacity replaces the capacity. Reservations stay.
