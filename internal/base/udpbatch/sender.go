@@ -13,6 +13,8 @@ import (
 type Sender struct {
 	// IsIPv6 says that the socket's domain is AF_INET6.
 	IsIPv6 bool
+	// ScopeID is the index of the interface for the next link-local destinations. With zero the kernel chooses one.
+	ScopeID uint32
 	batch
 	sources  [Capacity]netip.Addr
 	payloads []byte
@@ -32,7 +34,7 @@ func (s *Sender) AddDatagram(source netip.Addr, destination netip.AddrPort, payl
 		*(*unix.RawSockaddrInet4)(unsafe.Pointer(address)) = unix.RawSockaddrInet4{Family: unix.AF_INET, Addr: host.As4()}
 	} else {
 		// An AF_INET socket refuses this.
-		*address = unix.RawSockaddrInet6{Family: unix.AF_INET6, Addr: host.As16()}
+		*address = unix.RawSockaddrInet6{Family: unix.AF_INET6, Addr: host.As16(), Scope_id: s.ScopeID}
 	}
 	binary.BigEndian.PutUint16(getPortBytes(address), destination.Port())
 	header := &s.headers[s.count]

@@ -156,7 +156,7 @@ func (l *Link) sendPathProbe(now time.Duration, p *Path, kind wire.PathProbeKind
 	l.outbox.fillParities(frame, counter)
 	t.plaintext = frame.Append(t.plaintext[:0])
 	if p.sentAt = now; kind == wire.PathRequest {
-		p.requestedAt = now
+		p.requestedAt, p.needsRequest = now, false
 		p.expectConfirmation(now)
 	}
 	if arena := t.sessions.Encrypt(l.peer.ID, t.arena, t.plaintext); arena != nil {
@@ -211,6 +211,18 @@ func (t *Transport) GetUplinkStatuses(station *fleet.Station, failedAfter time.D
 		_, statuses = l.paths.getUplinkStatuses(failedAfter)
 	}
 	return statuses
+}
+
+// AnnounceBackupAddress tells the peers that keep a path to the backup link open of its new address. They may need it first.
+func (t *Transport) AnnounceBackupAddress(now clock.Now) {
+	for _, l := range t.links {
+		if l.role.KeepsBackupOpen && l.HasSession() {
+			for _, p := range l.paths.all {
+				p.needsRequest = p.id.GetLocal() == fleet.Backup
+			}
+			l.pacer.wakeBy(now.Mono, maxProbeInterval)
+		}
+	}
 }
 
 // TryAddress makes a link whose peer does not answer send to address, until an authenticated datagram or a new fleet replaces that.

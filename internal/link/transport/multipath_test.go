@@ -295,3 +295,22 @@ func TestLinkWithoutRoleStartsWhileThePrimaryLinkOnlySends(t *testing.T) {
 	p.ends[0].link.SendMessage(p.now, []byte("request"), testDemand, p.now.Mono+3*time.Second)
 	p.advanceUntil("the answer arrives", 3*time.Second, func() bool { return hasAnswer })
 }
+
+func TestIdleBackupLinkThatOnlyReceivesIsDownInTime(t *testing.T) {
+	for offset := range 4 {
+		p := newBackedUpPair(t, 1, backupLayouts[0])
+		p.advance(5*time.Minute + time.Duration(offset)*backupKeepalive)
+		p.ends[0].isSourceDropped[SourceBackup] = true
+		p.advance(backupProofInterval + 10*time.Second)
+		require.Equal(t, UplinkStatuses{UplinkUp, UplinkDown}, p.ends[0].GetUplinkStatuses(p.ends[0].self, p.now.Mono), "offset %d", offset)
+	}
+}
+
+func TestPeerLearnsANewBackupAddressAtOnce(t *testing.T) {
+	p := newBackedUpPair(t, 1, backupLayouts[2])
+	p.advance(time.Minute)
+	p.uplinks[0][fleet.Backup].address = newLocalAddress(103)
+	p.ends[0].AnnounceBackupAddress(p.now)
+	p.advance(500 * time.Millisecond)
+	require.Equal(t, newLocalAddress(103), p.ends[1].link.paths.all[1].address)
+}

@@ -40,6 +40,8 @@ type pathLiveness struct {
 	sentAt, requestedAt, heardAt, confirmedAt time.Duration
 	// deliveredAt is when the peer last reported a frame on the path, whether or not that confirmed it.
 	deliveredAt time.Duration
+	// needsRequest means that the local address has changed since requestedAt.
+	needsRequest bool
 }
 
 func newPath(id wire.PathID, self, peer *fleet.Station) *Path {

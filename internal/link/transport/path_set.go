@@ -233,6 +233,8 @@ func (s *pathSet) findNextProbe(now, ackedSentAt time.Duration, keepsBackupOpen,
 	for _, p := range s.all {
 		switch {
 		case !p.address.IsValid():
+		case p.needsRequest:
+			offer(p, wire.PathRequest, now)
 		case isInDoubt(p):
 			if isBusy && (p.id == 0 || isSearching) {
 				offer(p, wire.PathRequest, p.getRetryAt(now, busyPathProbeSpacing))
@@ -248,8 +250,9 @@ func (s *pathSet) findNextProbe(now, ackedSentAt time.Duration, keepsBackupOpen,
 		case p.id.GetLocal() == fleet.Primary && !p.isDown:
 			offer(p, wire.PathRequest, max(p.heardAt, p.confirmedAt)+backupSilence)
 		case p.id.GetLocal() == fleet.Primary:
-		case p.sentAt+backupKeepalive >= p.confirmedAt+backupProofInterval:
-			offer(p, wire.PathRequest, p.sentAt+backupKeepalive)
+		case p.sentAt+backupKeepalive+minPathProbeSpacing >= p.requestedAt+backupProofInterval:
+			// Its time does not follow sentAt, which the answers to the peer's probes advance.
+			offer(p, wire.PathRequest, p.requestedAt+backupProofInterval)
 		default:
 			offer(p, wire.PathKeepalive, p.sentAt+backupKeepalive)
 		}

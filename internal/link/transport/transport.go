@@ -359,12 +359,20 @@ type PeerStatus struct {
 	ClockOffset time.Duration
 }
 
+// hasProcessFailed reports whether l leads to a wired relay's process, one of whose cell nodes has stopped answering since l was last
+// heard. That link has no keepalive, and would keep its last state.
+func (t *Transport) hasProcessFailed(l *Link) bool {
+	return l.peer.RelayOnly && !l.peer.ID.IsCell() && slices.ContainsFunc(t.links, func(other *Link) bool {
+		return other.peer.ID.GetProcess() == l.peer.ID && other.liveness.isSuspected && other.liveness.silentSince > l.liveness.heardAt
+	})
+}
+
 // ListPeers describes every peer that the station has tried to reach.
 func (t *Transport) ListPeers(now clock.Now) []PeerStatus {
 	peers := make([]PeerStatus, 0, len(t.links))
 	for _, l := range t.links {
 		status := PeerStatus{
-			Station: l.peer.ID, Reachable: l.HasSession() && !l.liveness.isSuspected, Loss: l.fates.lostCount / max(l.fates.count, 1),
+			Station: l.peer.ID, Reachable: l.HasSession() && !l.liveness.isSuspected && !t.hasProcessFailed(l), Loss: l.fates.lostCount / max(l.fates.count, 1),
 			UsesBackup: l.paths.active.id != 0, ClockOffset: t.clocks.GetPeerOffset(now, l.peer.ID),
 		}
 		if l.paths.active.sampleCount > 0 {

@@ -3,6 +3,7 @@ package network
 import (
 	"time"
 
+	"github.com/pelham-grid/gonogo/internal/base/clock"
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
 	"github.com/pelham-grid/gonogo/internal/link/transport"
 	"github.com/pelham-grid/gonogo/internal/planning/planner"
@@ -13,6 +14,9 @@ import (
 func (n *Network) GetUplinkStatuses(failedAfter time.Duration) transport.UplinkStatuses {
 	return n.transport.GetUplinkStatuses(n.config.Self, failedAfter)
 }
+
+// AnnounceBackupAddress is transport.Transport.AnnounceBackupAddress.
+func (n *Network) AnnounceBackupAddress(now clock.Now) { n.transport.AnnounceBackupAddress(now) }
 
 // GetFirstCutoff is planner.Start.GetFirstCutoff under the current conditions.
 func (n *Network) GetFirstCutoff(start *planner.Start, spec *decision.Spec, claimedAt time.Duration) time.Duration {

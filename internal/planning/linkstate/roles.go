@@ -223,6 +223,8 @@ func (s *Monitor) openPeerLinks(now clock.Now, role transport.Role) (maxDelay ti
 		if len(s.home.Members) == 1 && rank == 0 && !s.self.RelayOnly {
 			peerRole.MinKeepalive = getMinKeepalive(s.home) // No member keeps this relay's modem awake.
 		}
+		// Nor does a member test its links. The second peer does if the first is down.
+		peerRole.KeepsBackupOpen = len(s.home.Members) == 1 && rank < witnessCount && s.self.HasBackup()
 		// Of two relays the one with the lower ID goes first, so that they rarely shake hands twice.
 		if peer.ID < s.self.ID {
 			delay, peerRole.Keepalive = delay+startWindow+2*s.self.Link.GetHopTime(peer.Link, handshakeBytes), getPassiveKeepalive(role)

@@ -13,6 +13,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/pelham-grid/gonogo/internal/base/clock"
 	"github.com/pelham-grid/gonogo/internal/domain/fleet"
 	"github.com/pelham-grid/gonogo/internal/station/engine"
 )
@@ -24,8 +25,10 @@ var errNoBackupInterface = errors.New("the fleet file gives the station a backup
 
 // backupBinding is what the backup socket is bound to. Its zero value stands for no socket.
 type backupBinding struct {
-	interfaceIndex int
-	address        netip.AddrPort
+	interfaceIndex uint32
+	// interfaceAddress is the interface's IPv4 address, if it has one. A modem may get another without a new interface.
+	interfaceAddress netip.Addr
+	address          netip.AddrPort
 }
 
 // backupSocket is the UDP socket of the backup link. Binding the link's address would not select its interface, so it is
@@ -48,7 +51,17 @@ type backupSocketConfig struct {
 	getSelf func() *fleet.Station
 	// receive reads from socket until it closes.
 	receive func(socket *udpSocket) error
-	logger  *slog.Logger
+	// announceAddress follows each new socket.
+	announceAddress func()
+	logger          *slog.Logger
+}
+
+func (d *driver) announceBackupAddress() {
+	// The only error is that the node is stopping.
+	_ = d.callEngine(func(now clock.Now) error {
+		d.engine.AnnounceBackupAddress(now)
+		return nil
+	})
 }
 
 func (b *backupSocket) sendDatagrams(datagrams []engine.Datagram) {
@@ -101,6 +114,7 @@ func (b *backupSocket) updateSocket(c backupSocketConfig) error {
 			c.logger.Error("the backup link cannot receive", "error", err)
 		}
 	})
+	c.announceAddress()
 	return nil
 }
 
@@ -123,15 +137,14 @@ func findBackupBinding(config *Config, self *fleet.Station, primary *udpSocket) 
 	case config.BackupInterface == "":
 		return binding, errNoBackupInterface
 	}
-	// net.InterfaceByName needs a netlink socket, which the service's sandbox refuses.
-	request, err := unix.NewIfreq(config.BackupInterface)
-	if err == nil {
-		err = controlSocket(primary.getBinding().raw, func(descriptor int) error { return unix.IoctlIfreq(descriptor, unix.SIOCGIFINDEX, request) })
-	}
+	err = controlSocket(primary.getBinding().raw, func(descriptor int) (err error) {
+		binding.interfaceAddress = findInterfaceAddress(descriptor, config.BackupInterface)
+		binding.interfaceIndex, err = findInterfaceIndex(descriptor, config.BackupInterface)
+		return err
+	})
 	if err != nil {
-		return binding, fmt.Errorf("backup_interface %q: %w", config.BackupInterface, err)
+		return backupBinding{}, fmt.Errorf("backup_interface %q: %w", config.BackupInterface, err)
 	}
-	binding.interfaceIndex = int(request.Uint32())
 	switch declared := self.Backup.Address; {
 	case config.BackupListenAddress != "":
 		binding.address = netip.MustParseAddrPort(config.BackupListenAddress) // Config.validate has parsed it.
@@ -143,6 +156,15 @@ func findBackupBinding(config *Config, self *fleet.Station, primary *udpSocket) 
 		binding.address = netip.AddrPortFrom(netip.IPv4Unspecified(), primary.getLocalAddress().Port())
 	}
 	return binding, nil
+}
+
+// findInterfaceAddress returns the zero value for an interface without an IPv4 address.
+func findInterfaceAddress(descriptor int, name string) (address netip.Addr) {
+	if request, err := unix.NewIfreq(name); err == nil && unix.IoctlIfreq(descriptor, unix.SIOCGIFADDR, request) == nil {
+		bytes, _ := request.Inet4Addr() // After an error it is nil.
+		address, _ = netip.AddrFromSlice(bytes)
+	}
+	return address
 }
 
 // listenOnInterface may share the port of primary. The kernel then prefers this socket for all that arrives on the interface.

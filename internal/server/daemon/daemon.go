@@ -220,7 +220,7 @@ func (d *daemon) serveUntilStopped(ctx context.Context) error {
 	workers.Go(func() {
 		d.driver.backup.maintainSocket(backupContext, backupSocketConfig{
 			config: &d.config, primary: d.driver.socket, receive: d.driver.runReceiver, logger: d.logger,
-			getSelf: func() *fleet.Station { return d.driver.GetFleet().FindByID(d.self) },
+			getSelf: func() *fleet.Station { return d.driver.GetFleet().FindByID(d.self) }, announceAddress: d.driver.announceBackupAddress,
 		})
 	})
 	centreContext, stopCentre := context.WithCancel(ctx)

@@ -7,6 +7,7 @@ import (
 	"net"
 	"net/netip"
 	"runtime"
+	"strconv"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -157,6 +158,8 @@ func (s *udpSocket) sendDatagrams(datagrams []engine.Datagram) {
 // sendThrough is sendDatagrams for a caller with its own Sender, which keeps descriptor open.
 func (s *udpSocket) sendThrough(outgoing *udpbatch.Sender, descriptor int, datagrams []engine.Datagram) {
 	sources := [...]netip.Addr{transport.SourceFleet: *s.source.Load(), transport.SourceRouted: {}, transport.SourceBackup: {}}
+	// A zone names an interface of the station's own host, so the zones of the peers' addresses mean nothing here.
+	outgoing.ScopeID = findZoneIndex(descriptor, sources[transport.SourceFleet].Zone())
 	for index, datagram := range datagrams {
 		switch {
 		case datagram.Source.GetUplink() != s.uplink:
@@ -169,6 +172,30 @@ func (s *udpSocket) sendThrough(outgoing *udpbatch.Sender, descriptor int, datag
 			s.sendErrors.Add(uint64(outgoing.SendBatch(descriptor)))
 		}
 	}
+}
+
+// findZoneIndex returns the index of the interface that zone names or numbers, or zero if there is none now.
+func findZoneIndex(descriptor int, zone string) uint32 {
+	if zone == "" {
+		return 0
+	}
+	if index, err := strconv.ParseUint(zone, 10, 32); err == nil {
+		return uint32(index)
+	}
+	index, _ := findInterfaceIndex(descriptor, zone)
+	return index
+}
+
+// findInterfaceIndex replaces net.InterfaceByName, which needs a netlink socket that the service's sandbox refuses.
+func findInterfaceIndex(descriptor int, name string) (uint32, error) {
+	request, err := unix.NewIfreq(name)
+	if err == nil {
+		err = unix.IoctlIfreq(descriptor, unix.SIOCGIFINDEX, request)
+	}
+	if err != nil {
+		return 0, err
+	}
+	return request.Uint32(), nil
 }
 
 // isSendBufferHalfFull limits the datagrams for silent peers. Each occupies the buffer until address resolution
