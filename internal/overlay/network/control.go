@@ -25,7 +25,7 @@ type controlRouter struct {
 
 // routeEnvelope sends a message of this node.
 func (r *controlRouter) routeEnvelope(now clock.Now, envelope *wire.Envelope, destination *fleet.Station) {
-	self, hops := r.config.Self, r.listOwnHops(destination)
+	self, hops := r.config.Self, r.listOwnHops(now, destination)
 	r.sendEnvelope(now, envelope, hops, self.IsCentre || destination.IsCentre)
 	// A station whose relay reports its liveness keeps no path to the centre open.
 	if cell := r.placement.FindAreaCell(destination.ID); self.IsCentre && cell != nil && cell.IsWired() && !destination.RelayOnly {

@@ -15,7 +15,9 @@ import (
 
 // controlPath is what a station knows of its control messages to one peer.
 type controlPath struct {
+	// The peer's last message came from lastHop at heardAt.
 	heardAt time.Duration
+	lastHop fleet.StationID
 	// unansweredSince is when the first message since heardAt was sent that was no answer itself, or clock.Never.
 	unansweredSince time.Duration
 	// Messages also go directly until directUntil. attemptAt is the earliest time of the next attempt on a silent direct link.
@@ -44,7 +46,7 @@ func (r *controlRouter) recordControlArrival(now clock.Now, source, sender fleet
 		return
 	}
 	path := r.ensureControlPath(source)
-	path.heardAt, path.unansweredSince = now.Mono, clock.Never
+	path.heardAt, path.lastHop, path.unansweredSince = now.Mono, sender, clock.Never
 	// A copy through the relays follows the direct one if they work, which ends the copies.
 	if path.directUntil = 0; source == sender {
 		path.directUntil = now.Mono + directPathLifetime

@@ -3,13 +3,14 @@ package network
 import (
 	"slices"
 
+	"github.com/pelham-grid/gonogo/internal/base/clock"
 	"github.com/pelham-grid/gonogo/internal/domain/fleet"
 )
 
 // A control message fails over through the relays that a decision would use, in the same order of rank: the primary cell node,
 // the secondary one, the field relay, and its secondary relay.
 //
-//   - The source sends it to the first of its own relays that it reaches.
+//   - The source sends it to the first of its own relays that it reaches, or to the one that has just delivered the peer's message.
 //   - That one sends it to the first of the destination's relays that it reaches.
 //   - A relay of the destination that does not reach the destination sends it to the next rank, on a detour.
 //
@@ -38,7 +39,7 @@ func (r *controlRouter) listEntryRelays(node *fleet.Station) []*fleet.Station {
 }
 
 // listOwnHops returns the next hops for a message of this node, in order of preference.
-func (r *controlRouter) listOwnHops(destination *fleet.Station) []*fleet.Station {
+func (r *controlRouter) listOwnHops(now clock.Now, destination *fleet.Station) []*fleet.Station {
 	self := r.config.Self
 	if self.IsCentre || destination.IsCentre {
 		station := self
@@ -58,6 +59,10 @@ func (r *controlRouter) listOwnHops(destination *fleet.Station) []*fleet.Station
 		// This node has replaced the relays of lower ranks.
 		if index := findHop(hops, self.ID); index >= 0 {
 			hops = hops[:index]
+		}
+		// The relays of higher ranks may answer this node, and still be cut off from destination.
+		if path := r.ensureControlPath(destination.ID); now.Mono-path.heardAt < controlLifetime && path.lastHop != destination.ID {
+			hops = hops[max(findHop(hops, path.lastHop), 0):]
 		}
 	}
 	return append(hops, r.listHopsToCell(destination)...)

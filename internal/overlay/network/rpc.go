@@ -68,7 +68,7 @@ func (r *controlRouter) sendPacket(now clock.Now, packet *rpc.Packet) {
 		// A cut takes several seconds to be noticed, which is too long for an alarm or an operator. After that, routeEnvelope takes the relay.
 		if r.routeEnvelope(now, envelope, destination); envelope.Class != wire.ClassNormal && direct.IsReachable() {
 			r.budgets.chargePacket(now, packet)
-			r.sendEnvelope(now, envelope, r.listOwnHops(destination)[1:], false)
+			r.sendEnvelope(now, envelope, r.listOwnHops(now, destination)[1:], false)
 		}
 	default:
 		// Each hop repeats what it loses, so a copy before the reply is due would only add load, and get a reply of its own.

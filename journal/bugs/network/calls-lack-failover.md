@@ -9,6 +9,9 @@ neither a hop nor allowed to forward. A relay forwarded only toward its own cell
 **Fix.** One list of a node's relays, in the order of rank that decisions use, serves the source, each relay and a centre (`overlay/network/hops.go`). A relay that suspects the destination passes the message to the next rank.
 Any relay forwards for any destination, and a hop count in three unused bits of the envelope replaces the rule about its own cell.
 
+**First attempt.** `TestAlarmIsPromptBetweenFleetFiles` then failed: a station with the previous fleet file now accepted a request from the new relay, and answered through the removed one.
+So a station answers through the relay that has delivered the peer's last message.
+
 **Dead stations.** Most suspected destinations are down, so a detour must be cheap. It waits on no link and adds no probe to a link with a keepalive. Through a field relay it gets 5% of that relay's link.
 
 **Not built.** Trying the destination before its field cell's secondary relay would suit 0.5.0 better. Behind a NAT it costs a suspicion at each of two hops, for the request and for the reply, which exceeds a round's 4.5 s.
