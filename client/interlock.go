@@ -160,7 +160,7 @@ func (l *Interlocks) Release(id string) error { return l.updateHolder(id, true) 
 func (l *Interlocks) updateHolder(id string, shouldRelease bool) error {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	if !slices.Contains(l.listHolders(), id) {
+	if !l.isHolder(id) {
 		return nil
 	}
 	return l.editHolders(func(holders map[string]string) {
@@ -180,6 +180,22 @@ func (l *Interlocks) GetHolder(name string) string {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	return l.holders[name]
+}
+
+// IsHolder reports whether the decision id holds any equipment.
+func (l *Interlocks) IsHolder(id string) bool {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.isHolder(id)
+}
+
+func (l *Interlocks) isHolder(id string) bool {
+	for _, holderID := range l.holders {
+		if holderID == id {
+			return true
+		}
+	}
+	return false
 }
 
 func (l *Interlocks) listHolders() []string {

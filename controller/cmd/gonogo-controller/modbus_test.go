@@ -121,6 +121,7 @@ func TestSilentServerGetsNoLateCommandAndNoGuessedResult(t *testing.T) {
 	require.Contains(t, output, "2 of 3 checks failed")
 	g.requireConfirmation(opened, client.ConfirmationUnconfirmed)
 	require.NoError(t, silent.Process.Signal(syscall.SIGCONT))
-	g[1].controller.waitForOutput(t, "result=switched")
+	g[1].controller.waitForOutput(t, "the equipment is in position, and may have switched after the execution window")
+	g.requireConfirmation(opened, client.ConfirmationUnconfirmed)
 	require.Empty(t, silent.listCommands())
 }

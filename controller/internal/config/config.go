@@ -152,9 +152,13 @@ func parse(content []byte) (*Config, error) {
 	if err := decoder.Decode(c); err != nil && !errors.Is(err, io.EOF) {
 		return nil, err
 	}
-	var rest any
-	if err := decoder.Decode(&rest); rest != nil || err != nil && !errors.Is(err, io.EOF) {
-		return nil, errors.New(`expected one YAML document, and found text after "---"`)
+	for {
+		var rest any
+		if err := decoder.Decode(&rest); errors.Is(err, io.EOF) {
+			break
+		} else if rest != nil || err != nil {
+			return nil, errors.New(`expected one YAML document, and found text after "---"`)
+		}
 	}
 	// Only a Decoder refuses unknown keys, and only a Node can be corrected, so the text is decoded twice.
 	var document yaml.Node

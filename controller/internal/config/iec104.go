@@ -119,6 +119,15 @@ func (c ObjectCondition) listObjects() []Object {
 // GetObject requires a valid condition.
 func (c ObjectCondition) GetObject() Object { return c.listObjects()[0] }
 
+// getInterval rounds the bounds of a float_value as the outstation rounds its values, so that 0.1 meets both min and max of 0.1.
+func (c ObjectCondition) getInterval() interval {
+	bounds := c.Range.getInterval()
+	if c.FloatValue != 0 {
+		return interval{float64(float32(bounds.low)), float64(float32(bounds.high))}
+	}
+	return bounds
+}
+
 // IsMetBy takes the state of a point, which is empty between its states, or the value of a measurement.
 func (c ObjectCondition) IsMetBy(state OnOff, measurement float64) bool {
 	return state == c.Value && c.getInterval().contains(measurement)

@@ -62,7 +62,7 @@ func (c *Config) validate() error {
 	return errors.Join(problems...)
 }
 
-// validateValuesPresent refuses a key of equipment or actions that has no value, which would be read as if it were absent.
+// validateValuesPresent refuses a key with no value, an empty text or a timeout of zero, which would be read as if it were absent.
 func validateValuesPresent(problems *problemList, key string, node *yaml.Node) {
 	for index, child := range node.Content {
 		if node.Kind != yaml.MappingNode {
@@ -71,7 +71,11 @@ func validateValuesPresent(problems *problemList, key string, node *yaml.Node) {
 			validateValuesPresent(problems, strings.TrimPrefix(key+"."+node.Content[index-1].Value, "."), child)
 		}
 	}
-	problems.require(node.ShortTag() != "!!null" || !strings.Contains(key, "."), key, "line %d has no value; give one or remove the key", node.Line)
+	if node.Kind == yaml.ScalarNode && key != "" {
+		problems.require(node.ShortTag() != "!!null" && node.Value != "", key, "line %d has no value; give one or remove the key", node.Line)
+		timeout, err := time.ParseDuration(node.Value)
+		problems.require(!strings.HasSuffix(key, "_timeout") || err != nil || timeout != 0, key, "line %d is zero; give a positive time or remove the key", node.Line)
+	}
 }
 
 func (c *Config) validateAction(problems *problemList, key string, action Action) {

@@ -247,28 +247,29 @@ func (s *operationSchedule) commitOperation(planned plannedOperation) {
 // windowClearance covers the longest request before a window, and the window with the ends of its pulses.
 const windowClearance = 2500 * time.Millisecond
 
-// hasWindowNear reports whether an unfinished operation on address starts within leadTime after stationTime, or has started within windowClearance before it.
-func (s *operationSchedule) hasWindowNear(stationTime time.Time, address string, leadTime time.Duration) bool {
+// hasOperation reports whether a stored operation matches.
+func (s *operationSchedule) hasOperation(matches func(plannedOperation) bool) bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	for _, planned := range s.operations {
-		if timeToStart := planned.latestStart.Sub(stationTime); -windowClearance < timeToStart && timeToStart < leadTime && planned.loads[address].busyTime > 0 {
+		if matches(planned) {
 			return true
 		}
 	}
 	return false
 }
 
+// hasWindowNear reports whether an unfinished operation on address starts within leadTime after stationTime, or has started within windowClearance before it.
+func (s *operationSchedule) hasWindowNear(stationTime time.Time, address string, leadTime time.Duration) bool {
+	return s.hasOperation(func(planned plannedOperation) bool {
+		timeToStart := planned.latestStart.Sub(stationTime)
+		return -windowClearance < timeToStart && timeToStart < leadTime && planned.loads[address].busyTime > 0
+	})
+}
+
 // mayStartSoon reports whether an unfinished operation on address can start, or have started, within windowClearance of stationTime.
 func (s *operationSchedule) mayStartSoon(stationTime time.Time, address string) bool {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	for _, planned := range s.operations {
-		if planned.mayStartSoon(stationTime, address) {
-			return true
-		}
-	}
-	return false
+	return s.hasOperation(func(planned plannedOperation) bool { return planned.mayStartSoon(stationTime, address) })
 }
 
 func (p *plannedOperation) mayStartSoon(stationTime time.Time, address string) bool {
@@ -287,14 +288,10 @@ func (s *operationSchedule) hasRoomForTimeout(stationTime time.Time, address str
 
 // hasCommitNear reports whether a decision on address reaches its commit_at within leadTime after stationTime.
 func (s *operationSchedule) hasCommitNear(stationTime time.Time, address string, leadTime time.Duration) bool {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	for _, planned := range s.operations {
-		if timeToCommit := planned.commitAt.Sub(stationTime); 0 < timeToCommit && timeToCommit < leadTime && planned.loads[address].busyTime > 0 {
-			return true
-		}
-	}
-	return false
+	return s.hasOperation(func(planned plannedOperation) bool {
+		timeToCommit := planned.commitAt.Sub(stationTime)
+		return 0 < timeToCommit && timeToCommit < leadTime && planned.loads[address].busyTime > 0
+	})
 }
 
 // canAffordTimeout reports whether every operation on address keeps commandBudget if a request holds it from stationTime for timeout.

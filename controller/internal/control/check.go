@@ -60,14 +60,14 @@ func Check(ctx context.Context, station *client.Client, settings *config.Config,
 			printResult(fmt.Sprintf("action %q", text), "", err)
 			continue
 		}
-		readyNames, err := s.checkAction(ctx, equipment.Priority{}, s.actions[text])
+		_, err := s.checkAction(ctx, equipment.Priority{}, s.actions[text])
 		if err == nil {
 			err = new(operationSchedule).admitOperation(s.planOperation(client.Decision{}, s.actions[text]), commandBudget, func() []string { return nil })
 		}
 		if err != nil {
 			fmt.Fprintf(output, "action %q: would be refused: %v\n", text, err)
 		} else {
-			fmt.Fprintf(output, "action %q: would command %q\n", text, readyNames)
+			fmt.Fprintf(output, "action %q: would command %q\n", text, slices.Sorted(maps.Keys(s.actions[text].Set)))
 		}
 	}
 	if failureCount > 0 {

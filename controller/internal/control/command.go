@@ -9,6 +9,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/pelham-grid/gonogo/client"
@@ -41,12 +42,19 @@ type deviceOperation struct {
 	wasRead bool
 	// isInPosition is the result of the last reading.
 	isInPosition bool
-	// mayArriveUntil is set for a command with no response, which the end of its pulse may overtake.
+	// wasInPosition is the result of the check before the command.
+	wasInPosition bool
+	// commandedAt is the start of the first attempt to send the command.
+	commandedAt time.Time
+	// mayArriveUntil is set for a command with no response, which the end of its pulse or a later command may overtake.
 	mayArriveUntil time.Time
-	// unprovenAfter is then the end of the window, until a reading inside it shows that the device has moved.
-	unprovenAfter time.Time
-	// wasInterrupted means that an earlier process may have sent the command, and that nothing shows when it arrives.
-	wasInterrupted bool
+	// proofs takes no reading after windowEnd, which is zero if only the station knows it.
+	proofs    *proofCollector
+	windowEnd time.Time
+	// observedUntil is the time until which a reading shows the operation's effect, even after the release of the interlock.
+	observedUntil time.Time
+	// lastObservation is isInPosition of the last reading before that time or before the release, or nil.
+	lastObservation *bool
 	// isUncheckedRequirement means that the action only requires target, and that no check in the window has shown it.
 	isUncheckedRequirement bool
 	// violation is then set by the first reading of another position, and is final.
@@ -74,75 +82,79 @@ func (c *controller) operateEquipment(ctx context.Context, pending operation, ex
 			entries[name] = c.backlog.addEntry(c.switchgear.devices[name], action.Set[name], execute.ExpiresAt)
 		}
 	}
-	updateBacklog := func(readyNames []string) {
+	updateBacklog := func(checkErr error) {
 		for name, entry := range entries {
-			if c.backlog.markChecked(entry); !slices.Contains(readyNames, name) {
+			if c.backlog.markChecked(entry); checkErr != nil || action.Set[name] == "" {
 				c.backlog.removeEntry(entry)
 			}
 		}
 	}
-	readyNames, checkErr := c.checkOperation(window, pending.DecisionID, action, execute.ExpiresAt, updateBacklog)
-	updateBacklog(readyNames)
+	positions, checkErr := c.checkOperation(window, pending.DecisionID, action, execute.ExpiresAt, updateBacklog)
+	updateBacklog(checkErr)
 	if checkErr != nil {
 		logger.Warn("sending no command", "error", checkErr)
 	}
+	names := slices.DeleteFunc(listEquipment(action), func(name string) bool { return action.Set[name] == "" && action.RequireBefore[name] != "" })
+	proofs := c.newProofCollector(ctx, pending, names, logger)
+	defer proofs.verification.Wait()
+	// The previous process may have sent the commands of an operation that a restart has interrupted.
+	isInterrupted := !pending.IsReadOnly && execute.Type != client.EventExecute
 	var devices []*deviceOperation
-	var commands, timelyEnds, pulses sync.WaitGroup
-	for _, name := range listEquipment(action) {
-		target, isSet := action.Set[name]
-		if !isSet && action.RequireBefore[name] != "" {
-			continue
-		} else if !isSet {
-			target = action.Require[name]
+	for _, name := range names {
+		target, isSet := cmp.Or(action.Set[name], action.Require[name]), action.Set[name] != ""
+		device := &deviceOperation{
+			Device: c.switchgear.devices[name], name: name, target: target, backlogEntry: entries[name], logger: logger.With("equipment", name, "position", target),
+			wasInPosition: positions[name] == target, proofs: proofs, windowEnd: execute.ExpiresAt,
+			isUncheckedRequirement: !isSet && checkErr != nil, isOutputSet: isSet && isInterrupted,
 		}
-		device := &deviceOperation{Device: c.switchgear.devices[name], name: name, target: target, backlogEntry: entries[name], logger: logger.With("equipment", name, "position", target)}
-		device.isUncheckedRequirement = !isSet && checkErr != nil
-		// The previous process may have sent the commands of an operation that a restart has interrupted.
-		device.isOutputSet = isSet && !pending.IsReadOnly && execute.Type != client.EventExecute
-		if device.isOutputSet && device.EstimateLoad("").Address != "" {
-			device.mayArriveUntil, device.wasInterrupted = time.Now().Add(maxCommandDelay), true
+		if device.isOutputSet && device.EstimateLoad("").Address != "" && (!pending.IsTimely || pending.HasUnansweredCommand) {
+			device.mayArriveUntil = time.Now().Add(maxCommandDelay)
 		}
 		devices = append(devices, device)
 		defer c.switchgear.latchedCommands.Delete(device)
+	}
+	var hasCommanded atomic.Bool
+	var commands, timelyEnds, pulses sync.WaitGroup
+	for _, device := range devices {
 		commands.Add(1)
 		timelyEnds.Add(1)
 		pulses.Go(func() {
-			if slices.Contains(readyNames, name) {
-				c.switchgear.commandingOperations.Store(name, device)
-				c.sendCommand(window, device, action)
+			provenAt := time.Now()
+			if checkErr == nil && action.Set[device.name] != "" {
+				// A device that is in position gets its command too, which replaces an output that an earlier action has left latched.
+				c.switchgear.commandingOperations.Store(device.name, device)
+				if c.sendCommand(window, device, action, &hasCommanded); device.commandErr == nil {
+					provenAt = time.Now()
+				}
 			}
-			c.switchgear.recordLatchedCommand(device)
-			if !device.unprovenAfter.IsZero() {
+			if c.switchgear.recordLatchedCommand(device); !device.mayArriveUntil.IsZero() {
 				c.file.updateOperation(pending.DecisionID, func(o *operation) { o.HasUnansweredCommand = true })
 			}
 			device.timeoutAt = time.Now().Add(max(device.OperateTimeout, time.Until(device.mayArriveUntil)))
+			if !isInterrupted {
+				device.observedUntil = device.timeoutAt.Add(retryInterval)
+			}
+			if checkErr == nil && (device.wasInPosition || device.commandErr == nil) {
+				proofs.recordProof(device.name, provenAt)
+			}
 			commands.Done()
 			c.endPulse(ctx, device, sync.OnceFunc(timelyEnds.Done))
 		})
 	}
-	commands.Wait()
-	var timeCheck sync.WaitGroup
-	if actedAt := time.Now(); checkErr == nil {
-		timeCheck.Go(func() { c.checkExecutionTime(ctx, execute, actedAt, logger) })
+	if commands.Wait(); !isInterrupted && !hasCommanded.Load() {
+		c.file.updateOperation(pending.DecisionID, func(o *operation) { o.IsReadOnly = true })
 	}
-	defer timeCheck.Wait()
 	timelyEnds.Wait()
-	c.storeCommandHistory()
 	c.schedule.markFinished(pending.DecisionID)
 	pulses.Wait()
+	c.storeCommandHistory()
 	// The reset at a silent device may wait for other windows.
 	defer time.AfterFunc(time.Until(getResetDeadline(devices...).Add(maxEarlyDeferral)), releaseShutdown).Stop()
 	// The other members have switched against this position, whatever it is later.
 	if _, isViolated := errors.AsType[requirementError](checkErr); isViolated {
 		return checkErr
 	}
-	err = c.readBack(ctx, pending.DecisionID, devices)
-	timeCheck.Wait()
-	if err == nil && (pending.HasUnansweredCommand || slices.ContainsFunc(devices, func(d *deviceOperation) bool { return !d.unprovenAfter.IsZero() })) {
-		logger.Error("ALARM", "type", "a command with no response may have been executed after the window")
-		c.file.updateOperation(pending.DecisionID, func(o *operation) { o.IsLate = true })
-	}
-	if err == nil {
+	if err = c.readBack(ctx, pending.DecisionID, devices); err == nil {
 		return nil
 	}
 	// Why no command took effect says more than the position.
@@ -157,7 +169,7 @@ func (c *controller) operateEquipment(ctx context.Context, pending operation, ex
 
 // checkOperation saves the operation's record, and then reads the equipment.
 // It passes the result of each reading to recordCheck.
-func (c *controller) checkOperation(window context.Context, decisionID string, action config.Action, expiresAt time.Time, recordCheck func(readyNames []string)) (readyNames []string, err error) {
+func (c *controller) checkOperation(window context.Context, decisionID string, action config.Action, expiresAt time.Time, recordCheck func(error)) (positions map[string]string, err error) {
 	if !time.Now().Before(expiresAt) {
 		return nil, errors.New("the execution window has closed, or a restart interrupted the operation")
 	}
@@ -169,9 +181,9 @@ func (c *controller) checkOperation(window context.Context, decisionID string, a
 	}
 	// The other members are switching, so one lost response must not end the attempt.
 	for violation := error(nil); ; {
-		readyNames, err = c.switchgear.checkAction(window, equipment.Priority{Urgency: equipment.UrgencyCheck, DueAt: expiresAt}, action)
-		if recordCheck(readyNames); err == nil {
-			return readyNames, nil
+		positions, err = c.switchgear.checkAction(window, equipment.Priority{Urgency: equipment.UrgencyCheck, DueAt: expiresAt}, action)
+		if recordCheck(err); err == nil {
+			return positions, nil
 		}
 		if _, isViolated := errors.AsType[requirementError](err); isViolated {
 			violation = err
@@ -184,21 +196,32 @@ func (c *controller) checkOperation(window context.Context, decisionID string, a
 	}
 }
 
-// sendCommand repeats a command only if it provably was not executed, and after a new check.
-func (c *controller) sendCommand(window context.Context, device *deviceOperation, action config.Action) {
-	// The action's other devices may be moving by then.
+// checkBeforeRepeat checks the part of action that the command of device depends on. It omits whatever the action's other
+// commands may change: their devices and, once hasCommanded, RequireBefore and the ready points of other switching devices.
+func (s *switchgear) checkBeforeRepeat(window context.Context, dueAt time.Time, device *deviceOperation, action config.Action, hasCommanded bool) error {
 	ownPart := config.Action{Set: map[string]string{device.name: device.target}, Require: maps.Clone(action.Require)}
-	maps.DeleteFunc(ownPart.Require, func(name, _ string) bool { return name != device.name && action.Set[name] != "" })
+	maps.DeleteFunc(ownPart.Require, func(name, _ string) bool {
+		return name != device.name && (action.Set[name] != "" || hasCommanded && action.RequireBefore[name] != "")
+	})
+	_, err := s.checkDevices(window, equipment.Priority{Urgency: equipment.UrgencyCheck, DueAt: dueAt}, ownPart, func(name string) bool {
+		return name == device.name || !hasCommanded || s.devices[name].IsSensor()
+	})
+	return err
+}
+
+// sendCommand repeats a command only if it provably was not executed, and after a new check. It sets hasCommanded, which the
+// devices of action share, if the command may have been executed.
+func (c *controller) sendCommand(window context.Context, device *deviceOperation, action config.Action, hasCommanded *atomic.Bool) {
 	checkPermitted := func() error {
 		err := c.switchgear.checkLockout()
 		device.isCommandUnjudged = err == nil
 		return err
 	}
+	device.commandedAt = time.Now()
 	err := device.SendCommand(window, device.target, checkPermitted)
 	c.backlog.removeEntry(device.backlogEntry)
 	repeatCommand := func(dueAt time.Time) (isChecked bool) {
-		readyNames, checkErr := c.switchgear.checkAction(window, equipment.Priority{Urgency: equipment.UrgencyCheck, DueAt: dueAt}, ownPart)
-		if isChecked = checkErr == nil && len(readyNames) > 0; isChecked {
+		if isChecked = c.switchgear.checkBeforeRepeat(window, dueAt, device, action, hasCommanded.Load()) == nil; isChecked {
 			err = device.SendCommand(window, device.target, checkPermitted)
 		}
 		return isChecked
@@ -216,17 +239,13 @@ func (c *controller) sendCommand(window context.Context, device *deviceOperation
 	}
 	device.commandErr = err
 	if device.isOutputSet = !errors.Is(err, equipment.ErrNotExecuted) && !errors.Is(err, equipment.ErrUnsupported); device.isOutputSet {
-		device.logger.Info("command sent", "error", err)
-		if err != nil {
+		hasCommanded.Store(true)
+		if device.logger.Info("command sent", "error", err); err != nil {
 			device.mayArriveUntil = time.Now().Add(maxCommandDelay)
-			device.unprovenAfter, _ = window.Deadline()
 		}
 	} else {
 		device.logger.Warn("no command executed", "error", err)
-		// Some devices refuse a command only while they are in its position, which the read-back shows.
-		if !c.switchgear.failures.hasWorked(device.ListCommandScopes(device.target)) {
-			c.recordCommandResult(device, false)
-		}
+		c.recordCommandResult(device, device.wasInPosition)
 	}
 }
 
@@ -286,23 +305,4 @@ func (c *controller) endCommand(ctx context.Context, device *deviceOperation, pr
 		c.switchgear.pulsingNames.Delete(device.name)
 	}
 	return err
-}
-
-// checkExecutionTime asks the station, until it answers, whether a pause of this machine has made the operation late.
-func (c *controller) checkExecutionTime(ctx context.Context, execute client.Event, actedAt time.Time, logger *slog.Logger) {
-	// If the process ends before the answer, the doubt stays on disk.
-	c.file.updateOperation(execute.Decision.ID, func(o *operation) { o.IsLate = true })
-	// The commands outlast a shutdown, so the first attempt does too.
-	firstCtx, cancel := context.WithTimeout(context.WithoutCancel(ctx), urgentPulseEndTime)
-	defer cancel()
-	isLate, err := c.station.WasLate(firstCtx, execute, actedAt)
-	for err != nil && sleep(ctx, retryInterval) == nil {
-		isLate, err = c.station.WasLate(ctx, execute, actedAt)
-	}
-	if isLate {
-		logger.Error("ALARM", "type", "the controller may have switched after the execution window")
-		c.saveState(ctx)
-	} else if err == nil {
-		c.file.updateOperation(execute.Decision.ID, func(o *operation) { o.IsLate = false })
-	}
 }

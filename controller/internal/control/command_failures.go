@@ -47,7 +47,7 @@ func (f *commandFailures) clearFailures() {
 	maps.DeleteFunc(f.byScope, func(_ string, failure commandFailure) bool { return failure.Count > 0 })
 }
 
-// hasWorked reports whether the device has accepted or obeyed the last attempt of the command with scopes that showed either.
+// hasWorked reports whether the device has obeyed the last attempt of the command with scopes.
 func (f *commandFailures) hasWorked(scopes []string) bool {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
@@ -71,7 +71,7 @@ func (f *commandFailures) recordFailure(scopes []string, commandErr error) {
 	}
 }
 
-// recordSuccess takes the scopes of a command that its device has accepted or obeyed.
+// recordSuccess takes the scopes of a command that its device has obeyed.
 func (f *commandFailures) recordSuccess(scopes []string) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
@@ -80,6 +80,16 @@ func (f *commandFailures) recordSuccess(scopes []string) {
 	}
 	if len(scopes) > 0 {
 		f.byScope[scopes[0]] = commandFailure{}
+	}
+}
+
+// recordAcceptance takes the scopes of a command that its device has accepted while in position. That disproves only the
+// refusals of its point or function.
+func (f *commandFailures) recordAcceptance(scopes []string) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	for _, scope := range scopes[min(len(scopes), 1):] {
+		delete(f.byScope, scope)
 	}
 }
 
@@ -101,10 +111,18 @@ func (c *controller) recordCommandResult(device *deviceOperation, isInPosition b
 		return
 	}
 	device.isCommandUnjudged = false
-	if scopes := device.ListCommandScopes(device.target); !isInPosition {
-		c.switchgear.failures.recordFailure(scopes, device.commandErr)
-	} else if _, isRefused := errors.AsType[*equipment.RefusalError](device.commandErr); !isRefused { // It may have been in position before.
-		c.switchgear.failures.recordSuccess(scopes)
+	failures, scopes := &c.switchgear.failures, device.ListCommandScopes(device.target)
+	refusal, isRefused := errors.AsType[*equipment.RefusalError](device.commandErr)
+	switch {
+	case !device.wasInPosition && !isInPosition:
+		failures.recordFailure(scopes, device.commandErr)
+	case !device.wasInPosition && !isRefused:
+		failures.recordSuccess(scopes)
+	// A device that was in position shows only whether it knows the command. Many refuse one for their present position.
+	case device.commandErr == nil:
+		failures.recordAcceptance(scopes)
+	case isRefused && slices.Contains(scopes[1:], refusal.Scope) && !failures.hasWorked(scopes):
+		failures.recordFailure(scopes, device.commandErr)
 	}
 	c.storeCommandHistory()
 }

@@ -164,7 +164,8 @@ func TestInterruptedOperationKeepsItsTargetsAcrossAnEdit(t *testing.T) {
 		s.server.updateState(func(state *serverState) {
 			state.units[1] = serverUnit{position: addressClosed, coils: [2]bool{addressClosed: !usesIEC104(t)}, commandCount: 1}
 		})
-		interrupted := operation{DecisionID: "renamed", Action: "renamed", Targets: config.Action{Set: map[string]string{"Q1": "closed"}}}
+		interrupted := operation{DecisionID: "renamed", Action: "renamed", Targets: config.Action{Set: map[string]string{"Q1": "closed"}}, IsTimely: true}
+		s.replaceInterlocks(map[string]string{"Q1": "renamed"})
 		s.file.updateOperation("renamed", func(o *operation) { *o = interrupted })
 		require.NoError(t, s.finishOperation(s.ctx, interrupted, client.Event{}))
 		require.Equal(t, client.ResultSwitched, s.getDecision("renamed").Result)
@@ -257,10 +258,9 @@ func TestUnconfirmedTimeOfACommandIsRecorded(t *testing.T) {
 		s.acceptAction("close 1")
 		s.isStationDown.Store(true)
 		s.executeAction("close 1", waitTimeout)
-		s.waitUntil("the record has the doubt", func() bool {
-			current, _ := s.file.findOperation("close 1")
-			return current.IsLate
-		})
+		time.Sleep(time.Minute)
+		current, isFound := s.file.findOperation("close 1")
+		require.Equal(t, []any{true, false, 1}, []any{isFound, current.IsTimely, s.server.getUnit(1).commandCount})
 		s.isStationDown.Store(false)
 		s.requireResult("close 1", client.ResultSwitched)
 	})

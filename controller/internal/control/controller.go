@@ -86,7 +86,7 @@ func Run(ctx context.Context, station *client.Client, settings *config.Config, l
 	})
 	c.interlocks.DeclareRechecks()
 	c.restoration.interlocks = c.interlocks
-	ctx, cancelTasks := c.shutdown.delayShutdown(ctx)
+	ctx, cancelTasks := c.shutdown.delayShutdown(ctx, c.hasExecutionNear)
 	defer cancelTasks()
 	c.tasks, ctx = errgroup.WithContext(ctx)
 	for _, interrupted := range maps.Clone(saved.Operations) {
@@ -105,15 +105,16 @@ func Run(ctx context.Context, station *client.Client, settings *config.Config, l
 	c.watchDevices(ctx)
 	logger.Info("started", "equipment", c.switchgear.listNames(), "interlocks", saved.Interlocks)
 	err = c.tasks.Wait()
-	saveCtx, cancel := context.WithTimeout(context.WithoutCancel(ctx), superviseInterval)
-	defer cancel()
 	c.restoration.storeReadTimes()
-	c.saveState(saveCtx)
+	c.storeCommandHistory()
+	c.saveState(context.WithoutCancel(ctx))
 	return err
 }
 
-// saveState only logs a failure. The controller must stay up to cancel, to end its pulses and to report.
+// saveState waits for up to superviseInterval, and only logs a failure. The controller must stay up to cancel, to end its pulses and to report.
 func (c *controller) saveState(ctx context.Context) (isSaved bool) {
+	ctx, cancel := context.WithTimeout(ctx, superviseInterval)
+	defer cancel()
 	err := c.file.save(ctx)
 	if err != nil && !errors.Is(err, context.Canceled) {
 		c.logger.Error("ALARM", "type", "state not saved", "path", c.file.path, "error", err)

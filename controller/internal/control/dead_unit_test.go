@@ -96,7 +96,8 @@ func TestPulseEndAfterALongOutageUsesAGapBetweenWindows(t *testing.T) {
 		ctx, cancel := context.WithTimeout(s.ctx, maxReadBackDeferral-time.Second)
 		defer cancel()
 		device := &deviceOperation{Device: s.switchgear.devices["Q1"], name: "Q1", target: "closed", isOutputSet: true, unknownSince: time.Now().Add(-2 * deadDeviceTime), logger: s.logger}
-		require.NoError(t, s.readBack(ctx, "", []*deviceOperation{device}))
+		s.replaceInterlocks(map[string]string{"Q1": "close 1"})
+		require.NoError(t, s.readBack(ctx, "close 1", []*deviceOperation{device}))
 		s.requireOnePulse(1)
 	})
 }

@@ -20,9 +20,10 @@ import (
 // TestIEC104Faults repeats the fault tests that use the equipment and do not depend on Modbus's pulses, exceptions or request counts.
 func TestIEC104Faults(t *testing.T) {
 	t.Parallel()
-	for _, test := range []func(*testing.T){
+	runNamedTests(t,
 		TestCheckBehindAHeldBusIsNotAbortedAndRepeated, TestCheckThatWaitsForADeadUnitCancelsBeforeCommitAt, TestChecksContinueUpToCommitAt,
-		TestChecksFollowTheYesWhenCommitAtIsNear, TestCommandToADeviceInPositionEndsTheRefusal, TestDeadUnitIsNotCheckedBeforeTheCommandsOfAnotherAction,
+		TestChecksFollowTheYesWhenCommitAtIsNear, TestCommandOfACrashedProcessCountsOnlyIfItIsSeenInsideTheWindow,
+		TestCommandToADeviceInPositionEndsTheRefusal, TestDeadUnitIsNotCheckedBeforeTheCommandsOfAnotherAction,
 		TestDeadUnitsArePolledOneAtATimeAndNotBeforeCommitAt, TestDeviceWithACommandStillSetIsRefusedUntilTheReset, TestDevicesMustBeInPositionTogether,
 		TestDiskThatFailsAfterTheVoteCostsNoCommand, TestFailedCommandGetsNoFurtherYes, TestFastReadsReplaceTheWriteTimeOfASlowGateway,
 		TestFirstCommandsThatOverrunTheWindowAreReportedAsFailed, TestFirstReadBackPrecedesWaitingChecks, TestGatewayThatSlowsDuringTheLastChecksCancels,
@@ -35,7 +36,12 @@ func TestIEC104Faults(t *testing.T) {
 		TestUnreadableDeviceIsNotPolledNearAnotherWindow, TestViolatedRequirementIsAFailure, TestViolationAfterAMissedWindowIsAFailureAlthoughItEnds,
 		TestVoteAfterARestartCountsTheSavedOrders, TestVoteAtCommitAtPlansWithItsOwnReads, TestVoteIsNoOnceTheGatewayHasNoTimeLeftInTheWindow,
 		TestVoteReadsUntilTheShareOfBusyRefusalsDecidesIt, TestVoteWaitsForAWindowThatCannotAffordATimeout,
-	} {
+	)
+}
+
+// runNamedTests runs each test as a subtest of t, with the name of its function.
+func runNamedTests(t *testing.T, tests ...func(*testing.T)) {
+	for _, test := range tests {
 		_, name, _ := strings.Cut(runtime.FuncForPC(reflect.ValueOf(test).Pointer()).Name(), ".Test")
 		t.Run(name, test)
 	}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/tls"
 	"crypto/x509"
+	"fmt"
 	"net/http"
 	"strings"
 	"sync"
@@ -31,7 +32,8 @@ func TestOneFailedReadIsRepeatedDespiteOtherWindows(t *testing.T) {
 		})
 		ctx, cancel := context.WithTimeout(s.ctx, maxReadBackDeferral/2)
 		defer cancel()
-		require.NoError(t, s.readBack(ctx, "", []*deviceOperation{{Device: s.switchgear.devices["Q1"], name: "Q1", target: "open", logger: s.logger}}))
+		s.replaceInterlocks(map[string]string{"Q1": "open 1"})
+		require.NoError(t, s.readBack(ctx, "open 1", []*deviceOperation{{Device: s.switchgear.devices["Q1"], name: "Q1", target: "open", logger: s.logger}}))
 	})
 }
 
@@ -60,12 +62,12 @@ func TestNoFailureIsReportedWhileACommandMayArrive(t *testing.T) {
 }
 
 // executeDuringShutdown returns the record that the next process finds.
-func (s *substation) executeDuringShutdown(action string) operation {
+func (s *substation) executeDuringShutdown(action string, window time.Duration) operation {
 	running := s.ctx
 	stopped, cancel := context.WithCancel(running)
 	cancel()
 	s.ctx = stopped
-	s.executeAction(action, waitTimeout)
+	s.executeAction(action, window)
 	require.ErrorIs(s.t, s.tasks.Wait(), context.Canceled)
 	s.ctx = running
 	interrupted, found := s.file.findOperation(action)
@@ -76,48 +78,51 @@ func (s *substation) executeDuringShutdown(action string) operation {
 func TestShutdownDoesNotMakeATimelyCommandLate(t *testing.T) {
 	runSubstation(t, "50ms", func(t *testing.T, s *substation) {
 		s.acceptAction("close 1")
-		require.False(t, s.executeDuringShutdown("close 1").IsLate)
+		require.True(t, s.executeDuringShutdown("close 1", waitTimeout).IsTimely)
 		s.requireOnePulse(1)
 	})
 }
 
-// restartWithHeldCommand returns the record of an operation whose process crashed right after it sent a command, which takes
-// effect after delay. The next process starts after downtime.
-func (s *substation) restartWithHeldCommand(delay, downtime time.Duration) operation {
-	interrupted := operation{DecisionID: "close 1", Action: "close 1"}
+// resumeOperation runs what the next process does for interrupted, and returns the result that the station then has.
+func (s *substation) resumeOperation(interrupted operation) client.Result {
 	s.file.update(func(saved *state) { saved.Operations[interrupted.DecisionID] = interrupted })
-	time.AfterFunc(delay, func() { s.server.updateState(func(state *serverState) { state.units[1].position = addressClosed }) })
-	time.Sleep(downtime)
-	require.NoError(s.t, s.operateEquipment(s.ctx, interrupted, client.Event{}, s.logger))
-	current, _ := s.file.findOperation(interrupted.DecisionID)
-	return current
+	s.tasks.Go(func() error { return s.finishOperation(s.ctx, interrupted, client.Event{}) })
+	time.Sleep(time.Minute)
+	return s.getDecision(interrupted.DecisionID).Result
 }
 
-func TestDeviceThatStartsToMoveAfterARestartMayBeLate(t *testing.T) {
-	for delay, expected := range map[time.Duration]bool{100 * time.Millisecond: false, 4 * time.Second: true} {
-		t.Run(delay.String(), func(t *testing.T) {
+// The process crashes right after it has sent a command, which takes effect after delay. The next one starts after downtime.
+func TestCommandOfACrashedProcessCountsOnlyIfItIsSeenInsideTheWindow(t *testing.T) {
+	for _, test := range []struct {
+		delay, downtime time.Duration
+		expected        client.Result
+	}{
+		{100 * time.Millisecond, 300 * time.Millisecond, client.ResultSwitched},
+		{time.Second, 300 * time.Millisecond, client.ResultSwitched},
+		{4 * time.Second, 300 * time.Millisecond, ""},
+		{4 * time.Second, 5 * time.Second, ""},
+	} {
+		t.Run(fmt.Sprint(test.delay, " ", test.downtime), func(t *testing.T) {
 			runSubstation(t, "50ms", func(t *testing.T, s *substation) {
-				require.Equal(t, expected, s.restartWithHeldCommand(delay, 300*time.Millisecond).IsLate)
+				s.acceptAction("close 1")
+				s.startStationClock()
+				time.AfterFunc(test.delay, func() { s.server.updateState(func(state *serverState) { state.units[1].position = addressClosed }) })
+				time.Sleep(test.downtime)
+				window := executionWindow{SentAt: &client.ClockReading{}, ValidFor: client.Duration(2 * time.Second)}
+				require.Equal(t, test.expected, s.resumeOperation(operation{DecisionID: "close 1", Action: "close 1", Window: window}))
 			})
 		})
 	}
-}
-
-func TestKnownIssueCommandThatActsLateWhileTheControllerIsDownCountsAsTimely(t *testing.T) {
-	runSubstation(t, "50ms", func(t *testing.T, s *substation) {
-		require.False(t, s.restartWithHeldCommand(4*time.Second, 5*time.Second).IsLate, "the known issue is fixed: invert this test, and remove its entry")
-	})
 }
 
 func TestNextProcessKnowsOfAnUnansweredCommand(t *testing.T) {
 	runSubstation(t, "50ms", func(t *testing.T, s *substation) {
 		s.acceptAction("close 1")
 		s.delayCommand(2 * time.Second)
-		interrupted := s.executeDuringShutdown("close 1")
-		require.NoError(t, s.operateEquipment(s.ctx, interrupted, client.Event{}, s.logger))
+		interrupted := s.executeDuringShutdown("close 1", time.Second)
+		s.uptime.Store(int64(2 * time.Second))
+		require.Empty(t, s.resumeOperation(interrupted))
 		s.requireOnePulse(1)
-		current, _ := s.file.findOperation("close 1")
-		require.True(t, current.IsLate)
 	})
 }
 
@@ -164,7 +169,7 @@ func TestShutdownResetsTheCommandOfAStuckDevice(t *testing.T) {
 	runSubstation(t, "0s", func(t *testing.T, s *substation) {
 		s.server.updateState(func(state *serverState) { state.units[1].isStuck = true })
 		s.acceptAction("close both")
-		s.executeDuringShutdown("close both")
+		s.executeDuringShutdown("close both", waitTimeout)
 		s.requireOnePulse(1)
 		require.True(t, s.server.getUnit(2).coils[addressClosed], "the output of the device that has moved")
 	})

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"log/slog"
-	"slices"
 	"time"
 
 	"github.com/pelham-grid/gonogo/client"
@@ -24,7 +23,7 @@ const eventInterrupted client.EventType = "interrupted"
 // the operation sends no command.
 func (c *controller) startOperation(ctx context.Context, event client.Event, recordEvent func(*state)) {
 	decision := event.Decision
-	if !slices.Contains(c.interlocks.ListHolders(), decision.ID) {
+	if !c.interlocks.IsHolder(decision.ID) {
 		// A result is final, so "failed" could hide that another controller has switched.
 		c.logger.Error("ALARM", "type", "not switching or reporting a decision that this controller has not accepted", "decision", decision.ID)
 		c.file.update(recordEvent)
@@ -34,6 +33,9 @@ func (c *controller) startOperation(ctx context.Context, event client.Event, rec
 	_, wasRecovering := c.recoveringIDs.LoadAndDelete(decision.ID)
 	isReadOnly := event.Type != client.EventExecute && event.Type != eventInterrupted && !wasRecovering
 	started, isRunning := operation{DecisionID: decision.ID, Action: decision.Action, IsReadOnly: isReadOnly}, false
+	if !isReadOnly {
+		started.Window = executionWindow{event.SentAt, event.ValidFor, decision.ExecuteNotAfter}
+	}
 	started.Targets, _ = c.switchgear.findAction(decision.ID, decision.Action) // findTargets returns the error.
 	c.file.update(func(s *state) {
 		recordEvent(s)
@@ -72,17 +74,20 @@ func (c *controller) finishOperation(ctx context.Context, pending operation, eve
 			c.recordFailure(pending, failure)
 		}
 		// Saved before it is sent, so that a restart cannot report a different one.
-		c.file.updateOperation(pending.DecisionID, func(o *operation) { o.Result = result })
+		c.file.updateOperation(pending.DecisionID, func(o *operation) { o.Result, o.IsLate = result, result == client.ResultSwitched && !o.IsTimely })
 		c.saveState(ctx)
-		pending, _ = c.file.findOperation(pending.DecisionID)
+		if pending, _ = c.file.findOperation(pending.DecisionID); pending.IsLate {
+			logger.Error("ALARM", "type", "the equipment is in position, and may have switched after the execution window")
+		}
 	}
 	// "switched" would complete the decision. With no result the group raises unconfirmed, and an operator checks it.
-	for pending.IsLate && pending.Result == client.ResultSwitched && slices.Contains(c.interlocks.ListHolders(), pending.DecisionID) {
+	for pending.IsLate && pending.Result == client.ResultSwitched && c.interlocks.IsHolder(pending.DecisionID) {
 		if err := sleep(ctx, retryInterval); err != nil {
 			return err
 		}
 	}
-	if pending.Result != "" {
+	// The operator must learn of a late command. With no command, the position is not this decision's result.
+	if pending.Result != "" && (!pending.IsLate || !pending.IsReadOnly) {
 		if err := c.reportResult(ctx, pending, event.Type != client.EventExecute, logger); err != nil {
 			return err
 		}

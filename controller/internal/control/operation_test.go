@@ -64,7 +64,7 @@ func TestInterruptedOperationIsReadBackAndNeverRepeated(t *testing.T) {
 		savedResult, stationResult, expected client.Result
 	}{
 		"before the command":            {"", "", "", client.ResultFailed},
-		"after the command":             {operationLine, "", "", client.ResultSwitched},
+		"after its read-back":           {operationLine, client.ResultSwitched, "", client.ResultSwitched},
 		"after a failure":               {operationLine, client.ResultFailed, "", client.ResultFailed},
 		"another controller has result": {"", "", client.ResultSwitched, client.ResultSwitched},
 	} {
@@ -91,7 +91,8 @@ func TestExecuteNeedsTheInterlockAndTheWindow(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			f := newFixture(t, fmt.Sprintf(`{"interlocks":{"operations":%q}}`, test.holder), "", "")
-			f.startOperation(t.Context(), client.Event{Type: client.EventExecute, Decision: client.Decision{ID: "d", Action: "close"}, ExpiresAt: time.Now().Add(test.windowLeft)}, func(*state) {})
+			f.startOperation(t.Context(), client.Event{Type: client.EventExecute, Decision: client.Decision{ID: "d", Action: "close"}, ExpiresAt: time.Now().Add(test.windowLeft),
+				SentAt: &client.ClockReading{}, ValidFor: client.Duration(test.windowLeft)}, func(*state) {})
 			f.requireEnd(t, test.expectedLog, test.expectedResult)
 		})
 	}

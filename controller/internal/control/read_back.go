@@ -1,6 +1,7 @@
 package control
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -35,7 +36,7 @@ type deviceReading struct {
 	isUnknown bool
 }
 
-// readBack returns nil once one round of reads, after the end of every pulse, shows all devices at their targets. It returns
+// readBack returns nil once one round of reads, after the end of every pulse and the last arrival of a command, shows all devices at their targets. It returns
 // *positionError for those that are elsewhere after their OperateTimeout. While a device cannot be read, or its command cannot be
 // ended, it keeps trying: the group's unconfirmed alarm is then true, and either result might not be.
 func (c *controller) readBack(ctx context.Context, decisionID string, devices []*deviceOperation) error {
@@ -51,7 +52,7 @@ func (c *controller) readBack(ctx context.Context, decisionID string, devices []
 			c.waitForOtherWindows(ctx, []string{skipped[polledIndex].name}, maxDeferral)
 			skipped = slices.Delete(skipped, polledIndex, polledIndex+1)
 		}
-		readings := make([]deviceReading, len(devices))
+		readings, startedAt, isReleased := make([]deviceReading, len(devices)), time.Now(), !c.interlocks.IsHolder(decisionID)
 		var reads sync.WaitGroup
 		for index, device := range devices {
 			if slices.Contains(skipped, device) && device.EstimateLoad("").IsSilent && (device.isPulsing() || !isSuperseded(device)) {
@@ -62,12 +63,16 @@ func (c *controller) readBack(ctx context.Context, decisionID string, devices []
 		}
 		reads.Wait()
 		var failure error
-		isFinal, interval := true, readBackInterval
+		isFinal, isObserved, interval := true, true, readBackInterval
 		maxDeferral = maxReadBackDeferral
 		for index, reading := range readings {
 			failure = errors.Join(failure, reading.mismatch)
-			isFinal = isFinal && !reading.isUnknown && !devices[index].isPulsing() && (reading.mismatch == nil || reading.isOverdue)
 			device := devices[index]
+			mayArrive := startedAt.Before(device.mayArriveUntil)
+			isFinal = isFinal && !reading.isUnknown && !device.isPulsing() && !mayArrive && (reading.mismatch == nil || reading.isOverdue)
+			if !reading.isUnknown && !isSuperseded(device) {
+				isObserved = c.judgeReading(device, reading, isReleased && startedAt.After(device.observedUntil)) && isObserved
+			}
 			if !reading.isUnknown || device.unknownSince.IsZero() {
 				device.unknownSince = time.Now()
 			}
@@ -81,14 +86,32 @@ func (c *controller) readBack(ctx context.Context, decisionID string, devices []
 		switch {
 		case isFinal && slices.ContainsFunc(devices, isSuperseded):
 			return fmt.Errorf("%w: a later decision has operated the equipment", errNoResult)
+		case isFinal && !isObserved:
+			return fmt.Errorf("%w: a crew may have operated the equipment since the release of its interlock", errNoResult)
 		case isFinal:
 			return failure
+		}
+		if failure == nil && slices.ContainsFunc(devices, func(d *deviceOperation) bool { return startedAt.Before(d.mayArriveUntil) }) {
+			interval = retryInterval // No device is travelling.
 		}
 		if err := sleep(ctx, interval); err != nil {
 			c.endLatchedCommands(ctx, devices, isSuperseded)
 			return err
 		}
 	}
+}
+
+// judgeReading records what reading shows of the device's command, and reports whether it counts. If mayFollowCrew, it counts
+// only if it repeats the last reading that did.
+func (c *controller) judgeReading(device *deviceOperation, reading deviceReading, mayFollowCrew bool) (isCounted bool) {
+	if !mayFollowCrew {
+		device.lastObservation = new(device.isInPosition)
+	}
+	isCounted = device.lastObservation != nil && *device.lastObservation == device.isInPosition
+	if isCounted && (device.isInPosition || reading.isOverdue) {
+		c.recordCommandResult(device, device.isInPosition)
+	}
+	return isCounted
 }
 
 // waitForOtherWindows keeps requests to the silent devices among names away from the commands of any decision, and from its
@@ -120,13 +143,19 @@ func (c *controller) deferUntilSlack(priority equipment.Priority) equipment.Prio
 	return priority
 }
 
+func (d *deviceOperation) recordProof(provenAt time.Time) {
+	if d.windowEnd.IsZero() || provenAt.Before(d.windowEnd) {
+		d.proofs.recordProof(d.name, provenAt)
+	}
+}
+
 func (d *deviceOperation) isPulsing() bool { return d.isOutputSet && d.GetPulse(d.target) > 0 }
 
 // readDevice first ends a pulse that is still in progress. It also ends the command of an overdue device, which would
 // otherwise move whenever it comes free.
 func (c *controller) readDevice(ctx context.Context, device *deviceOperation, isSuperseded func(*deviceOperation) bool) deviceReading {
 	defer func() {
-		if device.isInPosition || !device.isOutputSet || isSuperseded(device) {
+		if device.isInPosition && time.Now().After(device.mayArriveUntil) || !device.isOutputSet || isSuperseded(device) {
 			c.switchgear.latchedCommands.Delete(device)
 		}
 	}()
@@ -149,28 +178,24 @@ func (c *controller) readDevice(ctx context.Context, device *deviceOperation, is
 		// A check before commit_at has less time left.
 		device.wasRead, priority.PromoteAt, priority.PromotionSlack = true, now.Add(readBackPromotionDelay), maxCheckAge
 	}
-	state, err := device.ReadState(ctx, priority, false)
-	if err != nil {
+	// A switching device need not be ready after an operation, as while a breaker recharges.
+	state, err := device.ReadState(ctx, priority, device.IsSensor())
+	if err = cmp.Or(err, state.NotReady); err != nil {
 		device.logger.Warn("cannot read the position", "error", err)
 		return deviceReading{isUnknown: true}
 	}
 	c.switchgear.states.recordReading(device.name, state, false)
-	if (state.Position == device.target || state.Position == "") && time.Now().Before(device.unprovenAfter) {
-		device.unprovenAfter = time.Time{}
-	} else if device.wasInterrupted && state.Position != device.target && state.Position != "" {
-		// The device has yet to move, and this process cannot tell whether the window is still open.
-		device.unprovenAfter = now
+	if !device.commandedAt.IsZero() && state.AcknowledgedAt.After(device.commandedAt) && !device.mayArriveUntil.IsZero() {
+		device.mayArriveUntil = time.Time{}
+		device.recordProof(state.AcknowledgedAt)
 	}
 	if device.isInPosition = state.Position == device.target; device.isInPosition {
-		c.recordCommandResult(device, true)
+		device.recordProof(time.Now())
 		return deviceReading{}
 	}
 	reading := deviceReading{mismatch: fmt.Errorf("%s: %w", device.name, &positionError{state.Position, device.target}), isOverdue: !now.Before(device.timeoutAt)}
 	if device.isUncheckedRequirement {
 		device.violation = reading.mismatch
-	}
-	if reading.isOverdue {
-		c.recordCommandResult(device, false)
 	}
 	if reading.isOverdue && device.isOutputSet && !isSuperseded(device) {
 		// The device may have moved meanwhile, so only the next round's reading is final.

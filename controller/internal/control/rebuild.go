@@ -185,7 +185,7 @@ func (r *restoration) adoptDecisions(s *state, decisions []client.Decision) {
 			// The lost file may have recorded its command, and the station repeats execute inside the window.
 			s.Stream.HandledExecutes[decision.ID+"."+string(client.EventExecute)] = time.Now()
 			if decision.Result == "" && decision.Execution != client.ExecutionMissed && len(action.Set) > 0 {
-				s.Operations[decision.ID] = operation{DecisionID: decision.ID, Action: decision.Action, Targets: action}
+				s.Operations[decision.ID] = operation{DecisionID: decision.ID, Action: decision.Action, Targets: action, Window: executionWindow{NotAfter: decision.ExecuteNotAfter}}
 			}
 		}
 	}

@@ -3,7 +3,6 @@ package control
 import (
 	"context"
 	"maps"
-	"slices"
 	"time"
 
 	"github.com/pelham-grid/gonogo/client"
@@ -52,7 +51,7 @@ func (r *restoration) reserveRenamedDevices(holder client.Decision) {
 		return
 	}
 	// The holder may have been released since the review began.
-	if !slices.Contains(r.interlocks.ListHolders(), holder.ID) {
+	if !r.interlocks.IsHolder(holder.ID) {
 		return
 	}
 	for _, name := range r.switchgear.listDecisionEquipment(holder) {

@@ -149,7 +149,10 @@ func TestReadBackOfASlowUnitCountsInLaterWindows(t *testing.T) {
 		s.waitUntil("the read-back has begun", func() bool { return getBlockingTime() >= 0 })
 		require.GreaterOrEqual(t, getBlockingTime(), readTime)
 		isReadable.Store(true)
-		s.requireResult("only require", client.ResultSwitched)
+		s.waitUntil("the read-back has ended", func() bool {
+			current, _ := s.file.findOperation("only require")
+			return current.Result == client.ResultSwitched
+		})
 		require.Zero(t, getBlockingTime())
 	})
 }

@@ -11,6 +11,9 @@ import (
 // maxShutdownDelay bounds delayShutdown and endLatchedCommands. Twice it is below the 90 s after which systemd kills a service by default.
 const maxShutdownDelay = 40 * time.Second
 
+// restartTime is how long a stopped controller is assumed to need until it, or its replacement, can execute again.
+const restartTime = 30 * time.Second
+
 // shutdownPollInterval is how often delayShutdown looks for a moment with no operation.
 const shutdownPollInterval = 10 * time.Millisecond
 
@@ -21,17 +24,29 @@ type shutdownGate struct {
 	isStopping atomic.Bool
 }
 
-// delayShutdown returns a context that ends after ctx, once no operation holds the shutdown. A standby cannot take over
-// before the process exits, so until then this one must go on handling events.
-func (g *shutdownGate) delayShutdown(ctx context.Context) (context.Context, context.CancelFunc) {
+// delayShutdown returns a context that ends after ctx, once no operation holds the shutdown and hasExecutionNear returns false.
+// A standby cannot take over before the process exits, so until then this one must go on handling events.
+func (g *shutdownGate) delayShutdown(ctx context.Context, hasExecutionNear func() bool) (context.Context, context.CancelFunc) {
 	delayed, cancel := context.WithCancel(context.WithoutCancel(ctx))
 	context.AfterFunc(ctx, func() {
 		defer cancel()
-		for deadline := time.Now().Add(maxShutdownDelay); g.holdCount.Load() > 0 && time.Now().Before(deadline) && sleep(delayed, shutdownPollInterval) == nil; {
-			g.isStopping.Store(true)
+		// An operation holds the shutdown before it leaves the schedule, so this order of the two tests misses none.
+		for deadline := time.Now().Add(maxShutdownDelay); (hasExecutionNear() || g.holdCount.Load() > 0) && time.Now().Before(deadline); {
+			if g.isStopping.Store(true); sleep(delayed, shutdownPollInterval) != nil {
+				return
+			}
 		}
 	})
 	return delayed, cancel
+}
+
+// hasExecutionNear reports whether a decision that is past its commit_at, or nearly, may execute within restartTime.
+func (c *controller) hasExecutionNear() bool {
+	now := c.times.estimateNow()
+	return c.schedule.hasOperation(func(planned plannedOperation) bool {
+		return !planned.isFinished && planned.commitAt.Sub(now) < superviseInterval &&
+			planned.earliestStart.Sub(now) < restartTime && now.Sub(planned.latestStart) < windowClearance
+	})
 }
 
 // checkNotStopping keeps a decision from committing on the approval of a process that may exit before its execute_at.

@@ -16,7 +16,7 @@ func TestStoppingControllerLetsNoFurtherDecisionCommit(t *testing.T) {
 		s.acceptAction("close 2")
 		defer s.shutdown.holdShutdown()()
 		signalled, sendSignal := context.WithCancel(s.ctx)
-		delayed, cancel := s.shutdown.delayShutdown(signalled)
+		delayed, cancel := s.shutdown.delayShutdown(signalled, s.hasExecutionNear)
 		defer cancel()
 		sendSignal()
 		s.waitUntil("the signal has arrived", s.shutdown.isStopping.Load)

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"maps"
 	"os"
 	"path/filepath"
 	"sync"
@@ -47,11 +48,15 @@ type operation struct {
 	Action     string `json:"action"`
 	// Targets is what the action meant at the start, since a restart may bring another configuration.
 	Targets config.Action `json:"targets,omitzero"`
-	// IsReadOnly means that the operation had no window, so no command can have been sent.
+	// IsReadOnly means that no command can have been sent.
 	IsReadOnly bool `json:"is_read_only,omitempty"`
-	// IsLate means that this machine acted after the window, or that the station has yet to rule that out.
+	// Window is zero if it had closed at the start.
+	Window executionWindow `json:"window,omitzero"`
+	// IsTimely means that the station has dated a proof for every device to inside Window.
+	IsTimely bool `json:"is_timely,omitempty"`
+	// IsLate accompanies a Result that is withheld, because the operation was not proven timely.
 	IsLate bool `json:"is_late,omitempty"`
-	// HasUnansweredCommand tells the next process that a command may have been executed late.
+	// HasUnansweredCommand tells the next process that a command may still arrive, although the operation IsTimely.
 	HasUnansweredCommand bool `json:"has_unanswered_command,omitempty"`
 	// SupersededNames has the devices that a later decision has commanded. With any, no reading shows the result.
 	SupersededNames []string `json:"superseded_names,omitempty"`
@@ -85,7 +90,6 @@ func loadState(directory string, equipmentNames []string) (*stateFile, error) {
 		InterlockHolder string     `json:"interlock_holder"`
 		Operation       *operation `json:"operation"`
 	}
-	stored.Interlocks, stored.Operations = map[string]string{}, map[string]operation{}
 	directoryInfo, err := os.Stat(directory)
 	if err != nil {
 		return nil, err
@@ -98,6 +102,8 @@ func loadState(directory string, equipmentNames []string) (*stateFile, error) {
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, fmt.Errorf("load %s: %w", path, err)
 	}
+	// A map is nil if its key is absent or null.
+	stored.Interlocks, stored.Operations = maps.Collect(maps.All(stored.Interlocks)), maps.Collect(maps.All(stored.Operations))
 	if stored.InterlockHolder != "" {
 		for _, name := range equipmentNames {
 			stored.Interlocks[name] = stored.InterlockHolder

@@ -41,9 +41,11 @@ type substation struct {
 	server    *modbusServer
 	directory string
 	// uptime is the station's. An execute is sent at zero.
-	uptime        atomic.Int64
-	isStationDown atomic.Bool
-	responseDelay atomic.Int64
+	uptime atomic.Int64
+	// clockStartedAt, unless nil, is when both of the station's clocks began to advance.
+	clockStartedAt atomic.Pointer[time.Time]
+	isStationDown  atomic.Bool
+	responseDelay  atomic.Int64
 	// laterClockDelay is the time.Duration by which each reading of the clock after the first two is delayed.
 	laterClockDelay, clockReadCount atomic.Int64
 
@@ -159,6 +161,16 @@ func (s *substation) replaceDriver(name string, driver equipment.Driver) {
 	s.switchgear.devices[name] = device
 }
 
+func (s *substation) startStationClock() { s.clockStartedAt.Store(new(time.Now())) }
+
+func (s *substation) readStationClock() client.ClockReading {
+	var elapsed time.Duration
+	if startedAt := s.clockStartedAt.Load(); startedAt != nil {
+		elapsed = time.Since(*startedAt)
+	}
+	return client.ClockReading{Uptime: client.Duration(time.Duration(s.uptime.Load()) + elapsed), Time: scriptedTime.Add(elapsed)}
+}
+
 func (s *substation) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	time.Sleep(time.Duration(s.responseDelay.Load()))
 	if r.URL.Path == "/v1/clock" && s.clockReadCount.Add(1) > 2 {
@@ -173,7 +185,7 @@ func (s *substation) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		w.WriteHeader(http.StatusServiceUnavailable)
 		response = client.Error{Code: client.CodeUnavailable}
 	case r.URL.Path == "/v1/clock":
-		response = client.ClockReading{Uptime: client.Duration(s.uptime.Load()), Time: scriptedTime}
+		response = s.readStationClock()
 	case r.URL.Path == "/v1/equipment":
 		s.report = client.EquipmentReport{}
 		_ = json.NewDecoder(r.Body).Decode(&s.report)

@@ -50,10 +50,7 @@ func (c *controller) superviseHolders(ctx context.Context) error {
 		c.resetHistoryOnRequest()
 		c.restoration.storeReadTimes()
 		isComplete := c.reviewHolders(ctx, releaseRequestedAt)
-		saveCtx, cancel := context.WithTimeout(ctx, superviseInterval)
-		isSaved := c.saveState(saveCtx)
-		cancel()
-		if isComplete && isSaved && !releaseRequestedAt.IsZero() && os.Remove(c.releasePath) == nil {
+		if isSaved := c.saveState(ctx); isComplete && isSaved && !releaseRequestedAt.IsZero() && os.Remove(c.releasePath) == nil {
 			releaseRequestedAt, releaseAbsentAt = time.Time{}, startedAt
 		}
 		for isDue := false; !isDue; isDue = time.Since(startedAt) >= superviseInterval || c.times.mayHaveReconnected() {
@@ -262,7 +259,7 @@ func (c *controller) cancelIfUnsafe(ctx context.Context, holder client.Decision,
 	}
 	cause = cmp.Or(context.Cause(checkCtx), cause)
 	// The levels may start after commit_at, so only the station knows when it is too late.
-	if cause != nil && ctx.Err() == nil && holder.Outcome == client.OutcomePending && slices.Contains(c.interlocks.ListHolders(), holder.ID) {
+	if cause != nil && ctx.Err() == nil && holder.Outcome == client.OutcomePending && c.interlocks.IsHolder(holder.ID) {
 		c.cancelOnce(ctx, holder.ID, cause)
 	}
 }

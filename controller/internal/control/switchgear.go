@@ -11,6 +11,7 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/pelham-grid/gonogo/client"
 	"github.com/pelham-grid/gonogo/controller/internal/config"
@@ -34,7 +35,8 @@ type switchgear struct {
 	pulsingNames sync.Map
 	// commandingOperations maps a device's name to its *deviceOperation, from just before the command until the end of its pulse is due.
 	commandingOperations sync.Map
-	// latchedCommands holds each *deviceOperation whose command has no pulse and may still move the device: it has been neither in position nor reset.
+	// latchedCommands maps each *deviceOperation whose command has no pulse, and may still move the device, to its mayArriveUntil.
+	// Such a command may still arrive, or its device has been neither in position nor reset.
 	latchedCommands sync.Map
 }
 
@@ -148,8 +150,10 @@ func (s *switchgear) checkPulsesEnded(action config.Action) error {
 // checkLatchedCommands keeps a later decision from relying on a position of the named device that an earlier command may yet change,
 // and from ending the supervision of that command with none of its own.
 func (s *switchgear) checkLatchedCommands(name, position string) error {
-	for key := range s.latchedCommands.Range {
-		if device := key.(*deviceOperation); device.name == name && device.target != position {
+	for key, mayArriveUntil := range s.latchedCommands.Range {
+		if device := key.(*deviceOperation); device.name == name && time.Now().Before(mayArriveUntil.(time.Time)) {
+			return fmt.Errorf("an earlier command to %s got no response, and may still arrive", device.target)
+		} else if device.name == name && device.target != position {
 			return fmt.Errorf("an earlier command to %s is still set, until the device moves or operate_timeout ends", device.target)
 		}
 	}
@@ -159,13 +163,17 @@ func (s *switchgear) checkLatchedCommands(name, position string) error {
 // recordLatchedCommand must follow each command that may have been executed. Simulated devices have no output.
 func (s *switchgear) recordLatchedCommand(device *deviceOperation) {
 	if device.isOutputSet && !device.isPulsing() && device.EstimateLoad("").Address != "" {
-		s.latchedCommands.Store(device, true)
+		s.latchedCommands.Store(device, device.mayArriveUntil)
 	}
 }
 
-// checkAction returns the devices to command, or why action is unsafe. One that is already in position need not be
-// ready. If it is, it gets the command all the same, which replaces an output that an earlier action has left latched.
-func (s *switchgear) checkAction(ctx context.Context, priority equipment.Priority, action config.Action) (readyNames []string, err error) {
+// checkAction returns the position of each device, or why action is unsafe. A reading counts only if its device is ready.
+func (s *switchgear) checkAction(ctx context.Context, priority equipment.Priority, action config.Action) (positions map[string]string, err error) {
+	return s.checkDevices(ctx, priority, action, func(string) bool { return true })
+}
+
+// checkDevices is checkAction for a check that tests the ready points of only some devices.
+func (s *switchgear) checkDevices(ctx context.Context, priority equipment.Priority, action config.Action, includesReady func(name string) bool) (positions map[string]string, err error) {
 	names := listEquipment(action)
 	states, readErrors := make([]equipment.State, len(names)), make([]error, len(names))
 	ctx, cancel := context.WithCancelCause(ctx)
@@ -173,7 +181,7 @@ func (s *switchgear) checkAction(ctx context.Context, priority equipment.Priorit
 	var reads sync.WaitGroup
 	for index, name := range names {
 		reads.Go(func() {
-			states[index], readErrors[index] = s.readState(ctx, name, priority, action.Set[name] != "")
+			states[index], readErrors[index] = s.readState(ctx, name, priority, includesReady(name))
 			// One error decides a check before the window, and each further dead device would cost a timeout.
 			if readErrors[index] != nil && priority.Urgency == equipment.UrgencyBackground {
 				cancel(fmt.Errorf("%s: %w", name, readErrors[index]))
@@ -183,7 +191,7 @@ func (s *switchgear) checkAction(ctx context.Context, priority equipment.Priorit
 	reads.Wait()
 	// No other cause may hide this one, which decides the result.
 	for index, name := range names {
-		if required := action.Require[name]; required != "" && readErrors[index] == nil && states[index].Position != required {
+		if required := action.Require[name]; required != "" && readErrors[index] == nil && states[index].NotReady == nil && states[index].Position != required {
 			return nil, requirementError{fmt.Errorf("%s: %w", name, &positionError{states[index].Position, required})}
 		}
 	}
@@ -193,29 +201,24 @@ func (s *switchgear) checkAction(ctx context.Context, priority equipment.Priorit
 	if priority.Urgency == equipment.UrgencyBackground && ctx.Err() != nil && errors.Join(readErrors...) != nil {
 		return nil, context.Cause(ctx)
 	}
+	positions = map[string]string{}
 	for index, name := range names {
 		state, err := states[index], readErrors[index]
-		target := action.Set[name]
 		// At execute the other members switch whatever this one does.
-		if err == nil && priority.Urgency == equipment.UrgencyBackground {
+		if target := action.Set[name]; err == nil && priority.Urgency == equipment.UrgencyBackground {
 			if err = s.checkLatchedCommands(name, state.Position); err == nil && state.Position != target {
 				err = s.failures.checkCommand(s.devices[name].ListCommandScopes(target))
 			}
 		}
-		switch {
-		case err != nil:
-		case state.Position == "":
+		if err == nil && state.Position == "" {
 			err = &positionError{}
-		case target != "" && state.NotReady == nil:
-			readyNames = append(readyNames, name)
-		case state.Position != target:
-			err = state.NotReady
 		}
-		if err != nil {
+		if err = cmp.Or(err, state.NotReady); err != nil {
 			return nil, fmt.Errorf("%s: %w", name, err)
 		}
+		positions[name] = state.Position
 	}
-	return readyNames, nil
+	return positions, nil
 }
 
 // requirementError says that a device is not in its required position.

@@ -86,6 +86,9 @@ func (d Device) HasCommand(position string) bool {
 	return isFound || d.commands == nil
 }
 
+// IsSensor reports whether the device has no command, so that its ready points can only describe the health of its readings.
+func (d Device) IsSensor() bool { return len(d.commands) == 0 }
+
 // GetPulse returns the Pulse of the command for position.
 func (d Device) GetPulse(position string) time.Duration { return d.commands[position].Pulse }
 
@@ -178,7 +181,7 @@ func (m measuredLoad) EstimateLatestLoad(target string) timing.Load {
 
 func (m measuredLoad) describeOperation(target string) timing.Operation {
 	command, hasCommand := m.commands[target]
-	operation := timing.Operation{Check: m.driver.DescribeCheck(hasCommand), HasCommand: hasCommand, HasPulse: command.Pulse > 0}
+	operation := timing.Operation{Check: m.driver.DescribeCheck(true), HasCommand: hasCommand, HasPulse: command.Pulse > 0}
 	if hasCommand && command.output.isShared {
 		operation.SharedOutput, operation.IdleHoldTime = command.Output, cmp.Or(command.Pulse, sharedOutputHoldTime)+BackgroundDelay
 	}

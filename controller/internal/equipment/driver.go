@@ -39,6 +39,8 @@ type State struct {
 	Position string
 	// NotReady is why the device must not be operated, or nil.
 	NotReady error
+	// AcknowledgedAt, unless zero, is when the device last acknowledged a command. That may follow the return of SendCommand.
+	AcknowledgedAt time.Time
 }
 
 // Command describes the command for one position.

@@ -150,9 +150,12 @@ func (d *driver) checkAlive(status []config.Condition, values readings) error {
 	if !slices.ContainsFunc(config.ListNonzeroConditions(slices.Concat(status, d.settings.Ready)), values.meetsCondition) {
 		return errors.New("its status is all zeros and no ready point is set, as if it were dead")
 	}
-	if !slices.ContainsFunc(status, func(c config.Condition) bool {
+	isPlausible := func(c config.Condition) bool {
 		return values[c.GetLocation()] != config.AllOnes || c.Value != nil && *c.Value == config.AllOnes
-	}) {
+	}
+	// In a signed register that value is -1.
+	acceptsMinusOne := len(d.settings.Ready) == 0 || slices.ContainsFunc(d.settings.Ready, isPlausible)
+	if !slices.ContainsFunc(status, func(c config.Condition) bool { return isPlausible(c) || c.IsSigned && acceptsMinusOne }) {
 		return fmt.Errorf("its status is %#x, as if it were dead", config.AllOnes)
 	}
 	return nil

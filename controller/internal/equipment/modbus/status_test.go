@@ -49,3 +49,18 @@ func TestSubstitutedValuesOfADeadDeviceAreNoPosition(t *testing.T) {
 		}
 	}
 }
+
+func TestSignedMinusOneIsAValueUnlessTheReadyRegisterIsAllOnesToo(t *testing.T) {
+	const statusAddress, readyAddress = 0, 5
+	for ready, expectedPosition := range map[uint16]string{1: "idle", 0xFFFF: ""} {
+		device, listener := startListener(t)
+		settings := device.Driver.(*driver).settings
+		settings.Ready = []config.Condition{{Point: config.Point{InputRegister: new(config.Number(readyAddress)), Value: new(config.Number(1))}, Mask: new(config.Number(1))}}
+		settings.Positions = map[string]config.Position{"idle": {Status: []config.Condition{
+			{Point: config.Point{InputRegister: new(config.Number(statusAddress))}, Range: config.Range{Min: new(config.Bound(-50))}, IsSigned: true},
+		}}}
+		go serveRegisters(listener, map[uint16]uint16{statusAddress: 0xFFFF, readyAddress: ready})
+		state, err := device.ReadState(t.Context(), equipment.Priority{}, true)
+		require.Equal(t, expectedPosition, state.Position, err)
+	}
+}
