@@ -36,8 +36,8 @@ and [alarms that a restart forgot](../bugs/station/execute-after-unsaved.md).
 | Restored doubt | It is copied just after an execution, verifies that, reboots and is restored from the copy | It executes late, is copied, and loses its disk before any exchange. It reboots and is restored | `time_unverified`. No other node learns of a verification |
 | Lost doubt | It executes on time, and loses its disk before any exchange | The same after a pause | No alarm, since every recovered execution would have one |
 | Group paused as a whole | No pause | All members, their relays and all stations that they ask are paused | No alarm |
-| Pause of most towers, whose wall clocks stay behind | Both clocks of the other towers' machines jump ahead | The pause | Wired relays follow most towers, and are late in B. Field relays that hear the other towers follow those, and are early in A. No alarm |
-| Jump of a member's clocks | All other machines are paused, and their wall clocks stay behind | Both clocks of the member jump ahead | Executes by its own timers, which is early in B |
+| Pause of most towers, whose wall clocks stay behind | Both clocks of the other towers' machines jump ahead | The pause | Wired relays follow most towers, and are late in B. Field relays that hear the other towers follow those, and are early in A. Both [raise `time_unverified`](../bugs/clocks/contradicting-clocks-raise-no-alarm.md) |
+| Jump of a member's clocks | All other machines are paused, and their wall clocks stay behind | Both clocks of the member jump ahead | Executes by its own timers, which is early in B. Members that follow it raise `time_unverified`, and the others `missed` |
 | Short pause with lost samples | Its timers are 0.8 s behind another member's, as two permitted clocks can be, and its request is slow | It is paused for 1.1 s, and the reply is slow | No alarm, although in B an execution at the end of its window is 2.9 s late |
 | Pauses in turn | No pause | The running members are paused for as long as the late ones were, before any station has compared clocks with both | No alarm |
 | Restart during a second cut | A cut-off member delivers its result in a short contact. The others execute on time, finish the decision, are paused, and restart before it returns | They were paused before they executed | No alarm. Their clocks are set, and no sample dates the pause |

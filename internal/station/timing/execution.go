@@ -206,7 +206,10 @@ func (t *Timers) verifyExecution(now clock.Now) time.Duration {
 			t.state, t.since = stateQuestioned, now.Mono
 		}
 	}
-	if isVerified {
+	if isVerified && t.isContradicted(now) {
+		t.state = stateUnverifiable
+		return clock.Never
+	} else if isVerified {
 		t.state, t.since, t.verifiedAt, t.quietAt = stateVerified, now.Mono, now.Mono, now.Mono+exchangeTime
 		return t.quietAt
 	}
@@ -218,4 +221,16 @@ func (t *Timers) verifyExecution(now clock.Now) time.Duration {
 		wakeAt = min(wakeAt, now.FindNextTime(t.remoteResultAt+exchangeTime))
 	}
 	return wakeAt
+}
+
+// isContradicted reports whether monotonic clocks have shown a pause that the wall clocks deny. Either some machines were paused and their
+// wall clocks are behind, or the others' clocks have jumped ahead. No node can tell which, and in one of the two the execution is mistimed.
+func (t *Timers) isContradicted(now clock.Now) bool {
+	m := t.monitor
+	offset := m.clocks.GetOffset(t.readClock(now))
+	hasFollowedMember := t.source != 0 && offset.HasQuorum && offset.Proven > m.getTolerance()
+	// A wall clock that has just been corrected has shown the pause, and the timers have started by it.
+	isWallClockSteady := m.steps.steadySince <= max(m.startedAt, t.createdAt-pauseSignLifetime)
+	hasIgnoredRelay := isWallClockSteady && m.reportedAt > max(t.createdAt, 0) && m.clocks.GetLostTime()-t.lostTime > m.getTolerance()
+	return hasFollowedMember || hasIgnoredRelay
 }

@@ -60,4 +60,4 @@ The first expectation contradicts `TestRule16MachinePausedInAStalledLastLevelDoe
 - If most towers were paused and their wall clocks stay behind, nothing confirms the proof, and the group is still late with no alarm.
 
 Both are [undetectable](../../decisions/undetectable-faults.md#clocks), and `testdata/clocks/limits` pins them. An alarm for a proof that no wall clock confirms was considered. It would be false after a jump of one clock, and would
-not cover a decision that opens just after the pause, which follows the same wrong clocks.
+not cover a decision that opens just after the pause, which follows the same wrong clocks. It was [built later](contradicting-clocks-raise-no-alarm.md).
