@@ -2,7 +2,6 @@ package centre_test
 
 import (
 	"fmt"
-	"slices"
 	"testing"
 	"time"
 
@@ -11,6 +10,7 @@ import (
 	"github.com/pelham-grid/gonogo/client"
 	"github.com/pelham-grid/gonogo/internal/base/testutil"
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
+	"github.com/pelham-grid/gonogo/internal/domain/fleet"
 	"github.com/pelham-grid/gonogo/internal/domain/protocol"
 )
 
@@ -27,8 +27,7 @@ func TestReasonOfASplitBelongsToItsOutcome(t *testing.T) {
 		[]any{d.Outcome, d.Group, d.Reason, d.MemberStates[2].Reason})
 }
 
-// The reports and their times are those of an equally short outage of the other members.
-func TestKnownIssueShortOutageOfTheInitiatorNamesTheOtherMembers(t *testing.T) {
+func TestShortOutageOfTheInitiatorNamesNoOtherMember(t *testing.T) {
 	runVirtualFleet(t, 5, func(f *virtualFleet) {
 		initiator, request := f.stations[0], buildOrder(f.stations...)
 		request.Deadline, request.VoteTime, request.CancelTime = 6*time.Second, time.Second, new(3*time.Second)
@@ -39,11 +38,7 @@ func TestKnownIssueShortOutageOfTheInitiatorNamesTheOtherMembers(t *testing.T) {
 		f.runFor(time.Minute)
 		view := f.getView(f.centres[0], id)
 		require.Equal(t, decision.StatusNoGo, view.Status)
-		var violation error
-		if slices.Contains(view.HeldUpBy, f.stations[1].row.ID) {
-			violation = fmt.Errorf("held_up_by is %v, and only station 1 was cut off", view.HeldUpBy)
-		}
-		testutil.RequireKnownIssue(t, violation)
+		require.Subset(t, []fleet.StationID{initiator.row.ID}, view.HeldUpBy)
 	})
 }
 

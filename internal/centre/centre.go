@@ -127,6 +127,7 @@ func (c *Centre) Run(ctx context.Context) {
 	repeat(stationAlarmInterval, "save the stations' alarms", c.Stations.saveStationAlarms)
 	repeat(diskCheckInterval, "use the disk", c.checkDisk)
 	repeat(actionSaveInterval, "save the stations' actions", c.Stations.saveActions)
+	repeat(pauseCheckInterval, "greet the stations that their relay no longer lists", c.greetUnlistedStations)
 	repeat(pauseCheckInterval, "check for a pause", c.contacts.checkForPause)
 	c.collector.storeReports(ctx, c.publishEvents)
 	// A deferred call would keep a panic from ending the process.

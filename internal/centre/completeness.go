@@ -78,6 +78,9 @@ func (c *Centre) CheckHistory(from, before decision.ID) error {
 	reading := c.readCoverage()
 	state := c.readDeliveryState(reading, from, before)
 	hasSilentGroup := len(state.silent) >= protocol.MinMembers
+	if deletedBefore := c.db.GetPrunedBefore(); from.CreatedAt().UnixMilli() > 0 && from.CreatedAt().Before(deletedBefore) && !c.db.IsExpired(reading.now, deletedBefore) {
+		return &incompleteError{cause: "decisions created before " + deletedBefore.UTC().Format(time.RFC3339) + " were deleted under a shorter retention_days; start the range later"}
+	}
 	var cause string
 	switch {
 	case len(state.refilling) > 0:

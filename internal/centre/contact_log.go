@@ -2,6 +2,7 @@ package centre
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"time"
 
@@ -15,6 +16,8 @@ const (
 	pauseCheckInterval = 500 * time.Millisecond
 	// minPause between two readings of the running time means that the process did not run.
 	minPause = 3 * time.Second
+	// relayedContactLifetime lets a relay repeat its list, which it sends every 10 s, twice.
+	relayedContactLifetime = 12 * time.Second
 )
 
 // contactLog times silence on the monotonic clock, and never counts the centre's own downtime or pauses.
@@ -31,6 +34,8 @@ type contact struct {
 	heardAt time.Time
 	// silentAt is a running time.
 	silentAt time.Duration
+	// isRelayed means that a wired relay gave the contact, and that takeExpiredRelayed has yet to return it.
+	isRelayed bool
 }
 
 func (l *contactLog) restoreSilence(open map[database.StationAlarmKey]database.StationAlarm) {
@@ -68,10 +73,34 @@ func (l *contactLog) checkForPause(context.Context) error {
 	return nil
 }
 
-func (l *contactLog) recordContact(station fleet.StationID) {
+func (l *contactLog) recordContact(station fleet.StationID) { l.setContact(station, false) }
+
+func (l *contactLog) recordRelayedContact(station fleet.StationID) { l.setContact(station, true) }
+
+func (l *contactLog) setContact(station fleet.StationID, isRelayed bool) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	l.contacts[station] = contact{silentAt: l.readRunningTime() + silenceTimeout, heardAt: time.Now()}
+	l.contacts[station] = contact{silentAt: l.readRunningTime() + silenceTimeout, heardAt: time.Now(), isRelayed: isRelayed}
+}
+
+// takeExpiredRelayed returns, once and in order of ID, up to limit stations whose last contact is a relay's from over relayedContactLifetime ago.
+func (l *contactLog) takeExpiredRelayed(limit int) (stations []fleet.StationID) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	expiredBefore := time.Now().Add(-relayedContactLifetime)
+	for station, last := range l.contacts {
+		if last.isRelayed && last.heardAt.Before(expiredBefore) {
+			stations = append(stations, station)
+		}
+	}
+	slices.Sort(stations)
+	stations = stations[:min(len(stations), limit)]
+	for _, station := range stations {
+		last := l.contacts[station]
+		last.isRelayed = false
+		l.contacts[station] = last
+	}
+	return stations
 }
 
 func (l *contactLog) hasRecentContact(station fleet.StationID) bool {

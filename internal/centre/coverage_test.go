@@ -115,7 +115,7 @@ func (n *virtualNode) listAlarmHistory(alarmType client.AlarmType) (entries []da
 	return entries
 }
 
-func TestRestartOfTheCentreEndsNoAlarm(t *testing.T) {
+func TestRestartOfTheCentreOrAControllerEndsNoAlarm(t *testing.T) {
 	runVirtualFleet(t, 4, func(f *virtualFleet) {
 		rows, node, disk := slices.Clone(f.fleet.Stations()), f.nodes[4], vfs.NewCrashableMem()
 		for index := range 3 {
@@ -136,6 +136,10 @@ func TestRestartOfTheCentreEndsNoAlarm(t *testing.T) {
 		node.startProcess()
 		f.startCentreOnDisk(node, disk.CrashClone(vfs.CrashCloneCfg{}))
 		f.runFor(2 * time.Minute)
+		for _, isConnected := range []bool{false, true} {
+			f.stations[0].scheduleInput(0, func(now clock.Now) { f.stations[0].engine.SetControllerConnected(now, isConnected) })
+			f.runFor(5 * time.Second)
+		}
 		for _, alarmType := range []client.AlarmType{client.AlarmTowerSilent, client.AlarmDeviceUnreadable} {
 			history := node.listAlarmHistory(alarmType)
 			require.Len(t, history, 1, alarmType)
@@ -178,5 +182,43 @@ func TestBacklogRaisesNoAlarmAndDelaysNoRealOne(t *testing.T) {
 		}
 		f.runFor(7*time.Second + 15*time.Second)
 		require.NotEmpty(t, node.listAlarmHistory(client.AlarmUnconfirmed), "alarms after every member has lost contact")
+	})
+}
+
+func TestManyNewPositionsAreShownOrMarkedWithinAHeartbeat(t *testing.T) {
+	runVirtualFleet(t, 2, func(f *virtualFleet) {
+		station, stations, report := f.stations[0], f.centres[0].Stations, newEquipmentReport(200)
+		station.reportEquipment(report)
+		f.runFor(2 * time.Minute)
+		for index := range report.Devices {
+			report.Devices[index].Position = "closed"
+		}
+		station.reportEquipment(report)
+		isShown := func() bool {
+			shown, _ := stations.Catalogue.GetReport(f.fleet, station.row.ID)
+			return !slices.ContainsFunc(shown.Devices, func(device client.DeviceState) bool { return device.Position == "open" })
+		}
+		f.runFor(15 * time.Second)
+		for range 20 {
+			require.Equal(t, isShown(), stations.HasCurrentEquipment(station.row.ID), "the equipment counts as current")
+			f.runFor(time.Second)
+		}
+		require.True(t, isShown())
+	})
+}
+
+func TestResolutionReachesAMemberWhoseRemovalIsUndone(t *testing.T) {
+	runVirtualFleet(t, 3, func(f *virtualFleet) {
+		rows, member := f.fleet.Stations(), f.stations[2]
+		f.stations[1].result = decision.ResultFailed
+		id := f.openDecision(f.stations[0], buildOrder(f.stations...))
+		f.runFor(time.Minute)
+		member.cutLink(time.Minute)
+		f.replaceFleet(slices.Delete(slices.Clone(rows), 2, 3), nil)
+		f.resolveDecision(f.nodes[3], id, 0, true)
+		f.runFor(30 * time.Second)
+		f.replaceFleet(rows, nil)
+		f.runFor(2 * time.Minute)
+		require.NotNil(t, member.getView(id).Resolution)
 	})
 }

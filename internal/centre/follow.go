@@ -31,6 +31,12 @@ func (c *Centre) GetRecent(ctx context.Context, id decision.ID) (decision.View, 
 	return c.getView(ctx, id, refreshInterval)
 }
 
+// GetStored is Get from the reports and replies that have arrived. The view of a decision without any has only the ID and the status.
+func (c *Centre) GetStored(id decision.ID) (decision.View, error) {
+	summary, err := c.writer.findSummary(id)
+	return cmp.Or(summary, &database.Summary{ID: id}).BuildView(c.config.ReadClock()), err
+}
+
 func (c *Centre) getView(ctx context.Context, id decision.ID, maxAge time.Duration) (decision.View, error) {
 	summary, err := c.writer.findSummary(id)
 	if err != nil {

@@ -66,7 +66,7 @@ func BenchmarkLargeFleet(b *testing.B) {
 	run("stations", func(ctx context.Context) (any, error) { return s.client.ListStations(ctx) })
 	run("alarms", func(ctx context.Context) (any, error) { return s.client.ListAlarms(ctx, 100) })
 	run("list", func(ctx context.Context) (any, error) { return s.client.List(ctx, client.ListRequest{Limit: 50}) })
-	run("controller", func(context.Context) (any, error) { return s.centre.Stations.HasController(1), nil })
+	run("controller", func(context.Context) (any, error) { return s.centre.Stations.HasCurrentEquipment(1), nil })
 	run("metrics", func(context.Context) (any, error) { return registry.Gather() })
 }
 

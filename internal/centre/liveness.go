@@ -2,6 +2,7 @@ package centre
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"github.com/pelham-grid/gonogo/internal/base/clock"
@@ -27,11 +28,16 @@ func SaveLiveness(db *database.Database, stations *fleet.Fleet, now time.Time, r
 			if reply.NeedsHeartbeats {
 				liveness.Members = nil
 			}
-			for _, member := range liveness.Members {
+			for index, member := range liveness.Members {
 				station := t.GetStation(member)
 				isCaughtUp := !station.CaughtUpAt.IsZero() && !station.CaughtUpAt.Before(station.LastContact)
 				if isCaughtUp && placement.Get(stations).HaveSameSite(member, request.Peer) && now.Sub(station.ReportedAt).Abs() < feed.IdleHeartbeatInterval+silenceTimeout {
-					station.LastContact, station.CaughtUpAt, heard = decision.TruncateTime(now), now, append(heard, member)
+					heardAt := now
+					if len(liveness.SilenceSeconds) > 0 {
+						heardAt = now.Add(-time.Duration(liveness.SilenceSeconds[index]) * time.Second)
+					}
+					station.LastContact = slices.MaxFunc([]time.Time{station.ReportedAt, decision.TruncateTime(heardAt)}, time.Time.Compare)
+					station.CaughtUpAt, heard = now, append(heard, member)
 					if reply.NeedsHeartbeats = reply.NeedsHeartbeats || station.HasBacklog; !station.HasBacklog {
 						station.DeliveredUntil = now
 					}
@@ -59,7 +65,7 @@ func (c *collector) serveLiveness(ctx context.Context) {
 			continue
 		}
 		for _, station := range heard {
-			c.stations.contacts.recordContact(station)
+			c.stations.contacts.recordRelayedContact(station)
 		}
 		c.node.UseRPC(func(now clock.Now, endpoint *rpc.Endpoint) {
 			for index, reply := range replies {
@@ -67,4 +73,18 @@ func (c *collector) serveLiveness(ctx context.Context) {
 			}
 		})
 	}
+}
+
+// greetUnlistedStations asks for a report of each station whose relay has stopped listing it. That relay may be dead, which an
+// idle station notices only after the centre has taken its tower for silent.
+func (c *Centre) greetUnlistedStations(context.Context) error {
+	if unlisted := c.contacts.takeExpiredRelayed(int(startupNotificationsPerSecond * pauseCheckInterval.Seconds())); len(unlisted) > 0 {
+		c.UseRPC(func(now clock.Now, endpoint *rpc.Endpoint) {
+			for _, station := range unlisted {
+				// If the endpoint is full, the station reports once it has noticed.
+				_, _ = endpoint.Start(now, rpc.Call{Kind: rpc.KindCentreStart, Peers: []fleet.StationID{station}, RetryInterval: startupNotificationInterval, Timeout: feed.HeartbeatInterval})
+			}
+		})
+	}
+	return nil
 }

@@ -82,7 +82,7 @@ func TestWiredRelayReportsLivenessInPlaceOfHeartbeats(t *testing.T) {
 		"idle members": func(l *livenessTest) {
 			require.LessOrEqual(l.t, l.requireNoSilence(7*time.Minute), 2*wiredMemberCount, "heartbeats")
 			require.NoError(l.t, l.centres[0].CheckHistory(decision.ID{}, decision.ID{}))
-			require.WithinDuration(l.t, time.Now(), l.centres[0].Stations.DescribeFleet().Stations[0].LastContact, 15*time.Second)
+			require.WithinDuration(l.t, time.Now(), l.centres[0].Stations.DescribeFleet().Stations[0].LastContact, 35*time.Second, "a keepalive and the interval of the lists")
 		},
 		"a device moves": func(l *livenessTest) {
 			report := newEquipmentReport(1)
@@ -100,8 +100,7 @@ func TestWiredRelayReportsLivenessInPlaceOfHeartbeats(t *testing.T) {
 		"both relays stop": func(l *livenessTest) {
 			l.relays[0].stopProcess()
 			l.relays[1].stopProcess()
-			l.runFor(35 * time.Second)
-			l.requireNoSilence(time.Minute)
+			l.requireNoSilence(95 * time.Second)
 		},
 		"the centre gets no list": func(l *livenessTest) {
 			l.dropsLiveness = true
@@ -117,7 +116,9 @@ func TestWiredRelayReportsLivenessInPlaceOfHeartbeats(t *testing.T) {
 		},
 		"a member stops": func(l *livenessTest) {
 			l.members[1].stopProcess()
+			stoppedAt := time.Now()
 			l.runFor(time.Minute)
+			require.WithinRange(l.t, l.centres[0].Stations.DescribeFleet().Stations[1].LastContact, stoppedAt.Add(-30*time.Second), stoppedAt.Add(2*time.Second), "last contact")
 			require.Equal(l.t, []string{"s2"}, l.listAlarmed(client.AlarmSilent))
 		},
 		"a member's reports are lost": func(l *livenessTest) {

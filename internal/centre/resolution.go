@@ -73,12 +73,9 @@ func (c *Centre) deliverResolution(ctx context.Context, summary *database.Summar
 	return calls.Wait()
 }
 
-// sendResolution calls member unless it is silent. A reply holds the saved resolution, which marks member as served.
+// sendResolution calls member unless it is silent or removed, either of which can end. A reply holds the saved resolution, which marks member as served.
 func (c *Centre) sendResolution(ctx context.Context, summary *database.Summary, member fleet.StationID) (lacksRecord bool) {
-	if c.GetFleet().FindByID(member) == nil {
-		return true
-	}
-	if c.contacts.isSilent(member) {
+	if c.GetFleet().FindByID(member) == nil || c.contacts.isSilent(member) {
 		return false
 	}
 	_, err := c.caller.callStations(ctx, deliveryTimeout, feed.Call{Operation: feed.OperationResolve, Decision: summary.ID, Resolution: summary.Resolution}, member)

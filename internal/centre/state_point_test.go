@@ -14,6 +14,7 @@ import (
 	"github.com/pelham-grid/gonogo/internal/domain/alarm"
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
 	"github.com/pelham-grid/gonogo/internal/domain/protocol"
+	"github.com/pelham-grid/gonogo/internal/overlay/rpc"
 )
 
 var closeRequest = decision.Request{Action: "close tie", Deadline: 7 * time.Second}
@@ -136,5 +137,20 @@ func TestAcknowledgedIncidentIsCountedUntilItIsResolved(t *testing.T) {
 				f.resolveDecision(f.nodes[3], id, 0, true)
 			}
 		}
+	})
+}
+
+func TestStatePointAsksNoMemberAboutAScheduledDecision(t *testing.T) {
+	runScadaFleet(t, func(f scadaFleet) {
+		m, sentCount := f.connectMaster(f.startServer(0)), 0
+		f.nodes[3].handleRPC = func(event rpc.Event) {
+			if f.centres[0].HandleEvent(event); event.Kind == rpc.KindCentreCall {
+				sentCount++
+			}
+		}
+		f.stations[0].openAttempt(decision.Request{Action: "close tie", Deadline: 30 * time.Minute}, f.stations...)
+		f.runFor(30 * time.Second)
+		m.requireLastValue(closeState, scada.StatePending)
+		require.Zero(t, sentCount, "calls")
 	})
 }

@@ -54,10 +54,10 @@ func (m *StationMonitor) saveActions(context.Context) error {
 	return m.Catalogue.SaveActions(m.db.SaveActions)
 }
 
-// HasController reports whether a current report of station shows a controller.
-func (m *StationMonitor) HasController(station fleet.StationID) bool {
+// HasCurrentEquipment reports whether a current report of station shows a controller, and the catalogue has all that it has sent.
+func (m *StationMonitor) HasCurrentEquipment(station fleet.StationID) bool {
 	last, _ := m.db.FindStation(station)
-	return m.contacts.hasRecentContact(station) && last.Health.HasController
+	return m.contacts.hasRecentContact(station) && last.Health.HasController && m.Catalogue.IsCurrent(station)
 }
 
 // DescribeFleet returns the state of every station and wired relay, in order of ID.
@@ -102,9 +102,7 @@ func (m *StationMonitor) visitStations(stations *fleet.Fleet, now time.Time, vis
 		if contacts.isSilentWithin(station.ID, 0) {
 			state.Alarms = []client.AlarmType{client.AlarmSilent}
 		} else if hasReported {
-			if state.Controller {
-				state.DeviceFault = m.describeDeviceFault(station.ID, savedAlarms)
-			}
+			state.DeviceFault = m.describeDeviceFault(station.ID, state.Controller, savedAlarms)
 			_, hasMismatchAlarm := savedAlarms[database.StationAlarmKey{Station: station.ID, Type: client.AlarmFleetMismatch}]
 			state.Alarms = listHealthAlarms(&state, last.Health.Revision != revision && (hasMismatchAlarm || !isSpreading))
 		}
@@ -115,13 +113,18 @@ func (m *StationMonitor) visitStations(stations *fleet.Fleet, now time.Time, vis
 	}
 }
 
-// describeDeviceFault keeps a saved alarm open until the station has sent its devices again, as after a restart of the centre.
-func (m *StationMonitor) describeDeviceFault(station fleet.StationID, savedAlarms map[database.StationAlarmKey]database.StationAlarm) string {
-	faults, isCurrent := m.Catalogue.DescribeFaults(station)
-	if isCurrent {
+// describeDeviceFault keeps a saved alarm open while the station has no controller, and until it has sent its devices again
+// after a restart of the centre.
+func (m *StationMonitor) describeDeviceFault(station fleet.StationID, hasController bool, savedAlarms map[database.StationAlarmKey]database.StationAlarm) string {
+	saved := savedAlarms[database.StationAlarmKey{Station: station, Type: client.AlarmDeviceUnreadable}].Detail
+	switch faults, hasDevices := m.Catalogue.DescribeFaults(station); {
+	case !hasController:
+		return saved
+	case hasDevices:
 		return faults
+	default:
+		return cmp.Or(faults, saved)
 	}
-	return cmp.Or(faults, savedAlarms[database.StationAlarmKey{Station: station, Type: client.AlarmDeviceUnreadable}].Detail)
 }
 
 type firstSeenKey struct{ monitor *StationMonitor }

@@ -44,6 +44,16 @@ func listTowers(stations *fleet.Fleet) []towerStations {
 	}).([]towerStations)
 }
 
+// ListTowerStations returns the stations that an alarm about the tower names now.
+func (m *StationMonitor) ListTowerStations(name string) (ids []fleet.StationID) {
+	for _, tower := range listTowers(m.node.GetFleet()) {
+		for index := 0; tower.name == name && index < len(tower.stations); index++ {
+			ids = append(ids, tower.stations[index].ID)
+		}
+	}
+	return ids
+}
+
 // findStationsOfSilentTowers returns the stations of each tower from which none has reported. A restart or a pause of the centre
 // postpones silence, so a saved alarm ends only with a report.
 func findStationsOfSilentTowers(stations *fleet.Fleet, contacts contactReading, savedAlarms map[database.StationAlarmKey]database.StationAlarm) map[fleet.StationID]bool {

@@ -53,7 +53,7 @@ type Catalogue struct {
 }
 
 // ApplyUpdate takes feed.Report.Equipment, which may be nil, and returns feed.Acknowledgement.NeedsEquipment.
-// Readers see no change until the update with IsLast, so that a partly sent set causes no warning.
+// Readers see no change but that of a known device until the update with IsLast, so that a partly sent set causes no warning.
 func (c *Catalogue) ApplyUpdate(station fleet.StationID, update *feed.EquipmentUpdate) (needsEquipment bool) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
@@ -86,13 +86,19 @@ func (c *Catalogue) ApplyUpdate(station fleet.StationID, update *feed.EquipmentU
 	if record.version = update.To; record.changes == nil {
 		record.changes = itemSet{}
 	}
+	hasShownDevice := false
 	for _, item := range update.Items {
 		if len(record.changes) < maxItemCount {
 			record.changes[item.ItemKey] = item
 		}
+		if _, isKnown := record.current[item.ItemKey]; isKnown && item.Kind == feed.ItemDevice {
+			record.current[item.ItemKey], hasShownDevice = item, true
+		}
 	}
 	if update.IsLast {
 		c.showChanges(station, record)
+	} else if hasShownDevice {
+		record.faults = describeFaults(record.current)
 	}
 	return false
 }
@@ -160,9 +166,9 @@ func (c *Catalogue) getItems(station fleet.StationID) itemSet {
 	return nil
 }
 
-// DescribeFaults returns the empty string if the station has reported no device that cannot be read. isCurrent is false from
+// DescribeFaults returns the empty string if the station has reported no device that cannot be read. hasDevices is false from
 // the centre's start until the station's whole set has arrived.
-func (c *Catalogue) DescribeFaults(station fleet.StationID) (faults string, isCurrent bool) {
+func (c *Catalogue) DescribeFaults(station fleet.StationID) (faults string, hasDevices bool) {
 	c.mutex.RLock()
 	defer c.mutex.RUnlock()
 	if record := c.stations[station]; record != nil {
@@ -177,6 +183,14 @@ func (c *Catalogue) IsAwaitingDevices(station fleet.StationID) bool {
 	defer c.mutex.RUnlock()
 	record := c.stations[station]
 	return record != nil && record.isReplacement
+}
+
+// IsCurrent is false from the centre's start until the station's whole set has arrived, and while part of a change is on its way.
+func (c *Catalogue) IsCurrent(station fleet.StationID) bool {
+	c.mutex.RLock()
+	defer c.mutex.RUnlock()
+	record := c.stations[station]
+	return record != nil && record.hasDevices && record.changes == nil
 }
 
 // FindFailureCause returns the empty string unless spec is the last failure of its action at station.

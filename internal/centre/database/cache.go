@@ -19,6 +19,8 @@ type cache struct {
 	mutex       sync.Mutex
 	stations    map[fleet.StationID]Station
 	alarmCounts alarm.Counts
+	// prunedBefore is that of the header.
+	prunedBefore time.Time
 	// refills holds each refill.until.
 	refills map[fleet.StationID]time.Time
 	// timerStarts holds each Summary.GetTimerStart that is set.
@@ -42,7 +44,7 @@ func (c *cache) load(d *disk) error {
 	c.names.Store(&names)
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	c.stations, c.refills, c.stationAlarms = stations, refills, stationAlarms
+	c.stations, c.refills, c.stationAlarms, c.prunedBefore = stations, refills, stationAlarms, d.header.prunedBefore
 	return err
 }
 

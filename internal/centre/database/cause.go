@@ -20,9 +20,14 @@ const (
 	maxContactGap = feed.HeartbeatInterval + 5*time.Second
 )
 
+// getConfirmedAt returns when the station or its relay last said that it is alive.
+func (s *Station) getConfirmedAt() time.Time {
+	return selectLatestTime(s.LastContact, decision.TruncateTime(s.CaughtUpAt))
+}
+
 // findContactStart returns since when the station's reports have had no gap, if the next one arrives at now.
 func (s *Station) findContactStart(now time.Time) time.Time {
-	if s.contactStart.IsZero() || now.Sub(s.LastContact).Abs() > maxContactGap {
+	if s.contactStart.IsZero() || now.Sub(s.getConfirmedAt()).Abs() > maxContactGap {
 		return now
 	}
 	return s.contactStart
@@ -36,7 +41,7 @@ func (t *Transaction) findConnectedMembers(spec *decision.Spec) (connected proto
 		case station.findContactStart(t.now).After(createdAt):
 		case member == spec.ID.Initiator():
 			return 0
-		case station.LastContact.After(createdAt):
+		case station.getConfirmedAt().After(createdAt):
 			connected |= protocol.OnlyMember(index)
 		}
 	}
@@ -153,7 +158,11 @@ func (s *Summary) findCutOffMembers() protocol.MemberSet {
 	case r.heldUpBy == 0 && reporters&initiator == 0 && s.HeldUpBy&reporters != 0:
 		// The first reporters heard nothing from the route, and the initiator, which reports at once if it can, names some of them.
 		return initiator | s.HeldUpBy&^reporters
-	default:
-		return cmp.Or(r.heldUpBy, s.HeldUpBy)
 	}
+	// After a short cut both sides report in time. One side can then be told from the other only by being the smaller.
+	named := cmp.Or(r.heldUpBy, s.HeldUpBy)
+	if named&reporters != 0 && 2*named.Count() > len(s.States) {
+		return 0
+	}
+	return named
 }

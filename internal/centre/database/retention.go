@@ -42,6 +42,13 @@ func (d *Database) IsExpired(now, createdAt time.Time) bool {
 	return d.disk.options.Retention != 0 && createdAt.Before(now.Add(-d.disk.options.Retention))
 }
 
+// GetPrunedBefore returns the end of the newest day that retention has deleted, or zero.
+func (d *Database) GetPrunedBefore() time.Time {
+	d.cache.mutex.Lock()
+	defer d.cache.mutex.Unlock()
+	return d.cache.prunedBefore
+}
+
 // DeleteExpired deletes the decisions, alarms and keys of each day that is older than the retention period both by now
 // and by the uptime, so no wrong clock can shorten their life. It keeps the decisions of listUnfinished, and the open alarms about stations.
 func (d *Database) DeleteExpired(ctx context.Context, now time.Time) error {
@@ -129,6 +136,9 @@ func (d *Database) deleteDay(day int64, expected dayState) error {
 	if err != nil {
 		return err
 	}
+	d.cache.mutex.Lock()
+	d.cache.prunedBefore = next.prunedBefore
+	d.cache.mutex.Unlock()
 	return errors.Join(d.cache.countAlarms(&d.disk), d.loadTimers(), d.loadIncidents())
 }
 

@@ -207,8 +207,8 @@ func (t *Transaction) GetStation(id fleet.StationID) Station {
 
 // SetStation replaces a station's state.
 func (t *Transaction) SetStation(id fleet.StationID, station Station) {
-	if previous := t.GetStation(id); !station.LastContact.Equal(previous.LastContact) {
-		station.contactStart = previous.findContactStart(station.LastContact)
+	if previous := t.GetStation(id); !station.getConfirmedAt().Equal(previous.getConfirmedAt()) {
+		station.contactStart = previous.findContactStart(station.getConfirmedAt())
 	}
 	t.stations[id] = station
 }

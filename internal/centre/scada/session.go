@@ -241,7 +241,7 @@ func (s *session) terminateCommand(request *asdu.ASDU, point *actionPoint, start
 		} else {
 			point.statePoint.observeDecision(id)
 		}
-		point.statePoint.updateState(s.serverCtx)
+		point.statePoint.updateState()
 		s.sendValues(asdu.CauseSpontaneous)
 	}
 	s.reply(request, asdu.CauseActivationTerm, state == StateSwitched)

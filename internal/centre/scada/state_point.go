@@ -73,27 +73,23 @@ func (p *statePoint) requestUpdate() {
 // followState keeps the point current until ctx ends.
 func (p *statePoint) followState(ctx context.Context) {
 	for {
-		interval := groupInterval
-		if p.updateState(ctx).isInProgress() {
-			interval = followInterval
-		}
+		p.updateState()
 		select {
 		case <-p.wake:
-		case <-time.After(interval):
+		case <-time.After(groupInterval):
 		case <-ctx.Done():
 			return
 		}
 	}
 }
 
-func (p *statePoint) updateState(ctx context.Context) State {
+func (p *statePoint) updateState() {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	server := p.action.server
-	err := p.updateHistory(ctx)
+	err := p.updateHistory()
 	state, shown := p.followed.findState(server.readClock())
 	server.setValue(asdu.IOA(p.action.State), pointValue{isValid: err == nil && p.isProven(state, shown), number: int16(state)})
-	return state
 }
 
 // isProven reports whether state, which is that of shown, describes the action's latest decision. It requires mutex.
@@ -122,8 +118,9 @@ func (p *statePoint) isProven(state State, shown *decision.View) bool {
 	return state.needsResolution() || server.centre.CheckGroup(members.ids, requiredCount) == nil
 }
 
-// updateHistory reads the observed decisions, and those in progress. After an error the next call repeats the rest. It requires mutex.
-func (p *statePoint) updateHistory(ctx context.Context) error {
+// updateHistory reads the observed decisions, and those in progress. It asks no member, since thousands may be scheduled.
+// After an error the next call repeats the rest. It requires mutex.
+func (p *statePoint) updateHistory() error {
 	server := p.action.server
 	if p.searchedIDs == nil {
 		return nil
@@ -135,7 +132,7 @@ func (p *statePoint) updateHistory(ctx context.Context) error {
 	}
 	for key := range p.observed.Range {
 		p.observed.Delete(key)
-		view, err := server.centre.GetRecent(ctx, key.(decision.ID))
+		view, err := server.centre.GetStored(key.(decision.ID))
 		if err != nil {
 			p.observed.Store(key, true)
 			return err

@@ -1,6 +1,7 @@
 package network
 
 import (
+	"math"
 	"time"
 
 	"github.com/pelham-grid/gonogo/internal/base/clock"
@@ -31,6 +32,7 @@ func (n *Network) reportLiveness(now clock.Now) {
 		if l := n.transport.FindLink(member.ID); l.IsReachable() && l.HasSession() {
 			if towerSilence = min(towerSilence, l.GetSilence(now.Mono)); !n.linkState.HasReportBacklog(member.ID) {
 				liveness.Members = append(liveness.Members, member.ID)
+				liveness.SilenceSeconds = append(liveness.SilenceSeconds, byte(min(l.GetSilence(now.Mono)/time.Second, math.MaxUint8)))
 			}
 		}
 	}

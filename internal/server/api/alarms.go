@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"encoding/hex"
+	"slices"
 
 	"github.com/pelham-grid/gonogo/client"
 	"github.com/pelham-grid/gonogo/internal/centre"
@@ -121,6 +122,10 @@ func (h *centreHandlers) listAlarmHistory(_ context.Context, input *alarmHistory
 	isSelected := func(entry *database.HistoryEntry) bool {
 		occurrence := &entry.StationAlarm
 		about, alarmType, spec := client.AboutStation, occurrence.Type, &decision.Spec{ID: decision.GetLowestID(occurrence.RaisedAt), Members: []fleet.StationID{occurrence.Station}}
+		if alarmType == client.AlarmTowerSilent {
+			spec.Members = append(h.centre.Stations.ListTowerStations(occurrence.Detail), occurrence.Station)
+			slices.Sort(spec.Members)
+		}
 		if entry.Summary != nil {
 			about, alarmType, spec = client.AboutDecision, client.AlarmType(entry.Summary.Alarms[entry.Number-1].Type.String()), entry.Summary.Spec
 		}

@@ -88,11 +88,11 @@ func (s *server) getEquipment(_ context.Context, input *equipmentInput) (*respon
 	if !isFound {
 		return nil, decision.NewError(decision.CodeNotFound, "station", "this node has no report of the equipment of %q", station.Name)
 	}
-	hasController := s.Hub.GetControllerState().IsConnected
+	isCurrent := s.Hub.GetControllerState().IsConnected
 	if s.centre != nil {
-		hasController = s.centre.Stations.HasController(station.ID)
+		isCurrent = s.centre.Stations.HasCurrentEquipment(station.ID)
 	}
-	return &response[client.StationEquipment]{client.StationEquipment{Station: station.Name, Stale: !hasController, EquipmentReport: report}}, nil
+	return &response[client.StationEquipment]{client.StationEquipment{Station: station.Name, Stale: !isCurrent, EquipmentReport: report}}, nil
 }
 
 func (s *server) listActions(_ context.Context, input *catalogueInput) (*response[client.Catalogue], error) {

@@ -83,7 +83,7 @@ func (n stationNames) convertResolution(view *decision.View) *client.Resolution 
 		converted.Others = append(converted.Others, n.convertSingleResolution(&view.Spec, &other))
 	}
 	for index, state := range view.Members {
-		if !state.HasResolution {
+		if !state.HasResolution && n.fleet.FindByID(view.Spec.Members[index]) != nil {
 			converted.Undelivered = append(converted.Undelivered, n.formatStation(view.Spec.Members[index]))
 		}
 	}

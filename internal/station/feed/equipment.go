@@ -107,7 +107,8 @@ type equipmentTable struct {
 	// items is in order of version.
 	items         []versionedItem
 	base, version uint32
-	// promptVersion is the last change that does not wait for the next report. Only a new position or NotReady does.
+	// promptVersion is the last change that does not wait for the next report. Only a new position or NotReady does,
+	// and only while one report holds them all.
 	promptVersion uint32
 }
 

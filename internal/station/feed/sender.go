@@ -56,6 +56,8 @@ type sender struct {
 	equipmentVersion uint32
 
 	lastSentAt, acknowledgedAt, heartbeatAt, scanAt, trafficDueAt time.Duration
+	// unacknowledgedAt is when the first report since the last acknowledgement was sent, or clock.Never. Withdrawing that does not change it.
+	unacknowledgedAt time.Duration
 	// partialsPaidAt is when the whole burst of partial reports is available again.
 	partialsPaidAt time.Duration
 	arrivalBytes   clock.Rate
@@ -64,7 +66,7 @@ type sender struct {
 func newSender(now clock.Now, station *Station, centre fleet.StationID) *sender {
 	s := &sender{
 		outbox: outbox{items: map[decision.ID]*item{}}, station: station, centre: centre,
-		sequence: station.config.Random.Uint32(), arrivalBytes: clock.Rate{Window: arrivalWindow}, lastSentAt: now.Mono, acknowledgedAt: now.Mono,
+		sequence: station.config.Random.Uint32(), arrivalBytes: clock.Rate{Window: arrivalWindow}, lastSentAt: now.Mono, acknowledgedAt: now.Mono, unacknowledgedAt: clock.Never,
 	}
 	s.timer.Fire = s.advance
 	station.timers.Set(&s.timer, now.Mono)
@@ -142,7 +144,7 @@ func (s *sender) receiveAcknowledgement(now clock.Now, report *sentReport, ackno
 	if acknowledgement.NeedsName {
 		s.isNameRequested, s.isReportDue = true, true
 	}
-	s.acknowledgedAt = now.Mono
+	s.acknowledgedAt, s.unacknowledgedAt = now.Mono, clock.Never
 	s.endOutage()
 	if s.isThrottled {
 		s.demoteQueued()
@@ -277,7 +279,9 @@ func (s *sender) sendReport(now clock.Now) {
 	}
 	report.Traffic = s.getDueTraffic(now)
 	if s.canSendEquipment() {
-		report.Equipment = station.equipment.buildUpdate(s.equipmentVersion)
+		if report.Equipment = station.equipment.buildUpdate(s.equipmentVersion); report.Equipment != nil && !report.Equipment.IsLast {
+			station.equipment.promptVersion = station.equipment.version
+		}
 	}
 	// Backlog depends on the entries that fit, so the first encoding only measures them.
 	report.Backlog = s.describeBacklog(now, report)
@@ -339,5 +343,13 @@ func (s *sender) startCall(now clock.Now, report *Report, body []byte, isUrgent,
 		s.requeueEntries(report.Entries)
 		return
 	}
-	s.sent = append(s.sent, sent)
+	s.sent, s.unacknowledgedAt = append(s.sent, sent), min(s.unacknowledgedAt, now.Mono)
+}
+
+// findAwaitedSince returns since when a report has lacked an acknowledgement, or clock.Never.
+func (s *sender) findAwaitedSince() time.Duration {
+	if len(s.sent) > 0 {
+		return min(s.unacknowledgedAt, s.sent[0].sentAt)
+	}
+	return s.unacknowledgedAt
 }

@@ -112,7 +112,7 @@ func (s *Station) SetLivenessReported(isReported bool) { s.isLivenessReported = 
 // HasBacklog reports whether a centre is behind, or has left a report unacknowledged for a heartbeat's interval.
 func (s *Station) HasBacklog(now clock.Now) bool {
 	return slices.ContainsFunc(s.senders, func(sender *sender) bool {
-		return sender.isCatchingUp || sender.isUnreachable || len(sender.sent) > 0 && now.Mono > sender.sent[0].sentAt+HeartbeatInterval
+		return sender.isCatchingUp || sender.isUnreachable || now.Mono-HeartbeatInterval > sender.findAwaitedSince()
 	})
 }
 

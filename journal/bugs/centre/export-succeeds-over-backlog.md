@@ -5,3 +5,6 @@
 - **Cause:** A queue did not count as a backlog, one station that was behind did not count, and silence counted as having nothing.
 - **Fix and cost:** See [what a centre may lack](../../decisions/centre-coverage.md).
 - **Tests:** `TestExportSucceedsUnderLoadOnlyWithEveryOldDecision`, `TestExportWaitsForTheBacklogOfOneStation`, `TestExportFailsOnlyWhileSilentStationsCanFormAGroup`, `TestExportAtARolledBackCentreFailsForStationsThatWereSilentInTheSnapshot`.
+
+An export also succeeded without the days that a lower `retention_days` had deleted, after it was raised again. A range with `--since` in such days now fails
+(`TestExportFailsForDaysThatAShorterRetentionHasDeleted`). A refill was not chosen: each rise of `retention_days` would repeat the whole history, and the stations may have deleted those days too.

@@ -34,10 +34,18 @@ this release took its first timeout, and any other keeps its list (`TestSummaryO
 
 **What remains.** The 26 are all outages of 4 s on the initiator's side, in decisions of 6 s, whose reports arrive in time. Naming only members with a gap in their heartbeats would also
 name nobody after every short fade, so it was not built. The field's description now says that it is the view of the other members.
-`TestKnownIssueShortOutageOfTheInitiatorNamesTheOtherMembers` shows the case.
+[A later rule](#a-short-outage-of-the-initiator) covers the usual case.
 
 ## A vote that read `yes` after a restore
 
 A member votes yes, is copied, cancels, and is rolled back to the copy. With a centre in reach it recovers its `no`. With none it abstains and keeps `yes`, while the centres show `no`:
 the other members keep no copy of its state in a unanimous NO-GO. Reading the vote from their `held_up_by` would need that field in the recovery messages, and the outcome is no GO either way.
 `TestKnownIssueStationThatIsRestoredToBeforeItsCancellationShowsYes` shows it.
+
+## A short outage of the initiator
+
+When a named member has itself reported a timeout as early as those that name it, the times say nothing. The centre then names only a side of at most half the group, and otherwise nobody
+(`TestShortOutageOfTheInitiatorNamesNoOtherMember`). This keeps the usual case, a short fade of one member.
+
+No rule can be right for both a short cut of s4 and s5 and one of s1 to s3 together: in each, the initiator's side stops hearing s4 and s5, those hear nothing, and every link is back before the
+members close and report. In the second the centre names s4 and s5, which the others could not reach.
