@@ -13,7 +13,7 @@ import (
 // Limits of IEC 60870-5-104.
 const (
 	maxObjectAddress      = 1<<24 - 1
-	maxInterrogationGroup = 16
+	MaxInterrogationGroup = 16
 	// globalCommonAddress addresses every station behind a connection.
 	globalCommonAddress = math.MaxUint16
 )
@@ -187,7 +187,7 @@ func (d *IEC104) validate(problems *problemList, key string) {
 	problemCount := len(*problems)
 	validateServer(problems, key, d.Address, 2404, d.RequestTimeout)
 	problems.require(d.CommonAddress != 0 && d.CommonAddress != globalCommonAddress, key+".common_address", "is required, from 1 to %d", globalCommonAddress-1)
-	problems.require(d.InterrogationGroup <= maxInterrogationGroup, key+".interrogation_group", "%d is above %d", d.InterrogationGroup, maxInterrogationGroup)
+	problems.require(d.InterrogationGroup <= MaxInterrogationGroup, key+".interrogation_group", "%d is above %d", d.InterrogationGroup, MaxInterrogationGroup)
 	for _, condition := range d.Ready {
 		condition.validate(problems, key+".ready")
 	}

@@ -36,6 +36,7 @@ type connectionLoad struct {
 	heldRequestTime time.Duration
 	// firstRepeatTimes has, by connection, the check that even the operation's first command repeats if another operation holds the output.
 	firstRepeatTimes map[string]time.Duration
+	exclusive        exclusiveLoad
 }
 
 // plannedOperation is an operation that starts between two times of the station's wall clock.
@@ -43,6 +44,8 @@ type plannedOperation struct {
 	decisionID                 string
 	earliestStart, latestStart time.Time
 	commitAt                   time.Time
+	// estimatedAt is the station's time of loads. It is set only for admitOperation.
+	estimatedAt time.Time
 	// loads is by the address of the connection. A shared output counts as a connection of its own.
 	loads map[string]connectionLoad
 	// estimateLoads returns loads by the present response times. It may be nil.
@@ -101,6 +104,9 @@ func (s *switchgear) sumDeviceLoads(action config.Action, estimateLoad func(equi
 		if load.tailTime == 0 || device.WriteTime > 0 && device.WriteTime < load.tailTime {
 			load.tailTime = device.WriteTime
 		}
+		if device.WriteTime > 0 {
+			load.exclusive.addCommand(device)
+		}
 		loads[device.Address] = load
 		if device.SharedOutput == "" {
 			continue
@@ -155,7 +161,7 @@ func (s *operationSchedule) admitOperation(planned plannedOperation, budget time
 			return newCapacityError(address, delay, budget)
 		}
 	}
-	if err := cmp.Or(checkSeriesDelays(operations, planned, budget), s.checkSlowerReads(previous, planned, budget)); err != nil {
+	if err := cmp.Or(checkSeriesDelays(operations, planned, budget), s.checkExclusiveDelays(planned, budget), s.checkSlowerReads(previous, planned, budget)); err != nil {
 		return err
 	}
 	s.storeOperation(planned)

@@ -20,8 +20,7 @@ import (
 // urgentPulseEndTime is how long the end of a pulse is tried ahead of other requests, and despite a shutdown.
 const urgentPulseEndTime = 2 * time.Second
 
-// maxCommandDelay is how long a gateway is assumed to hold a command that it has accepted and not answered.
-const maxCommandDelay = 5 * time.Second
+const maxCommandDelay = equipment.MaxCommandDelay
 
 // deviceOperation is the progress of one device in one operation.
 type deviceOperation struct {
@@ -46,6 +45,8 @@ type deviceOperation struct {
 	wasInPosition bool
 	// commandedAt is the start of the first attempt to send the command.
 	commandedAt time.Time
+	// commandEnded is closed after the last attempt.
+	commandEnded chan struct{}
 	// mayArriveUntil is set for a command with no response, which the end of its pulse or a later command may overtake.
 	mayArriveUntil time.Time
 	// proofs takes no reading after windowEnd, which is zero if only the station knows it.
@@ -104,7 +105,7 @@ func (c *controller) operateEquipment(ctx context.Context, pending operation, ex
 		target, isSet := cmp.Or(action.Set[name], action.Require[name]), action.Set[name] != ""
 		device := &deviceOperation{
 			Device: c.switchgear.devices[name], name: name, target: target, backlogEntry: entries[name], logger: logger.With("equipment", name, "position", target),
-			wasInPosition: positions[name] == target, proofs: proofs, windowEnd: execute.ExpiresAt,
+			wasInPosition: positions[name] == target, commandEnded: make(chan struct{}), proofs: proofs, windowEnd: execute.ExpiresAt,
 			isUncheckedRequirement: !isSet && checkErr != nil, isOutputSet: isSet && isInterrupted,
 		}
 		if device.isOutputSet && device.EstimateLoad("").Address != "" && (!pending.IsTimely || pending.HasUnansweredCommand) {
@@ -113,6 +114,7 @@ func (c *controller) operateEquipment(ctx context.Context, pending operation, ex
 		devices = append(devices, device)
 		defer c.switchgear.latchedCommands.Delete(device)
 	}
+	predecessors := findPredecessors(slices.DeleteFunc(slices.Clone(devices), func(d *deviceOperation) bool { return action.Set[d.name] == "" }))
 	var hasCommanded atomic.Bool
 	var commands, timelyEnds, pulses sync.WaitGroup
 	for _, device := range devices {
@@ -121,12 +123,16 @@ func (c *controller) operateEquipment(ctx context.Context, pending operation, ex
 		pulses.Go(func() {
 			provenAt := time.Now()
 			if checkErr == nil && action.Set[device.name] != "" {
+				if predecessor := predecessors[device]; predecessor != nil {
+					<-predecessor.commandEnded
+				}
 				// A device that is in position gets its command too, which replaces an output that an earlier action has left latched.
 				c.switchgear.commandingOperations.Store(device.name, device)
 				if c.sendCommand(window, device, action, &hasCommanded); device.commandErr == nil {
 					provenAt = time.Now()
 				}
 			}
+			close(device.commandEnded)
 			if c.switchgear.recordLatchedCommand(device); !device.mayArriveUntil.IsZero() {
 				c.file.updateOperation(pending.DecisionID, func(o *operation) { o.HasUnansweredCommand = true })
 			}

@@ -150,14 +150,14 @@ func TestPositionAfterAReleaseAndAnOutageIsNoResult(t *testing.T) {
 
 func TestDeviceInPositionKeepsTheRecordOfItsBrokenCommand(t *testing.T) {
 	runSubstation(t, "50ms", func(t *testing.T, s *substation) {
-		s.server.updateState(func(state *serverState) { state.units[1].isStuck = true })
+		s.server.updateState(func(state *serverState) { state.units[2].isStuck = true })
 		for range maxCommandFailures {
-			s.failAction("close 1")
+			s.failAction("close 2")
 		}
-		s.server.updateState(func(state *serverState) { state.units[1].position = addressClosed })
-		s.completeAction("close 1")
-		s.server.updateState(func(state *serverState) { state.units[1].position = addressOpen })
-		s.requireVeto("close 1", resetCommandsName)
+		s.server.updateState(func(state *serverState) { state.units[2].position = addressClosed })
+		s.completeAction("close 2")
+		s.server.updateState(func(state *serverState) { state.units[2].position = addressOpen })
+		s.requireVeto("close 2", resetCommandsName)
 	})
 }
 

@@ -98,6 +98,7 @@ func (c *controller) admitOperation(planned plannedOperation, writeTime time.Dur
 	if budget < 0 {
 		return fmt.Errorf("the window is too short for state.json at %v a write and the API at %v a request", writeTime.Round(time.Millisecond), roundTripTime.Round(time.Millisecond))
 	}
+	planned.estimatedAt = c.times.estimateNow()
 	defer c.schedule.retainHolders(c.interlocks.ListHolders)
 	return c.schedule.admitOperation(planned, time.Duration(float64(budget)/(1+uncertainty)), c.interlocks.ListHolders)
 }

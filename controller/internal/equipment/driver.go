@@ -12,6 +12,9 @@ import (
 // CommandRepeatInterval is the time to wait after ErrNotExecuted.
 const CommandRepeatInterval = 50 * time.Millisecond
 
+// MaxCommandDelay is how long a gateway is assumed to hold a command that it has accepted and not answered.
+const MaxCommandDelay = 5 * time.Second
+
 // Errors of a write that provably had no effect.
 var (
 	// ErrNotExecuted permits a repeat.

@@ -10,6 +10,7 @@ import (
 
 	"github.com/pelham-grid/gonogo/controller/internal/config"
 	"github.com/pelham-grid/gonogo/controller/internal/equipment"
+	"github.com/pelham-grid/gonogo/controller/internal/equipment/timing"
 )
 
 // commandScopes name the commands to which a refusal applies: all of one type, all at one point, or the one with that value.
@@ -53,6 +54,12 @@ func getIdentity(object asdu.InformationObject) asdu.InformationObject {
 	}
 }
 
+func isSelect(object asdu.InformationObject) bool {
+	single, _ := object.(asdu.SingleCommand)
+	double, _ := object.(asdu.DoubleCommand)
+	return single.Select || double.Select
+}
+
 // commandAttempt is when a command had the connection, in the window that ends at deadline.
 type commandAttempt struct{ startedAt, deadline time.Time }
 
@@ -66,7 +73,18 @@ func (e *negativeError) Error() string {
 	return "negative confirmation"
 }
 
-// SendCommand selects and executes with no other request between them.
+// selection is a select that was sent in the window that ends at deadline.
+type selection struct {
+	command  *config.ObjectCommand
+	exchange *exchange
+	deadline time.Time
+}
+
+func (d *driver) getPoint(command *config.ObjectCommand) commandPoint {
+	return commandPoint{d.interrogation.commonAddress, asdu.IOA(command.GetObject().Address)}
+}
+
+// SendCommand selects and executes with no other request between them, unless the select is confirmed late.
 func (d *driver) SendCommand(ctx context.Context, position string, checkPermitted func() error) error {
 	command, server := d.settings.Positions[position].Command, d.interrogation.connection
 	deadline, _ := ctx.Deadline()
@@ -77,24 +95,30 @@ func (d *driver) SendCommand(ctx context.Context, position string, checkPermitte
 	defer server.queue.ReleaseTurn(queued)
 	// The outstation may have restarted since the check, so the caller repeats that on a new connection.
 	link := server.getLink()
-	if link == nil {
+	if link == nil || !link.isSynchronized {
 		return fmt.Errorf("%w: %w", equipment.ErrNotExecuted, errConnectionLost)
 	}
-	if !d.firstAttempt.deadline.Equal(deadline) || deadline.IsZero() {
+	// The time of a command includes the wait for others only if the outstation has not terminated them, which would have measured that.
+	if !d.firstAttempt.deadline.Equal(deadline) || deadline.IsZero() || server.times.Running.GetTerminationTime().After(d.firstAttempt.startedAt) {
 		d.firstAttempt = commandAttempt{time.Now(), deadline}
 	}
 	server.times.Stalls.StartRequest(d.settings.RequestTimeout)
 	defer func() { server.times.Stalls.EndRequest(queued.IsUnanswered) }()
-	mayBeBusy := link.hasCommandInProgress()
-	isExecuteSent, err := d.selectAndExecute(ctx, link, command, checkPermitted)
+	mayBeBusy := server.times.Running.MayBeBusy()
+	_, maySelectionHold := server.selections[d.interrogation.commonAddress]
+	isExecuteSent, err := false, checkPermitted()
+	if err == nil && !command.IsDirect {
+		err = d.selectPoint(ctx, link, command, checkPermitted)
+	}
 	if err == nil {
-		// This includes the wait for the outstation's other commands, which later plans must allow for.
-		d.times.RecordCommand(d.DescribeCheck(true), time.Since(d.firstAttempt.startedAt))
-		return nil
+		if err = d.executeCommand(ctx, link, position); err == nil {
+			return nil
+		}
+		isExecuteSent = !errors.Is(err, errNotSent)
 	}
 	queued.IsUnanswered = errors.Is(err, context.DeadlineExceeded)
 	if negative, isNegative := errors.AsType[*negativeError](err); isNegative {
-		err = d.classifyRefusal(position, negative, mayBeBusy && !isExecuteSent)
+		err = d.classifyRefusal(position, negative, mayBeBusy, maySelectionHold)
 	} else if !isExecuteSent {
 		err = fmt.Errorf("%w: %w", equipment.ErrNotExecuted, err)
 	}
@@ -105,60 +129,134 @@ func (d *driver) SendCommand(ctx context.Context, position string, checkPermitte
 	return fmt.Errorf("%s %v %s: %w", step, command.GetObject(), command.Value, err)
 }
 
-func (d *driver) selectAndExecute(ctx context.Context, link *link, command *config.ObjectCommand, checkPermitted func() error) (isExecuteSent bool, err error) {
+// selectPoint returns nil if the point of command is selected, and checkPermitted still passes.
+func (d *driver) selectPoint(ctx context.Context, link *link, command *config.ObjectCommand, checkPermitted func() error) error {
+	selections, commonAddress := d.interrogation.connection.selections, d.interrogation.commonAddress
+	deadline, _ := ctx.Deadline()
+	plannedTime := d.times.EstimateLoad(timing.Operation{Check: d.DescribeCheck(true), HasCommand: true}).CommandTime
+	timeout := max(d.settings.RequestTimeout, plannedTime+plannedTime/2)
+	earlier, isFound := selections[commonAddress]
+	if isFound && earlier.command == command && earlier.deadline.Equal(deadline) {
+		if earlier.exchange.link == link && earlier.exchange.answered.Err() != nil && !isRefusal(earlier.exchange.response) {
+			return nil
+		}
+		timeout = config.MaxRequestTimeout // The window has no time for a third attempt.
+	}
+	d.deselectPoint(ctx, link)
+	started, err := d.startCommand(ctx, link, asdu.CauseActivation, command, true, func() {})
+	if err != nil {
+		return err
+	}
+	selections[commonAddress] = selection{command, started, deadline}
+	if err := started.waitForConfirmation(ctx, timeout); err != nil {
+		if started.answered.Err() != nil {
+			delete(selections, commonAddress)
+		}
+		return err
+	}
 	if err := checkPermitted(); err != nil {
-		return false, err
+		d.deselectPoint(context.WithoutCancel(ctx), link)
+		return err
 	}
-	if !command.IsDirect {
-		if err := d.sendAndConfirm(ctx, link, asdu.CauseActivation, buildObject(command, true)); err != nil {
-			return false, err
-		}
-		if err := checkPermitted(); err != nil {
-			// If this fails, the outstation's own timeout ends the selection.
-			_ = d.sendAndConfirm(context.WithoutCancel(ctx), link, asdu.CauseDeactivation, buildObject(command, true))
-			return false, err
-		}
-	}
-	execute := buildObject(command, false)
-	link.recordCommand(commandPoint{d.interrogation.commonAddress, execute.Address()}, d.operateTimeout)
-	err = d.sendAndConfirm(ctx, link, asdu.CauseActivation, execute)
-	return !errors.Is(err, errNotSent), err
+	return nil
 }
 
-// sendAndConfirm returns nil after a positive confirmation, and *negativeError after a negative one.
-func (d *driver) sendAndConfirm(ctx context.Context, link *link, cause asdu.Cause, object asdu.InformationObject) error {
+// deselectPoint ends a selection of the common address, which may make the outstation refuse a select. If that fails, the outstation's own timeout ends it.
+func (d *driver) deselectPoint(ctx context.Context, link *link) {
 	ctx, cancel := context.WithTimeout(ctx, d.settings.RequestTimeout)
 	defer cancel()
-	request, confirmation := asdu.New(cause, d.interrogation.commonAddress, object), asdu.CauseActivationCon
-	if cause == asdu.CauseDeactivation {
-		confirmation = asdu.CauseDeactivationCon
+	selections := d.interrogation.connection.selections
+	if earlier, isFound := selections[d.interrogation.commonAddress]; isFound {
+		if started, err := d.startCommand(ctx, link, asdu.CauseDeactivation, earlier.command, true, func() {}); err == nil {
+			delete(selections, d.interrogation.commonAddress)
+			_ = started.wait(ctx) // The next select shows the effect.
+		}
 	}
-	response, err := link.exchangeMessages(ctx, request, func(message *asdu.ASDU) bool {
-		return message.Type == request.Type && getIdentity(message.First()) == getIdentity(object) && (message.Cause == confirmation || message.Cause.IsUnknown())
+}
+
+// executeCommand records the time of the confirmation, also if that follows its return.
+func (d *driver) executeCommand(ctx context.Context, link *link, position string) error {
+	startedAt := d.firstAttempt.startedAt
+	started, err := d.startCommand(ctx, link, asdu.CauseActivation, d.settings.Positions[position].Command, false, func() {
+		d.acknowledgedAt.Store(new(time.Now()))
+		d.times.StartCommand(position, d.operateTimeout, true)
+		if time.Since(startedAt) < equipment.MaxCommandDelay {
+			d.times.RecordCommand(d.DescribeCheck(true), time.Since(startedAt))
+		}
 	})
-	if err == nil && isRefusal(response) {
-		return &negativeError{response.Cause}
+	if err != nil {
+		return err
+	}
+	delete(d.interrogation.connection.selections, d.interrogation.commonAddress)
+	err = started.waitForConfirmation(ctx, d.settings.RequestTimeout)
+	// TCP may retransmit the execute only until the end of the window. No other request could pass it meanwhile.
+	for errors.Is(err, context.DeadlineExceeded) && link.socket.HasUnacknowledgedData() {
+		if ctx.Err() != nil {
+			link.close()
+			break
+		}
+		err = started.waitForConfirmation(ctx, repeatInterval)
+	}
+	link.mutex.Lock() // It keeps the confirmation from preceding StartCommand.
+	defer link.mutex.Unlock()
+	if heldTime := time.Since(startedAt); started.answered.Err() == nil {
+		d.times.StartCommand(position, d.operateTimeout, false)
+		time.AfterFunc(equipment.MaxCommandDelay-heldTime, func() {
+			if started.answered.Err() == nil && errors.Is(err, context.DeadlineExceeded) {
+				d.times.RecordCommand(d.DescribeCheck(true), min(heldTime, d.settings.RequestTimeout))
+			}
+		})
 	}
 	return err
 }
 
-// classifyRefusal permits a repeat only of a select that met another command in progress, since many outstations run one at a time.
-func (d *driver) classifyRefusal(position string, negative *negativeError, isSelectOfBusyOutstation bool) error {
+// startCommand calls onAcceptance at a positive confirmation, before any later message is handled.
+func (d *driver) startCommand(ctx context.Context, link *link, cause asdu.Cause, command *config.ObjectCommand, isSelect bool, onAcceptance func()) (*exchange, error) {
+	object := buildObject(command, isSelect)
+	request, confirmation := asdu.New(cause, d.interrogation.commonAddress, object), asdu.CauseActivationCon
+	if cause == asdu.CauseDeactivation {
+		confirmation = asdu.CauseDeactivationCon
+	}
+	return link.startExchange(ctx, d.getPoint(command), request, func(message *asdu.ASDU) bool {
+		isLast := message.Type == request.Type && getIdentity(message.First()) == getIdentity(object) && (message.Cause == confirmation || message.Cause.IsUnknown())
+		if isLast && !isRefusal(message) {
+			onAcceptance()
+		}
+		return isLast
+	})
+}
+
+// waitForConfirmation returns nil after a positive confirmation, and *negativeError after a negative one.
+func (e *exchange) waitForConfirmation(ctx context.Context, timeout time.Duration) error {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	err := e.wait(ctx)
+	if err == nil && isRefusal(e.response) {
+		return &negativeError{e.response.Cause}
+	}
+	return err
+}
+
+// classifyRefusal permits a repeat only if this controller may have caused the refusal, by another command or by an earlier select.
+func (d *driver) classifyRefusal(position string, negative *negativeError, mayBeBusy, maySelectionHold bool) error {
 	scopes := d.getScopes(d.settings.Positions[position].Command)
-	scope, effect := scopes.value, equipment.ErrUnsupported
-	switch lastPosition := d.lastPosition.Load(); {
+	scope := scopes.value
+	switch {
 	case negative.cause == asdu.CauseUnknownType:
 		scope = scopes.typeID
 	case negative.cause == asdu.CauseUnknownIOA:
 		scope = scopes.point
 	case negative.cause.IsUnknown():
-	case lastPosition != nil && *lastPosition == position:
+	case d.times.IsInPosition(position):
 		// Many outstations refuse a command for the present position.
-		return &classifiedError{negative, effect}
-	case isSelectOfBusyOutstation:
-		effect = equipment.ErrNotExecuted
+		return &classifiedError{negative, equipment.ErrUnsupported}
+	case maySelectionHold:
+		return &classifiedError{negative, equipment.ErrNotExecuted}
+	case mayBeBusy:
+		d.interrogation.connection.times.Running.RecordBusyRefusal()
+		return &classifiedError{negative, equipment.ErrNotExecuted}
 	}
-	return &equipment.RefusalError{Scope: scope, Err: &classifiedError{negative, effect}}
+	return &equipment.RefusalError{Scope: scope, Err: &classifiedError{negative, equipment.ErrUnsupported}}
 }
 
 // classifiedError has the text of its error, and also matches class.

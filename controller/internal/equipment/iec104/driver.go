@@ -15,42 +15,13 @@ import (
 	"github.com/pelham-grid/gonogo/controller/internal/equipment/timing"
 )
 
-// connection sends one request at a time to one server, and connects on demand.
-type connection struct {
-	times *timing.Connection
-	queue equipment.RequestQueue
-	// The active request of queue owns dialer and link, which may be nil or closed.
-	dialer *equipment.Dialer
-	link   *link
-}
-
-// getLink returns nil unless the connection is open.
-func (c *connection) getLink() *link {
-	if c.link == nil || c.link.ctx.Err() != nil {
-		return nil
-	}
-	return c.link
-}
-
-// connect does nothing if the connection is open.
-func (c *connection) connect(ctx context.Context, priority equipment.Priority) error {
-	if c.getLink() != nil {
-		return nil
-	}
-	socket, err := c.dialer.OpenSocket(ctx, priority)
-	if err == nil {
-		c.link, err = startLink(ctx, socket)
-	}
-	return err
-}
-
 type driver struct {
 	settings       *config.IEC104
 	operateTimeout time.Duration
 	interrogation  *interrogation
 	times          *timing.Device
-	// lastPosition is that of the latest reading, and nil before the first.
-	lastPosition atomic.Pointer[string]
+	// acknowledgedAt is the last positive confirmation of an execute.
+	acknowledgedAt atomic.Pointer[time.Time]
 	// firstAttempt belongs to the active request of the connection.
 	firstAttempt commandAttempt
 }
@@ -69,7 +40,7 @@ func AddDevices(devices map[string]equipment.Device, builder *equipment.Builder,
 		}
 		d := &driver{settings: settings, operateTimeout: entry.OperateTimeout}
 		key := groupKey{d.formatUnit(), settings.InterrogationGroup}
-		server := cmp.Or(connections[settings.Address], &connection{times: &timing.Connection{Address: settings.Address}, dialer: equipment.NewDialer(settings.Address, c.Dial)})
+		server := cmp.Or(connections[settings.Address], newConnection(equipment.NewDialer(settings.Address, c.Dial)))
 		connections[settings.Address], units[key.unit] = server, cmp.Or(units[key.unit], new(equipment.UnitStatus))
 		interrogations[key] = cmp.Or(interrogations[key], &interrogation{
 			connection: server, unit: units[key.unit], commonAddress: asdu.CommonAddr(settings.CommonAddress),
@@ -87,6 +58,7 @@ func AddDevices(devices map[string]equipment.Device, builder *equipment.Builder,
 		for positionName, position := range settings.Positions {
 			if addAddresses(position.Status); position.Command != nil {
 				scopes := d.getScopes(position.Command)
+				server.devicesByPoint[d.getPoint(position.Command)] = d.times
 				commands[positionName] = equipment.Command{Output: scopes.point, Scopes: []string{scopes.value, scopes.point, scopes.typeID}}
 			}
 		}
@@ -109,6 +81,7 @@ func (d *driver) DescribeCheck(bool) timing.Check {
 }
 
 func (d *driver) ReadState(ctx context.Context, priority equipment.Priority, includesReady bool) (state equipment.State, err error) {
+	startedAt := time.Now()
 	values, err := d.interrogation.readValues(ctx, priority)
 	if err != nil {
 		return state, err
@@ -122,7 +95,10 @@ func (d *driver) ReadState(ctx context.Context, priority equipment.Priority, inc
 			qualityErr = err
 		}
 	}
-	if d.lastPosition.Store(new(state.Position)); state.Position == "" && qualityErr != nil {
+	if acknowledgedAt := d.acknowledgedAt.Load(); acknowledgedAt != nil {
+		state.AcknowledgedAt = *acknowledgedAt
+	}
+	if d.times.RecordPosition(state.Position, startedAt); state.Position == "" && qualityErr != nil {
 		return state, qualityErr
 	}
 	if err := cmp.Or(values.checkQuality(d.settings.Ready), values.checkConditions(d.settings.Ready)); includesReady && err != nil {

@@ -99,7 +99,7 @@ func (i *interrogation) joinRequest(ctx context.Context, priority equipment.Prio
 			queue.ReleaseTurn(queued)
 			return nil, errDeferred
 		} else {
-			// The request outlasts ctx, since other readers may share it and an abandoned one would cost the connection.
+			// The request outlasts ctx, since other readers may share it and the next one would wait for its response.
 			go i.serveReaders(queued)
 		}
 	}
@@ -146,35 +146,14 @@ func (i *interrogation) sendRequest(queued *equipment.QueuedRequest) (readings, 
 	silenceTime := 2*max(longestTime, times.GetReadTime()) + equipment.SilenceMargin
 	times.Stalls.StartRequest(silenceTime + equipment.StallMargin)
 	defer func() { times.Stalls.EndRequest(queued.IsUnanswered) }()
-	ctx, cancel := context.WithCancelCause(context.Background())
-	defer cancel(nil)
-	ctx, stopTimeout := context.WithTimeout(ctx, i.getTimeout())
-	defer stopTimeout()
-	wasConnected := i.connection.getLink() != nil
-	if err := i.connection.connect(ctx, queued.Priority); err != nil {
-		queued.IsUnanswered = ctx.Err() != nil
-		i.unit.IsSilent.Store(queued.IsUnanswered)
-		return nil, err
-	}
-	link := i.connection.link
-	stopWatching := i.watchForSilence(ctx, cancel, queued, silenceTime)
-	if wasConnected {
-		// A firewall may have lost the connection, and a new one would then work at once.
-		defer time.AfterFunc(silenceTime+equipment.StallMargin, func() {
-			if link.socket.HasUnacknowledgedData() {
-				cancel(errConnectionLost)
-			}
-		}).Stop()
-	}
-	startedAt := time.Now()
-	values, response, err := i.collectValues(ctx, link)
-	stopWatching()
+	values, answered, err := i.interrogate(queued, silenceTime)
 	if err != nil {
 		if queued.IsUnanswered = errors.Is(err, context.DeadlineExceeded); queued.IsUnanswered {
 			i.unit.IsSilent.Store(true)
 		}
 		return nil, err
 	}
+	response := answered.response
 	i.unit.IsSilent.Store(false)
 	if response.Cause.IsUnknown() {
 		return nil, fmt.Errorf("the outstation answered %v", response.Cause)
@@ -182,12 +161,54 @@ func (i *interrogation) sendRequest(queued *equipment.QueuedRequest) (readings, 
 	if times.Busy.RecordResponse(response.Negative); response.Negative {
 		return nil, errBusy
 	}
-	responseTime := time.Since(startedAt)
+	responseTime := time.Since(answered.sentAt)
 	i.times.AddSample(responseTime)
 	for _, device := range i.devices {
 		device.times.RecordRead(i, responseTime)
 	}
 	return values, nil
+}
+
+// interrogate returns the values of a response that the outstation has sent after the call.
+func (i *interrogation) interrogate(queued *equipment.QueuedRequest, silenceTime time.Duration) (readings, *exchange, error) {
+	server, timeout := i.connection, i.getTimeout()
+	if server.getLink() == nil {
+		ctx, cancel := context.WithTimeout(context.Background(), timeout)
+		defer cancel()
+		if err := server.replaceLink(ctx, queued.Priority); err != nil && ctx.Err() != nil {
+			return nil, nil, fmt.Errorf("no connection: %w", ctx.Err())
+		} else if err != nil {
+			i.unit.IsSilent.Store(false)
+			return nil, nil, err
+		}
+	}
+	link := server.link
+	waitForResponse := func(open *exchange) error {
+		ctx, cancel := context.WithCancelCause(context.Background())
+		defer cancel(nil)
+		ctx, stopTimeout := context.WithTimeout(ctx, timeout)
+		defer stopTimeout()
+		defer i.watchForSilence(ctx, cancel, queued, silenceTime)()
+		return server.waitOrReconnect(ctx, queued.Priority, open, silenceTime+equipment.StallMargin, timeout)
+	}
+	if earlier := link.findExchange(i); earlier != nil {
+		if err := waitForResponse(earlier); err != nil {
+			return nil, nil, err
+		}
+	}
+	for {
+		values, started, err := i.startRequest(link, timeout)
+		if err == nil {
+			err = waitForResponse(started)
+		}
+		if err != nil || link.isSynchronized {
+			return values, started, err
+		}
+		// An outstation may begin a link by repeating the responses that earlier links have not acknowledged. They precede that
+		// to this request, so the first response is discarded, with all that follow it closely.
+		link.waitForSilence(i.times.GetMedian()+equipment.SilenceMargin, timeout)
+		link.isSynchronized = true
+	}
 }
 
 // watchForSilence marks the unit as silent after silenceTime, and then calls cancel once a more urgent request waits.
@@ -214,13 +235,18 @@ func (i *interrogation) watchForSilence(ctx context.Context, cancel context.Canc
 	}
 }
 
-// collectValues returns the values between the request's confirmation and its termination, and that termination or a refusal.
-func (i *interrogation) collectValues(ctx context.Context, link *link) (readings, *asdu.ASDU, error) {
+// startRequest returns the exchange whose response is the request's termination or a refusal. By then values has what followed the confirmation.
+func (i *interrogation) startRequest(link *link, timeout time.Duration) (readings, *exchange, error) {
+	ctx, cancel := context.WithTimeout(context.Background(), timeout)
+	defer cancel()
 	values, isConfirmed := readings{}, false
 	request := asdu.New(asdu.CauseActivation, i.commonAddress, asdu.Interrogation{Qualifier: i.qualifier})
-	response, err := link.exchangeMessages(ctx, request, func(message *asdu.ASDU) bool {
+	started, err := link.startExchange(ctx, i, request, func(message *asdu.ASDU) bool {
 		if message.First() == request.First() {
-			isConfirmed = isConfirmed || message.Cause == asdu.CauseActivationCon
+			if message.Cause == asdu.CauseActivationCon {
+				isConfirmed = true
+				clear(values)
+			}
 			return isRefusal(message) || isConfirmed && message.Cause == asdu.CauseActivationTerm
 		}
 		if isConfirmed && message.Cause == i.qualifier.Cause() && !message.Negative {
@@ -232,5 +258,5 @@ func (i *interrogation) collectValues(ctx context.Context, link *link) (readings
 		}
 		return false
 	})
-	return values, response, err
+	return values, started, err
 }

@@ -14,6 +14,7 @@ import (
 	"github.com/otfabric/go-iec104/asdu"
 	"github.com/otfabric/go-iec104/client"
 
+	"github.com/pelham-grid/gonogo/controller/internal/config"
 	"github.com/pelham-grid/gonogo/controller/internal/equipment"
 )
 
@@ -31,16 +32,32 @@ type link struct {
 	ctx    context.Context
 	cancel context.CancelCauseFunc
 
+	// recordTermination takes the termination of each execute.
+	recordTermination func(*asdu.ASDU)
+	// isSynchronized means that no response to a request of an earlier link can follow. The active request of the connection owns it.
+	isSynchronized bool
+
 	mutex sync.Mutex
-	// handleResponse is nil between exchanges.
-	handleResponse func(*asdu.ASDU)
-	// commandTimeouts has the commands that the outstation has accepted and not terminated, with the end of their operate_timeout.
-	commandTimeouts map[commandPoint]time.Time
+	// exchanges has the unanswered requests by their subject, which is an *interrogation or a commandPoint.
+	exchanges map[any]*exchange
+	// respondedAt is the time of the last message that answers a request, of whichever link.
+	respondedAt time.Time
 }
 
-type commandPoint struct {
+// exchange is a request that has been sent. The protocol has no transaction IDs, so it stays open on its link after a timeout,
+// and takes its late response.
+type exchange struct {
+	link          *link
 	commonAddress asdu.CommonAddr
-	address       asdu.IOA
+	sentAt        time.Time
+	// isLast takes each message of commonAddress, with the link's mutex, until it returns true for the response.
+	isLast func(*asdu.ASDU) bool
+	// answered ends once response is set.
+	answered     context.Context
+	markAnswered context.CancelFunc
+	response     *asdu.ASDU
+	// hasOutlastedNewLink means that the outstation has the request, and has accepted no other link. The active request of the connection owns it.
+	hasOutlastedNewLink bool
 }
 
 // deadlineSocket fails a write after deadline. Unlike the timer of a context, that cannot be late after a pause of the process.
@@ -64,8 +81,8 @@ func (s *deadlineSocket) DialContext(context.Context, string, string) (net.Conn,
 }
 
 // startLink takes ownership of socket.
-func startLink(ctx context.Context, socket equipment.Socket) (l *link, err error) {
-	l = &link{socket: &deadlineSocket{Socket: socket}, commandTimeouts: map[commandPoint]time.Time{}}
+func startLink(ctx context.Context, socket equipment.Socket, recordTermination func(*asdu.ASDU)) (l *link, err error) {
+	l = &link{socket: &deadlineSocket{Socket: socket}, recordTermination: recordTermination, exchanges: map[any]*exchange{}}
 	l.ctx, l.cancel = context.WithCancelCause(context.Background())
 	// An acknowledgement for each frame suits every k and t1 that an outstation may have.
 	parameters := apci.DefaultParams()
@@ -90,51 +107,42 @@ func (l *link) HandleASDU(message *asdu.ASDU) {
 	}
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	if message.Type.IsProcessCommand() && (message.Cause == asdu.CauseActivationTerm || isRefusal(message)) {
-		delete(l.commandTimeouts, commandPoint{message.CommonAddr, message.First().Address()})
+	isInterrogated := asdu.QOIStation.Cause() <= message.Cause && message.Cause <= (asdu.QOIStation+config.MaxInterrogationGroup).Cause()
+	if isInterrogated || message.Cause == asdu.CauseActivationCon || message.Cause == asdu.CauseActivationTerm {
+		l.respondedAt = time.Now()
 	}
-	if l.handleResponse != nil {
-		l.handleResponse(message)
+	if message.Type.IsProcessCommand() && message.Cause == asdu.CauseActivationTerm && !isSelect(message.First()) {
+		l.recordTermination(message)
+	}
+	for subject, open := range l.exchanges {
+		if message.CommonAddr == open.commonAddress && open.isLast(message) {
+			delete(l.exchanges, subject)
+			open.response = message
+			open.markAnswered()
+		}
 	}
 }
 
 func isRefusal(response *asdu.ASDU) bool { return response.Negative || response.Cause.IsUnknown() }
 
-func (l *link) recordCommand(point commandPoint, operateTimeout time.Duration) {
+// findExchange returns the unanswered request on subject, or nil.
+func (l *link) findExchange(subject any) *exchange {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	l.commandTimeouts[point] = time.Now().Add(operateTimeout)
+	return l.exchanges[subject]
 }
 
-func (l *link) hasCommandInProgress() bool {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	for _, timeoutAt := range l.commandTimeouts {
-		if time.Now().Before(timeoutAt) {
-			return true
-		}
+// startExchange sends request, unless the deadline of ctx has passed. It replaces an open exchange on subject.
+// An error proves that the outstation has not received request.
+func (l *link) startExchange(ctx context.Context, subject any, request *asdu.ASDU, isLast func(*asdu.ASDU) bool) (*exchange, error) {
+	if err := ctx.Err(); err != nil {
+		return nil, fmt.Errorf("%w: %w", errNotSent, err)
 	}
-	return false
-}
-
-func (l *link) setResponseHandler(handleResponse func(*asdu.ASDU)) {
+	started := &exchange{link: l, commonAddress: request.CommonAddr, sentAt: time.Now(), isLast: isLast}
+	started.answered, started.markAnswered = context.WithCancel(context.Background())
 	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	l.handleResponse = handleResponse
-}
-
-// exchangeMessages sends request, unless the deadline of ctx has passed, and returns the first message of its common address for which
-// isLast returns true. The protocol has no transaction IDs, so any error closes the link, and no response can outlive its request.
-// An error that wraps errNotSent proves that the outstation has not received request.
-func (l *link) exchangeMessages(ctx context.Context, request *asdu.ASDU, isLast func(*asdu.ASDU) bool) (*asdu.ASDU, error) {
-	responses := make(chan *asdu.ASDU, 1)
-	l.setResponseHandler(func(message *asdu.ASDU) {
-		if message.CommonAddr == request.CommonAddr && isLast(message) {
-			l.handleResponse = nil
-			responses <- message
-		}
-	})
-	defer l.setResponseHandler(nil)
+	l.exchanges[subject] = started
+	l.mutex.Unlock()
 	if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
 		l.socket.deadline.Store(&deadline)
 	}
@@ -144,19 +152,37 @@ func (l *link) exchangeMessages(ctx context.Context, request *asdu.ASDU, isLast 
 		l.close()
 		return nil, fmt.Errorf("%w: %w: %w", errNotSent, errConnectionLost, err)
 	}
+	return started, nil
+}
+
+// wait returns nil once e has its response.
+func (e *exchange) wait(ctx context.Context) (err error) {
 	select {
-	case response := <-responses:
-		return response, nil
+	case <-e.answered.Done():
 	case <-ctx.Done():
 		err = fmt.Errorf("no response: %w", context.Cause(ctx))
-	case <-l.ctx.Done():
-		err = context.Cause(l.ctx)
+	case <-e.link.ctx.Done():
+		// This waits for the handler, which may have received the response meanwhile.
+		e.link.close()
+		err = context.Cause(e.link.ctx)
 	}
-	// This also waits for the handler, which may have received the response meanwhile.
-	if l.close(); len(responses) > 0 {
-		return <-responses, nil
+	if e.answered.Err() != nil {
+		return nil
 	}
-	return nil, err
+	return err
+}
+
+// waitForSilence returns once no response has arrived for silenceTime, or after timeout.
+func (l *link) waitForSilence(silenceTime, timeout time.Duration) {
+	for deadline := time.Now().Add(timeout); ; {
+		l.mutex.Lock()
+		delay := min(time.Until(l.respondedAt.Add(silenceTime)), time.Until(deadline))
+		l.mutex.Unlock()
+		if delay <= 0 {
+			return
+		}
+		time.Sleep(delay)
+	}
 }
 
 // close discards unsent data.

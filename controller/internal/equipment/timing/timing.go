@@ -16,6 +16,7 @@ type Connection struct {
 	Address string
 	Busy    BusyHistory
 	Stalls  StallCounter
+	Running RunningCommands
 	// writeExcess stands in for that of a device that has had no command yet.
 	writeExcess writeExcess
 	// readExcesses has by how much each of the last reads has exceeded the median of its kind.
@@ -34,6 +35,8 @@ type Device struct {
 	// assumedReadTime is nil unless AssumeReadTime has been called.
 	assumedReadTime atomic.Pointer[time.Duration]
 	writeExcess     writeExcess
+	// runTimes are from the acceptance of a command to its end.
+	runTimes latency.Window
 	// requestGap is a time.Duration.
 	requestGap atomic.Int64
 }
@@ -85,6 +88,9 @@ type Load struct {
 	SharedRead any
 	// CommandTime is the command's part of WriteTime.
 	CommandTime time.Duration
+	// ExclusiveTime is for how long the server may then refuse other commands. It is zero if the server does not, or if it is unmeasured,
+	// and a nanosecond if it is negligible. RemainingExclusiveTime is what is left of that for the commands that are running.
+	ExclusiveTime, RemainingExclusiveTime time.Duration
 	// SharedOutput, unless empty, identifies an output that no other device can use for HoldTime.
 	SharedOutput string
 	HoldTime     time.Duration
@@ -135,6 +141,7 @@ func (d *Device) calculateLoad(operation Operation, estimateReadTime func(*laten
 	if !operation.HasCommand {
 		return load
 	}
+	load.ExclusiveTime, load.RemainingExclusiveTime = d.estimateExclusiveTimes()
 	commandExcess, endExcess := d.estimateWriteExcess(operation.Check)
 	writeTime := load.ResponseTime + commandExcess
 	load.CommandTime = addRepeatTime(writeTime)

@@ -15,9 +15,11 @@ const minUnmeasuredCommandTime = 30 * time.Millisecond
 type WriteTimes map[string]savedWriteTimes
 
 type savedWriteTimes struct {
-	Commands   []time.Duration `json:"commands_ns,omitempty"`
-	Ends       []time.Duration `json:"ends_ns,omitempty"`
-	RequestGap time.Duration   `json:"request_gap_ns,omitempty"`
+	Commands    []time.Duration `json:"commands_ns,omitempty"`
+	Ends        []time.Duration `json:"ends_ns,omitempty"`
+	RequestGap  time.Duration   `json:"request_gap_ns,omitempty"`
+	Runs        []time.Duration `json:"runs_ns,omitempty"`
+	Concurrency concurrency     `json:"concurrency,omitempty"`
 }
 
 // writeExcess holds by how much the writes to one device, or to all devices of one connection, have exceeded the reads of their time.
@@ -64,13 +66,14 @@ func (d *Device) estimateWriteExcess(check Check) (commandExcess, endExcess time
 
 // ExportWriteTimes adds the measurements of the device and of its connection to times.
 func (d *Device) ExportWriteTimes(times WriteTimes) {
-	exportEntry := func(key string, excess *writeExcess, requestGap time.Duration) {
-		if saved := (savedWriteTimes{excess.commands.ListSamples(), excess.ends.ListSamples(), requestGap}); len(saved.Commands)+len(saved.Ends) > 0 || requestGap > 0 {
+	exportEntry := func(key string, excess *writeExcess, saved savedWriteTimes) {
+		saved.Commands, saved.Ends = excess.commands.ListSamples(), excess.ends.ListSamples()
+		if len(saved.Commands)+len(saved.Ends)+len(saved.Runs) > 0 || saved.RequestGap > 0 || saved.Concurrency != concurrencyUnknown {
 			times[key] = saved
 		}
 	}
-	exportEntry(d.connection.Address, &d.connection.writeExcess, 0)
-	exportEntry(d.key, &d.writeExcess, d.GetRequestGap())
+	exportEntry(d.connection.Address, &d.connection.writeExcess, savedWriteTimes{Concurrency: d.connection.Running.getConcurrency()})
+	exportEntry(d.key, &d.writeExcess, savedWriteTimes{RequestGap: d.GetRequestGap(), Runs: d.runTimes.ListSamples()})
 }
 
 // ImportWriteTimes replaces those measurements by the ones in times, which may be nil. It never shortens the request gap.
@@ -79,5 +82,7 @@ func (d *Device) ImportWriteTimes(times WriteTimes) {
 		excess.commands.ReplaceSamples(times[key].Commands)
 		excess.ends.ReplaceSamples(times[key].Ends)
 	}
+	d.runTimes.ReplaceSamples(times[d.key].Runs)
+	d.connection.Running.setConcurrency(times[d.connection.Address].Concurrency)
 	d.SetRequestGap(max(d.GetRequestGap(), times[d.key].RequestGap))
 }
