@@ -105,29 +105,44 @@ func hasSamePoint(a, b string) bool {
 	return strings.TrimRight(a, numberCharacters) == strings.TrimRight(b, numberCharacters)
 }
 
-// pollDevices reads each of the named devices whose last reading is old, until ctx ends.
+// pollDevices reads each of the named devices whose last reading is old, until ctx ends. Devices that can share a request are read together.
 func (c *controller) pollDevices(ctx context.Context, names []string) {
+	var groups [][]string
+	indexByRead := map[any]int{}
+	for _, name := range names {
+		read := cmp.Or[any](c.switchgear.devices[name].EstimateLoad("").SharedRead, name)
+		if _, isFound := indexByRead[read]; !isFound {
+			indexByRead[read], groups = len(groups), append(groups, nil)
+		}
+		groups[indexByRead[read]] = append(groups[indexByRead[read]], name)
+	}
 	for startedAt := time.Now(); ; {
-		for _, name := range names {
-			state, pollAt := c.switchgear.states.getState(name)
-			if time.Now().Before(pollAt) {
-				continue
-			}
-			// A deferred poll is left to the next round, so that it holds up no overdue one. A device that is known to be dead is never overdue.
-			isOverdue := state.Fault == "" && time.Since(cmp.Or(pollAt, startedAt)) >= maxPollDeferral
-			pollCtx, cancel := context.WithCancel(ctx)
-			c.switchgear.pollDevice(pollCtx, equipment.Priority{ShouldDefer: func(address string, timeout time.Duration) bool {
-				if c.shouldDeferPoll(address, timeout, isOverdue) {
-					cancel()
+		for _, group := range groups {
+			var polls sync.WaitGroup
+			for _, name := range group {
+				if state, pollAt := c.switchgear.states.getState(name); !time.Now().Before(pollAt) {
+					polls.Go(func() { c.pollUnlessDeferred(ctx, state, cmp.Or(pollAt, startedAt)) })
 				}
-				return pollCtx.Err() != nil
-			}}, state, c.logger)
-			cancel()
+			}
+			polls.Wait()
 		}
 		if sleep(ctx, superviseInterval) != nil {
 			return
 		}
 	}
+}
+
+// pollUnlessDeferred leaves a deferred poll to the next round, so that it holds up no overdue one. A device that is known to be dead is never overdue.
+func (c *controller) pollUnlessDeferred(ctx context.Context, state client.DeviceState, dueAt time.Time) {
+	isOverdue := state.Fault == "" && time.Since(dueAt) >= maxPollDeferral
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	c.switchgear.pollDevice(ctx, equipment.Priority{ShouldDefer: func(address string, timeout time.Duration) bool {
+		if c.shouldDeferPoll(address, timeout, isOverdue) {
+			cancel()
+		}
+		return ctx.Err() != nil
+	}}, state, c.logger)
 }
 
 // shouldDeferPoll protects votes, last checks and windows from a dead device, whose request holds a gateway's bus for timeout.

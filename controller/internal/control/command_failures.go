@@ -83,12 +83,15 @@ func (f *commandFailures) recordSuccess(scopes []string) {
 	}
 }
 
+// listSharedScopes returns the scopes of a command's point and function.
+func listSharedScopes(scopes []string) []string { return scopes[max(len(scopes)-2, 0):] }
+
 // recordAcceptance takes the scopes of a command that its device has accepted while in position. That disproves only the
 // refusals of its point or function.
 func (f *commandFailures) recordAcceptance(scopes []string) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	for _, scope := range scopes[min(len(scopes), 1):] {
+	for _, scope := range listSharedScopes(scopes) {
 		delete(f.byScope, scope)
 	}
 }
@@ -121,7 +124,7 @@ func (c *controller) recordCommandResult(device *deviceOperation, isInPosition b
 	// A device that was in position shows only whether it knows the command. Many refuse one for their present position.
 	case device.commandErr == nil:
 		failures.recordAcceptance(scopes)
-	case isRefused && slices.Contains(scopes[1:], refusal.Scope) && !failures.hasWorked(scopes):
+	case isRefused && slices.Contains(listSharedScopes(scopes), refusal.Scope) && !failures.hasWorked(scopes):
 		failures.recordFailure(scopes, device.commandErr)
 	}
 	c.storeCommandHistory()

@@ -69,6 +69,14 @@ func Run(ctx context.Context, station *client.Client, settings *config.Config, l
 	}
 	defer c.recordToken.close()
 	c.restoration = &restoration{station: station, switchgear: c.switchgear, file: c.file, schedule: &c.schedule, logger: logger}
+	// The station may be down for long, and a pulse must not wait for it.
+	var pulseEnds sync.WaitGroup
+	defer pulseEnds.Wait()
+	pulseCtx, stopPulseEnds := context.WithCancel(ctx)
+	defer stopPulseEnds()
+	for _, names := range c.switchgear.groupNamesByAddress() {
+		pulseEnds.Go(func() { c.endStalePulses(pulseCtx, names) })
+	}
 	if c.file.isNew {
 		c.recordToken.remove()
 		if err := c.restoration.rebuildState(ctx); err != nil {

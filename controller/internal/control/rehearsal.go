@@ -38,14 +38,19 @@ func (s *switchgear) rehearseDevice(ctx context.Context, priority equipment.Prio
 	return err
 }
 
-// watchDevices spares the first votes their rehearsals, and then keeps the catalogue current.
-func (c *controller) watchDevices(ctx context.Context) {
+// groupNamesByAddress returns the names of the devices of each connection.
+func (s *switchgear) groupNamesByAddress() map[string][]string {
 	namesByAddress := map[string][]string{}
-	for _, name := range c.switchgear.listNames() {
-		address := c.switchgear.devices[name].EstimateLoad("").Address
+	for _, name := range s.listNames() {
+		address := s.devices[name].EstimateLoad("").Address
 		namesByAddress[address] = append(namesByAddress[address], name)
 	}
-	for _, names := range namesByAddress {
+	return namesByAddress
+}
+
+// watchDevices spares the first votes their rehearsals, and then keeps the catalogue current.
+func (c *controller) watchDevices(ctx context.Context) {
+	for _, names := range c.switchgear.groupNamesByAddress() {
 		c.tasks.Go(func() error {
 			overdueAt := time.Now().Add(maxPollDeferral)
 			// Each vote rehearses what is left.

@@ -52,8 +52,15 @@ type Command struct {
 	Pulse time.Duration
 	// Output identifies, among all devices, the point that the command writes.
 	Output string
-	// Scopes identify the command among all devices, and then ever larger sets of commands that a device may refuse together. They are saved.
+	// Scopes identify the command among all devices, and then ever larger sets of commands that a device may refuse together.
+	// The last two are those of its point and of its function. They are saved.
 	Scopes []string
+}
+
+// OutputReader is a Driver whose commands can have a Pulse.
+type OutputReader interface {
+	// ReadOutput reports whether the output holds the command for position. It returns ErrUnsupported if no read can show that.
+	ReadOutput(ctx context.Context, priority Priority, position string) (isSet bool, err error)
 }
 
 // Driver speaks one protocol to one device, and records its response times in a timing.Device. It is safe for concurrent use.
@@ -61,7 +68,7 @@ type Driver interface {
 	// ReadState fails unless the reading shows a device that is alive. It sets State.NotReady only if includesReady.
 	ReadState(ctx context.Context, priority Priority, includesReady bool) (State, error)
 	// Rehearse tries, without operating, whatever a check and the command for position need that has not been seen to work.
-	// position may be empty. It sends nothing while an earlier success holds.
+	// It fails while a pulse is set. position may be empty. It sends nothing while an earlier success holds.
 	Rehearse(ctx context.Context, priority Priority, position string) error
 	// SendCommand sends the command for position at most once, right after checkPermitted has returned nil, and not after
 	// the deadline of ctx. After an error other than ErrNotExecuted and ErrUnsupported the device may have executed it.

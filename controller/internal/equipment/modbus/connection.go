@@ -77,7 +77,8 @@ type request struct {
 // successor is a request with its result.
 type successor struct {
 	request
-	err error
+	response frame
+	err      error
 	// actualGap is from the response before it to its start.
 	actualGap time.Duration
 }
@@ -199,7 +200,7 @@ func (c *connection) sendRequest(ctx context.Context, request request) (frame, e
 	if next := request.successor; request.isBarrier && isResponseOfUnit(err) {
 		response, err = frame{}, errAmbiguousResponse
 	} else if next != nil && (err == nil || isIllegalRequest(err)) {
-		_, next.err = c.sendInTurn(ctx, next.request, queued)
+		next.response, next.err = c.sendInTurn(ctx, next.request, queued)
 		next.actualGap = c.startedAt.Sub(response.receivedAt)
 	}
 	if c.idleTimer = nil; c.socket != nil {

@@ -21,6 +21,9 @@ import (
 // its own timeout, which is often 500 ms too.
 const writeGraceDivisor = 2
 
+// serialRefusalCount is the number of attempts in half a second, which random refusals of a third of all requests reach once in 50,000 commands.
+const serialRefusalCount = 10
+
 type driver struct {
 	settings   *config.Modbus
 	connection *connection
@@ -30,8 +33,12 @@ type driver struct {
 	commandTimes, endTimes, probeTimes latency.Window
 	// refusedRanges maps each addressRange whose points the device reads only one at a time to its rangeRefusal.
 	refusedRanges sync.Map
-	// verifiedOutputs has the config.Location of each command that the device has not refused to read as an illegal address.
-	verifiedOutputs sync.Map
+	// isPulseSet has the config.Location of each command that the device has not refused to read as an illegal address.
+	// Its value is true from a read that has shown a pulse until a read or a reset ends that.
+	isPulseSet sync.Map
+	// busyCount is the number of consecutive refusals of a command as busy while another one may have been running.
+	busyCount      atomic.Int64
+	operateTimeout time.Duration
 	// isGapMeasured means that no request has timed out since the device answered one after the request gap in times.
 	isGapMeasured atomic.Bool
 	// wasResetUnanswered means that the last request was a write of ResetOutput with no response.
@@ -50,14 +57,17 @@ func AddDevices(devices map[string]equipment.Device, builder *equipment.Builder,
 		if connections[settings.Address] == nil {
 			connections[settings.Address] = newConnection(equipment.NewDialer(settings.Address, c.Dial))
 		}
-		d := &driver{settings: settings, connection: connections[settings.Address]}
+		d := &driver{settings: settings, operateTimeout: entry.OperateTimeout, connection: connections[settings.Address]}
 		d.unit, d.times = &d.connection.units[*settings.Unit], d.connection.times.NewDevice(d.formatUnit()+" "+name)
 		d.registerReads()
 		commands := map[string]equipment.Command{}
 		for positionName, position := range settings.Positions {
 			if command := position.Command; command != nil {
 				scopes := d.getScopes(command)
-				commands[positionName] = equipment.Command{Pulse: command.Pulse, Output: scopes.point, Scopes: []string{scopes.value, scopes.point, scopes.function}}
+				// A command with a corrected pulse gets a new attempt, unless its write was refused.
+				commands[positionName] = equipment.Command{
+					Pulse: command.Pulse, Output: scopes.point, Scopes: []string{fmt.Sprintf("%s pulse %v", scopes.value, command.Pulse), scopes.value, scopes.point, scopes.function},
+				}
 			}
 		}
 		devices[name] = builder.NewDevice(name, d, d.times, entry.OperateTimeout, commands)
@@ -126,6 +136,7 @@ func (d *driver) DescribeCheck(includesReady bool) timing.Check {
 }
 
 func (d *driver) ReadState(ctx context.Context, priority equipment.Priority, includesReady bool) (state equipment.State, err error) {
+	startedAt := time.Now()
 	values, err := d.readConditions(ctx, priority, d.listConditions(includesReady))
 	if err != nil {
 		return state, err
@@ -139,6 +150,7 @@ func (d *driver) ReadState(ctx context.Context, priority equipment.Priority, inc
 			state.Position = name
 		}
 	}
+	d.times.RecordPosition(state.Position, startedAt)
 	if unmet := values.findUnmetCondition(d.settings.Ready); includesReady && unmet != nil {
 		state.NotReady = fmt.Errorf("not ready: %v is %d", unmet.GetLocation(), values[unmet.GetLocation()])
 	}
@@ -171,9 +183,17 @@ func (d *driver) SendCommand(ctx context.Context, position string, checkPermitte
 		isSent = err == nil
 		return err
 	}
+	// A write that times out has held the connection for that long.
+	markGapUnmeasured := write.onTimeout
+	write.onTimeout = func() {
+		if markGapUnmeasured(); isSent {
+			write.recordTime(time.Since(d.connection.startedAt))
+		}
+	}
 	d.wasResetUnanswered.Store(false)
 	// The read-back judges a command, so any echo will do.
 	_, err := d.connection.sendRequest(ctx, write)
+	d.recordCommand(position, err, isSent)
 	switch code, scopes := getException(err), d.getScopes(command); {
 	case err == nil:
 		return nil
@@ -189,9 +209,27 @@ func (d *driver) SendCommand(ctx context.Context, position string, checkPermitte
 	return fmt.Errorf("write %d to %v: %w", *command.Value, command.GetLocation(), err)
 }
 
-func (d *driver) ResetOutput(ctx context.Context, priority equipment.Priority, commanded, actual string, checkTurn func() error) error {
+// recordCommand takes the result of one attempt. Only a lasting refusal shows a server that runs one command at a time.
+func (d *driver) recordCommand(position string, err error, isSent bool) {
+	running := &d.connection.times.Running
+	if getException(err) != exceptionBusy || !running.MayBeBusy() {
+		d.busyCount.Store(0)
+	} else if d.busyCount.Add(1) == serialRefusalCount {
+		running.RecordBusyRefusal()
+	}
+	if err == nil || isSent && isUnanswered(err) {
+		d.times.StartCommand(position, d.operateTimeout, false)
+	}
+}
+
+func (d *driver) ResetOutput(ctx context.Context, priority equipment.Priority, commanded, actual string, checkTurn func() error) (err error) {
 	command := d.settings.Positions[commanded].Command
 	location := command.GetLocation()
+	defer func() {
+		if err == nil {
+			d.isPulseSet.CompareAndSwap(location, true, false)
+		}
+	}()
 	value, found := d.findIdleValue(location, actual)
 	if !found {
 		return fmt.Errorf("%w: every value of %v is a command, and the device is in none of their positions", equipment.ErrUnsupported, location)

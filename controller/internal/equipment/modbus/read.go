@@ -134,16 +134,20 @@ func (d *driver) readRange(ctx context.Context, priority equipment.Priority, spa
 	if err != nil {
 		return err
 	}
+	values.addResponse(span, response)
+	return nil
+}
+
+func (r readings) addResponse(span addressRange, response frame) {
 	data := response.data[1:]
 	for offset := range span.length {
 		location := config.Location{Table: span.Table, Address: span.Address + offset}
 		if span.Table.IsBit() {
-			values[location] = uint16(data[offset/8] >> (offset % 8) & 1)
+			r[location] = uint16(data[offset/8] >> (offset % 8) & 1)
 		} else {
-			values[location] = binary.BigEndian.Uint16(data[2*offset:])
+			r[location] = binary.BigEndian.Uint16(data[2*offset:])
 		}
 	}
-	return nil
 }
 
 func (r readings) meetsCondition(condition config.Condition) bool {

@@ -33,17 +33,19 @@ func (d *driver) Rehearse(ctx context.Context, priority equipment.Priority, posi
 	}
 	spareBarrier, needsSpareBarrier := d.unit.findSpareBarrier()
 	testsSpareBarrier := needsSpareBarrier && !d.unit.isSpareBarrierTested.Load()
-	if needed == nil && d.isGapMeasured.Load() && !testsSpareBarrier {
+	if needed == nil && d.isGapMeasured.Load() && !testsSpareBarrier && d.checkPulsesClear() == nil {
 		return nil
 	}
 	probes, status := d.listProbes(), d.listRanges(d.listConditions(false))[0]
 	refusals := map[config.Location]error{}
-	recordResponse := func(probe addressRange, err error) error {
+	recordResponse := func(probe addressRange, response frame, err error) error {
 		switch {
 		case getException(err) == exceptionIllegalAddress:
 			refusals[probe.Location] = err
-		case err == nil || isIllegalRequest(err): // A device need not support reads of its outputs.
-			d.verifiedOutputs.Store(probe.Location, true)
+		case err == nil:
+			d.recordOutput(probe, response)
+		case isIllegalRequest(err): // A device need not support reads of its outputs.
+			d.isPulseSet.Store(probe.Location, false)
 		default:
 			return fmt.Errorf("read %v: %w", probe.Location, err)
 		}
@@ -68,20 +70,64 @@ func (d *driver) Rehearse(ctx context.Context, priority equipment.Priority, posi
 		}
 	}
 	for _, probe := range probes {
-		_, err := d.connection.sendRepeatable(ctx, d.newProbe(priority, probe))
-		if err := recordResponse(probe, err); err != nil {
+		response, err := d.connection.sendRepeatable(ctx, d.newProbe(priority, probe))
+		if err := recordResponse(probe, response, err); err != nil {
 			return err
 		}
 	}
 	if needed != nil && refusals[needed.GetLocation()] != nil {
 		return fmt.Errorf("the command's %v does not exist, or needs write_only: %w", needed.GetLocation(), refusals[needed.GetLocation()])
 	}
+	return d.checkPulsesClear()
+}
+
+// recordOutput takes the response to a probe, and returns the value of its first location.
+func (d *driver) recordOutput(probe addressRange, response frame) config.Number {
+	values, isPulseSet := readings{}, false
+	values.addResponse(probe, response)
+	value := config.Number(values[probe.Location])
+	for _, position := range d.settings.Positions {
+		if command := position.Command; command != nil && command.Pulse > 0 && d.showsOutput(command) {
+			isPulseSet = isPulseSet || command.GetLocation() == probe.Location && *command.Value == value
+		}
+	}
+	d.isPulseSet.Store(probe.Location, isPulseSet)
+	return value
+}
+
+// showsOutput reports whether a read of the point of command returns what was written, and not a status.
+func (d *driver) showsOutput(command *config.Command) bool {
+	return !command.IsWriteOnly && !slices.ContainsFunc(d.listConditions(true), func(c config.Condition) bool { return c.GetLocation() == command.GetLocation() })
+}
+
+func (d *driver) checkPulsesClear() error {
+	for location, isSet := range d.isPulseSet.Range {
+		if isSet.(bool) {
+			return fmt.Errorf("the pulse of an earlier command at %v has not ended", location)
+		}
+	}
 	return nil
 }
 
+func (d *driver) ReadOutput(ctx context.Context, priority equipment.Priority, position string) (isSet bool, err error) {
+	command := d.settings.Positions[position].Command
+	probe := addressRange{command.GetLocation(), 1}
+	if !d.showsOutput(command) {
+		return false, fmt.Errorf("%w: %v is write_only, or also a condition", equipment.ErrUnsupported, probe.Location)
+	}
+	response, err := d.connection.sendRepeatable(ctx, d.newProbe(priority, probe))
+	if isIllegalRequest(err) {
+		err = fmt.Errorf("%w: %w", equipment.ErrUnsupported, err)
+	}
+	if err != nil {
+		return false, fmt.Errorf("read %v: %w", probe.Location, err)
+	}
+	return d.recordOutput(probe, response) == *command.Value, nil
+}
+
 func (d *driver) isOutputUnverified(command *config.Command) bool {
-	_, isVerified := d.verifiedOutputs.Load(command.GetLocation())
-	return !isVerified && !command.IsWriteOnly
+	isPulseSet, isRead := d.isPulseSet.Load(command.GetLocation())
+	return (!isRead || isPulseSet.(bool)) && !command.IsWriteOnly
 }
 
 // listProbes returns a read of each unverified output.
@@ -104,7 +150,7 @@ func (d *driver) newProbe(priority equipment.Priority, span addressRange) reques
 }
 
 // measureGap sends pair with ever longer gaps, until the device answers the second read. It passes each final response to recordResponse.
-func (d *driver) measureGap(ctx context.Context, priority equipment.Priority, pair [2]addressRange, recordResponse func(addressRange, error) error) error {
+func (d *driver) measureGap(ctx context.Context, priority equipment.Priority, pair [2]addressRange, recordResponse func(addressRange, frame, error) error) error {
 	var secondErr error
 	for _, gap := range testedGaps {
 		// The first read is no test, so it follows a silence that has worked, or the longest once a shorter one has failed.
@@ -119,11 +165,11 @@ func (d *driver) measureGap(ctx context.Context, priority equipment.Priority, pa
 			}
 			second.gap, second.hasLostConnection = gap, isClosedByServer(secondErr)
 			first.successor = &successor{request: second}
-			_, err := d.connection.sendRepeatable(ctx, first)
-			if err := recordResponse(pair[0], err); err != nil {
+			response, err := d.connection.sendRepeatable(ctx, first)
+			if err := recordResponse(pair[0], response, err); err != nil {
 				return err
 			}
-			if secondErr = recordResponse(pair[1], first.successor.err); secondErr == nil {
+			if secondErr = recordResponse(pair[1], first.successor.response, first.successor.err); secondErr == nil {
 				// Only the silence that there was has been seen to work.
 				actualGap := first.successor.actualGap.Truncate(maxGapExcess)
 				workingGap := actualGap + actualGap/gapMarginDivisor

@@ -47,7 +47,7 @@ type RunningCommands struct {
 	terminatedAt  time.Time
 }
 
-// StartCommand takes a command for position that the server has accepted or, unless isAccepted, has not answered.
+// StartCommand takes a command for position that the server may run. isAccepted means that its answer rules out that it is busy.
 func (d *Device) StartCommand(position string, operateTimeout time.Duration, isAccepted bool) {
 	r, now := &d.connection.Running, time.Now()
 	r.mutex.Lock()
