@@ -155,6 +155,7 @@ type Fleet struct {
 	FleetRevision string         `json:"fleet_revision" doc:"Of the centre's own fleet file."`
 	Time          time.Time      `json:"time" doc:"The centre's clock."`
 	Stations      []StationState `json:"stations"`
+	OtherCentres  []CentreState  `json:"other_centres,omitempty" doc:"Only at a centre with publishing.signers."`
 }
 
 // MemberState is what one member has reported to a control centre. Only Station is set until it reports.

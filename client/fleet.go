@@ -19,6 +19,12 @@ type Publication struct {
 	FleetRevision string `json:"fleet_revision" doc:"A station that has applied the file reports this as its fleet_revision."`
 }
 
+// CentreState is what a control centre knows of another one.
+type CentreState struct {
+	Name          string `json:"name"`
+	FleetRevision string `json:"fleet_revision,omitempty" doc:"As last compared. Absent if that centre has no publishing.signers, or has not answered since this one's start."`
+}
+
 // GetFleetFile returns the fleet file in use. Only a control centre answers it.
 func (c *Client) GetFleetFile(ctx context.Context) ([]byte, error) {
 	ctx, cancel := context.WithTimeout(ctx, fleetTransferTimeout)

@@ -3,10 +3,12 @@ package main
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"strings"
 	"time"
 
@@ -37,6 +39,9 @@ type publishResult struct {
 	client.Publication
 	StationCount int                   `json:"station_count"`
 	Lagging      []client.StationState `json:"lagging"`
+	// CentreCount includes the centre that took the file.
+	CentreCount    int                  `json:"centre_count"`
+	LaggingCentres []client.CentreState `json:"lagging_centres"`
 }
 
 func newFleetPublishCommand() *cobra.Command {
@@ -47,7 +52,7 @@ func newFleetPublishCommand() *cobra.Command {
 		Long: `Hand a signed fleet file to a control centre, which spreads it to every station.
 
 It shows what changes, and asks before it removes, replaces or restores a key. It then shows the
-progress, and fails with a list of the stations that lag after --wait.
+progress, and fails with a list of the stations, relays and centres that lag after --wait.
 Run it again with the same file to see who lags now.`,
 		Args: requireArguments("FLEET"),
 	}
@@ -55,7 +60,7 @@ Run it again with the same file to see who lags now.`,
 	flags.IntVar(&options.confirmed.removalCount, "confirm-removals", 0, "`count` of stations and signers that the file removes or re-keys, in place of the question")
 	flags.IntVar(&options.confirmed.restorationCount, "confirm-restorations", 0, "`count` of removed stations that the file restores, in place of the question")
 	flags.BoolVar(&options.isDryRun, "dry-run", false, "only show what would change")
-	flags.DurationVar(&options.wait, "wait", 90*time.Second, "how long to wait for every station; 0s returns once the centre has saved the file")
+	flags.DurationVar(&options.wait, "wait", 90*time.Second, "how long to wait for every node; 0s returns once the centre has saved the file")
 	return newClientCommand(command, func(ctx context.Context, centre *stationSession, args []string) error {
 		return publishFleetFile(ctx, centre, command.InOrStdin(), args[0], options)
 	})
@@ -105,7 +110,7 @@ func publishFleetFile(ctx context.Context, centre *stationSession, input io.Read
 	if options.wait == 0 {
 		return centre.print(publication, "")
 	}
-	return followPublication(ctx, centre, progress, publication, options.wait)
+	return followPublication(ctx, centre, progress, next, publication, options.wait)
 }
 
 // printPublication prints all changes.
@@ -147,8 +152,9 @@ func confirmChanges(prompt io.Writer, answers *bufio.Reader, kind string, count,
 }
 
 // followPublication outlasts a restart of the centre.
-func followPublication(ctx context.Context, centre *stationSession, progress io.Writer, publication client.Publication, wait time.Duration) error {
-	result, startedAt, printedCount := publishResult{Publication: publication}, time.Now(), -1
+func followPublication(ctx context.Context, centre *stationSession, progress io.Writer, published *fleet.Fleet, publication client.Publication, wait time.Duration) error {
+	result, startedAt, printedCount := publishResult{Publication: publication, CentreCount: len(published.ListCentres())}, time.Now(), -1
+	var nodeCount, laggingCount int
 	for isLast := false; !isLast; {
 		select {
 		case <-ctx.Done():
@@ -170,18 +176,42 @@ func followPublication(ctx context.Context, centre *stationSession, progress io.
 				result.Lagging = append(result.Lagging, station)
 			}
 		}
-		if count := result.StationCount - len(result.Lagging); count != printedCount {
-			fmt.Fprintf(progress, "%d of %d stations have it after %v\n", count, result.StationCount, time.Since(startedAt).Round(time.Second))
+		result.LaggingCentres = listLaggingCentres(published, &listing)
+		nodeCount, laggingCount = result.StationCount+result.CentreCount, len(result.Lagging)+len(result.LaggingCentres)
+		if count := nodeCount - laggingCount; count != printedCount {
+			fmt.Fprintf(progress, "%d of %d nodes have it after %v\n", count, nodeCount, time.Since(startedAt).Round(time.Second))
 			printedCount = count
 		}
-		if len(result.Lagging) == 0 {
+		if laggingCount == 0 {
 			return centre.print(result, "")
 		}
 	}
-	return errors.Join(centre.print(result, display.FormatStations(result.Lagging)), &clientExitError{
-		code: exitCodeFailure, message: fmt.Sprintf("%d of %d stations lag after %v; one that stays behind while in contact has no publishing.signers, has refused the revision, "+
-			"or has one that another centre has published", len(result.Lagging), result.StationCount, wait),
+	var text strings.Builder
+	if len(result.Lagging) > 0 {
+		text.WriteString(display.FormatStations(result.Lagging))
+	}
+	for _, lagging := range result.LaggingCentres {
+		fmt.Fprintf(&text, "centre %s lags; its revision is %s\n", display.Escape(lagging.Name), display.Escape(cmp.Or(lagging.FleetRevision, "unknown")))
+	}
+	return errors.Join(centre.print(result, text.String()), &clientExitError{
+		code: exitCodeFailure, message: fmt.Sprintf("%d of %d nodes lag after %v; one that stays behind while in contact has no publishing.signers, has refused the revision, "+
+			"or has one that another centre has published", laggingCount, nodeCount, wait),
 	})
+}
+
+// listLaggingCentres returns the other centres of published that listing does not show with its revision.
+func listLaggingCentres(published *fleet.Fleet, listing *client.Fleet) []client.CentreState {
+	lagging := []client.CentreState{}
+	for _, centre := range published.ListCentres() {
+		state := client.CentreState{Name: centre.Name}
+		if index := slices.IndexFunc(listing.OtherCentres, func(other client.CentreState) bool { return other.Name == centre.Name }); index >= 0 {
+			state = listing.OtherCentres[index]
+		}
+		if centre.Name != listing.Centre && state.FleetRevision != listing.FleetRevision {
+			lagging = append(lagging, state)
+		}
+	}
+	return lagging
 }
 
 func newFleetGetCommand() *cobra.Command {

@@ -164,7 +164,7 @@ func TestRunbooks(t *testing.T) {
 	require.Contains(t, f.runBlocks(3, ""), "added hazel (ID 6)\nthe centre has serial 3")
 	f.writeConfig("hazel", index, 3)
 	require.Contains(t, f.runBlocks(1, "hazel"), "a start will fetch a fleet file")
-	require.Contains(t, f.runBlocks(1, ""), "5 of 5 stations have it")
+	require.Contains(t, f.runBlocks(1, ""), "6 of 6 nodes have it")
 	requireCommand(t, exitCodeNoGo, "", "propose", "--config", f.getConfigFile("hazel"), "--members", "hazel,alder", "open breaker 1", "--rounds", "10", "--vote", "no")
 	testutil.WaitUntil(t, "the centre has the decision", func() bool { return strings.Contains(requireCommand(t, 0, "", "list", atCentre), "open breaker 1") })
 
@@ -172,7 +172,7 @@ func TestRunbooks(t *testing.T) {
 	f.writeStationList()
 	f.runBlocks(2, "")
 	requireCommand(t, exitCodeUsage, "removed hazel (ID 6) Publish the 1 removals above?", "fleet", "publish", fleetFile, atCentre)
-	require.Contains(t, f.runBlocks(1, ""), "4 of 4 stations have it")
+	require.Contains(t, f.runBlocks(1, ""), "5 of 5 nodes have it")
 	require.Contains(t, f.runBlocks(1, ""), "open breaker 1")
 
 	// Another operator's station list still has the stolen key.
@@ -189,14 +189,14 @@ func TestRunbooks(t *testing.T) {
 	signerBlocks := slices.Clone(f.blocks[:2])
 	f.blocks = slices.Concat(f.blocks[2:3], signerBlocks, f.blocks[3:])
 	f.runBlocks(1, "centre")
-	require.Contains(t, f.runBlocks(2, "", "LOST_SIGNER="+f.signers[0]), "4 of 4 stations have it")
+	require.Contains(t, f.runBlocks(2, "", "LOST_SIGNER="+f.signers[0]), "5 of 5 nodes have it")
 	requireCommand(t, exitCodeFailure, "sign with one of those", "fleet", "sign", fleetFile, "--key", filepath.Join(f.workstation, "signing.key"))
 
 	f.runBlocks(1, "centre")
 	testutil.WaitUntil(t, "the restored centre has the newest revision", func() bool {
 		return strings.Contains(requireCommand(t, 0, "", "fleet", "get", atCentre), "serial=5")
 	})
-	require.Contains(t, f.runBlocks(1, ""), "4 of 4 stations have it")
+	require.Contains(t, f.runBlocks(1, ""), "5 of 5 nodes have it")
 	published, err := fleet.Load(fleetFile)
 	require.NoError(t, err)
 	f.runBlocks(1, "")
@@ -207,6 +207,6 @@ func TestRunbooks(t *testing.T) {
 
 	require.NoError(t, f.processes["cedar"].Process.Kill())
 	requireCommand(t, 0, "serial 6", "fleet", "sign", fleetFile, "--key", filepath.Join(f.workstation, "spare.key"), "--add-signer", f.signers[0])
-	output := requireCommand(t, exitCodeFailure, "stations lag after 3s", "fleet", "publish", fleetFile, atCentre, "--wait", "3s")
+	output := requireCommand(t, exitCodeFailure, "nodes lag after 3s", "fleet", "publish", fleetFile, atCentre, "--wait", "3s")
 	require.Contains(t, output, "\ncedar ")
 }

@@ -1,5 +1,6 @@
 // Package fleetsync spreads signed revisions of the fleet file. Two nodes compare serial numbers, and the one that is behind fetches
-// patches from the other. A node compares with its dependents after each change, and with its sources now and then.
+// patches from the other. A node compares with its dependents after each change, with its sources now and then,
+// and with each peer that it hears.
 // Only the signature is trusted, so any node may serve any other. Polls and pages are direct, so no relay can withhold or answer them.
 //
 // A Node is a deterministic state machine that never calls back, and is not safe for concurrent use. It leaves the costly
@@ -24,6 +25,8 @@ type Config struct {
 	Snapshot *Snapshot
 	RPC      *rpc.Endpoint
 	Random   *rand.Rand
+	// ListHeardPeers returns a new slice of the processes from which a frame has arrived after since.
+	ListHeardPeers func(since time.Duration) []fleet.StationID
 }
 
 // Output is the work that Advance hands to the host.
@@ -61,6 +64,9 @@ type Node struct {
 
 	downloads map[fleet.StationID]download
 
+	contacts     contactTable
+	centreClaims map[fleet.StationID]centreClaim
+
 	start      startState
 	startTimer clock.Timer
 }
@@ -71,27 +77,21 @@ type poll struct {
 	hasSourceAnswered bool
 }
 
-// startState is the progress of the first comparison.
-type startState struct {
-	hasAnswer, hasStoppedWaiting, isComplete bool
-}
-
 // New starts to compare the node's revision with those of its sources and dependents.
 func New(now clock.Now, config Config) *Node {
 	n := &Node{config: config, snapshot: config.Snapshot, refusals: map[fleet.StationID]refusalRecord{}, downloads: map[fleet.StationID]download{}}
 	n.pollTimer.Fire = n.startPoll
-	n.startTimer.Fire = func(clock.Now) { n.start.hasStoppedWaiting = true }
+	n.contacts.timer.Fire, n.centreClaims = n.scanContacts, map[fleet.StationID]centreClaim{}
+	n.resetContacts()
+	n.timers.Set(&n.contacts.timer, now.Mono+contactScanInterval)
+	n.startTimer.Fire = func(clock.Now) { n.start.hasTimedOut = true }
 	n.timers.Set(&n.startTimer, now.Mono+startTimeout)
-	n.start.isComplete = len(n.listSources()) == 0
+	n.start = startState{startedAt: now.Mono, answers: map[fleet.StationID]startAnswer{}, isComplete: len(n.listSources()) == 0}
 	n.startPoll(now)
 	// The previous process may have stopped before its announcements had arrived.
 	n.announceRevision(now, n.snapshot)
 	return n
 }
-
-// HasCaughtUp is false from the start until another node has answered, and every newer revision that the sources have named
-// has been applied or given up. Until then the node may trust a removed key. It then stays true.
-func (n *Node) HasCaughtUp() bool { return n.start.isComplete }
 
 // SetSnapshot takes the revision that the node now runs with. With the current one, it only permits refused revisions again.
 func (n *Node) SetSnapshot(now clock.Now, snapshot *Snapshot) {
@@ -105,6 +105,7 @@ func (n *Node) SetSnapshot(now clock.Now, snapshot *Snapshot) {
 	maps.DeleteFunc(n.downloads, func(_ fleet.StationID, d download) bool { return now.Mono-d.askedAt > maxPageTimeouts*pageTimeout })
 	n.restartTransfers()
 	n.announceRevision(now, previous)
+	n.restartContacts(now)
 	// A poll passes a copied file on to the sources, and shows whether the revision has cut this node off.
 	if !isFetched || slices.ContainsFunc(append(slices.Clone(n.listSources()), n.config.Self), func(id fleet.StationID) bool {
 		before := previous.Fleet.FindByID(id)
@@ -118,8 +119,13 @@ func (n *Node) SetSnapshot(now clock.Now, snapshot *Snapshot) {
 func (n *Node) Advance(now clock.Now) Output {
 	n.output.WakeAt = n.timers.FireDue(now)
 	n.advanceTransfers(now)
-	s := &n.start
-	s.isComplete = s.isComplete || s.hasAnswer && s.hasStoppedWaiting && len(n.transfers) == 0
+	if !n.start.isComplete && len(n.transfers) == 0 && n.canCompleteStart() {
+		// The peers that are catching up wait for this state.
+		n.start = startState{isComplete: true}
+		n.resetContacts()
+		n.scanContacts(now)
+		n.output.WakeAt = min(n.output.WakeAt, n.timers.GetNext())
+	}
 	output := n.output
 	n.output = Output{}
 	return output
@@ -139,11 +145,15 @@ func (n *Node) HandleEvent(now clock.Now, event *rpc.Event) {
 	case isPage && len(event.Silent) > 0:
 		n.handlePageTimeout(now, t)
 	case event.Type == rpc.EventReply:
-		n.start.hasAnswer = true
 		n.poll.hasSourceAnswered = n.poll.hasSourceAnswered || answer.serial > 0 && slices.Contains(n.listSources(), event.Peer)
 		n.compareSerial(event.Peer, answer.serial)
+		n.recordStartAnswer(event.Peer, answer.serial, answer.status.state)
+		n.recordCentreClaim(event.Peer, answer.serial, answer.status)
+		n.recordReply(event, &answer)
 	case event.Type == rpc.EventDone && event.Call == n.poll.call:
 		n.finishPoll(now)
+	case event.Type == rpc.EventDone && event.Owner == &n.contacts && len(event.Silent) > 0:
+		delete(n.contacts.calls, event.Silent[0])
 	}
 }
 
@@ -151,10 +161,18 @@ func (n *Node) listSources() []fleet.StationID {
 	return getTopology(n.snapshot.Fleet).sources[n.config.Self]
 }
 
+func (n *Node) getStatus() senderStatus {
+	status := senderStatus{state: n.getSyncState()}
+	if f := n.snapshot.Fleet; f.FindByID(n.config.Self).IsCentre {
+		status.revision = f.GetRevision()
+	}
+	return status
+}
+
 // startCall returns zero if the endpoint is full.
 func (n *Node) startCall(now clock.Now, asked request, call rpc.Call) rpc.CallID {
-	asked.serial = n.snapshot.Fleet.GetSerial()
-	call.Kind, call.Priority, call.Body = rpc.KindFleet, rpc.PriorityBulk, codec.Encode(asked.codeFields)
+	asked.serial, asked.status = n.snapshot.Fleet.GetSerial(), n.getStatus()
+	call.Kind, call.Body = rpc.KindFleet, codec.Encode(asked.codeFields)
 	call.RetryInterval = max(call.RetryInterval, retryInterval)
 	id, _ := n.config.RPC.Start(now, call)
 	return id
@@ -171,7 +189,9 @@ func (n *Node) announceRevision(now clock.Now, previous *Snapshot) {
 		for _, peer := range peers {
 			if !isNotified[peer] && n.snapshot.Fleet.FindByID(peer) != nil {
 				isNotified[peer] = true
-				n.announcements = append(n.announcements, n.startCall(now, announcement, rpc.Call{Peers: []fleet.StationID{peer}, Timeout: timeout, IsDirect: isDirect}))
+				n.announcements = append(n.announcements, n.startCall(now, announcement, rpc.Call{
+					Peers: []fleet.StationID{peer}, Priority: rpc.PriorityBulk, Timeout: timeout, IsDirect: isDirect,
+				}))
 			}
 		}
 	}
@@ -186,12 +206,15 @@ func (n *Node) announceRevision(now clock.Now, previous *Snapshot) {
 		announce(now, first, listDependentsOfRemovedKeys(previous.Fleet, n.snapshot.Fleet), announcementTimeout, true)
 	}
 	if later := slices.Concat(after.secondaryDependents[self], before.secondaryDependents[self]); len(later) > 0 {
-		n.announcementTimer.Fire = func(now clock.Now) { announce(now, request{}, later, secondaryTimeout, true) }
+		n.announcementTimer.Fire = func(now clock.Now) {
+			announce(now, request{}, slices.DeleteFunc(later, n.isCompared), secondaryTimeout, true)
+		}
 		n.timers.Expedite(&n.announcementTimer, now.Mono+secondaryDelay)
 	}
 }
 
 // startPoll asks the sources. After a poll with no answer it also asks a centre and any other node, and tries former addresses.
+// A node of a witness that the first poll has left catching up also asks the other witnesses.
 func (n *Node) startPoll(now clock.Now) {
 	peers := slices.Clone(n.listSources())
 	if f := n.snapshot.Fleet; n.failedPollCount > 0 {
@@ -209,8 +232,16 @@ func (n *Node) startPoll(now clock.Now) {
 	} else {
 		n.silentSince = now.Mono
 	}
+	if n.start.hasPolled {
+		for _, nodes := range n.listWitnesses() {
+			if !slices.Contains(nodes, n.config.Self) {
+				peers = append(peers, nodes[n.config.Random.IntN(len(nodes))])
+			}
+		}
+	}
 	n.config.RPC.Cancel(n.poll.call)
-	n.poll = poll{call: n.startCall(now, request{}, rpc.Call{Peers: peers, Timeout: pollTimeout, IsDirect: true}), hasSourceAnswered: len(peers) == 0}
+	call := rpc.Call{Peers: peers, Priority: n.getComparisonPriority(), Timeout: pollTimeout, IsDirect: true}
+	n.poll = poll{call: n.startCall(now, request{}, call), hasSourceAnswered: len(peers) == 0}
 	n.timers.Set(&n.pollTimer, now.Mono+2*pollTimeout) // It applies if the call has not started.
 }
 
@@ -221,7 +252,11 @@ func (n *Node) finishPoll(now clock.Now) {
 	} else {
 		delay = min(delay, (now.Mono-n.silentSince)/backoffDivisor)
 	}
-	n.start.hasStoppedWaiting = true
+	if s := &n.start; !s.isComplete {
+		if s.hasPolled = true; !n.canCompleteStart() {
+			delay = min(delay, max((now.Mono-s.startedAt)/backoffDivisor, minStartPollInterval))
+		}
+	}
 	// The jitter spreads the polls of nodes that started together.
 	n.timers.Set(&n.pollTimer, now.Mono+clock.Scale(delay, 1-n.config.Random.Float64()/4))
 }

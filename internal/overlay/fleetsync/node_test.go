@@ -33,7 +33,8 @@ func startMember(t testing.TB, snapshot *Snapshot) *member {
 		m.node.HandleEvent(now, &event)
 		m.advanceNode(now)
 	})
-	m.node, m.timer.Fire = New(m.Now, Config{Self: memberID, Snapshot: snapshot, RPC: endpoint, Random: rand.New(rand.NewPCG(1, 1))}), m.advanceNode
+	m.node, m.timer.Fire = New(m.Now, Config{Self: memberID, Snapshot: snapshot, RPC: endpoint, Random: rand.New(rand.NewPCG(1, 1)),
+		ListHeardPeers: func(time.Duration) []fleet.StationID { return nil }}), m.advanceNode
 	require.Equal(t, []fleet.StationID{relayID, secondaryID}, m.node.listSources())
 	m.advanceNode(m.Now)
 	return m
@@ -55,7 +56,7 @@ func (m *member) advanceNode(now clock.Now) {
 // startServer answers each request with the reply of an honest node that has snapshot, after alter, unless that is nil.
 func (m *member) startServer(id fleet.StationID, snapshot *Snapshot, alter func(*reply)) {
 	var endpoint *rpc.Endpoint
-	server := &Node{config: Config{Self: id}, snapshot: snapshot, downloads: map[fleet.StationID]download{}}
+	server := &Node{config: Config{Self: id}, snapshot: snapshot, downloads: map[fleet.StationID]download{}, start: startState{isComplete: true}}
 	m.servers[id] = server
 	endpoint = m.StartEndpoint(id, func(now clock.Now, event rpc.Event) {
 		var asked request

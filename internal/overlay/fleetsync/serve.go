@@ -1,6 +1,7 @@
 package fleetsync
 
 import (
+	"slices"
 	"time"
 
 	"github.com/pelham-grid/gonogo/internal/base/clock"
@@ -26,6 +27,16 @@ func (n *Node) serveRequest(now clock.Now, event *rpc.Event) {
 	answer := n.buildReply(now, event.Peer, &asked)
 	n.config.RPC.Reply(now, event.Request, codec.Encode(answer.codeFields))
 	n.compareSerial(event.Peer, asked.serial)
+	// A relay can forge the sender of a request that is not direct. From a source, that only saves a request which a poll repeats.
+	if asked.pageBytes == 0 && (event.Request.IsDirect || n.start.isComplete && slices.Contains(n.listSources(), event.Peer)) {
+		n.setCompared(event.Peer, asked.serial >= answer.serial && (n.start.isComplete || asked.status.state != stateUnstated))
+	}
+	if asked.pageBytes == 0 && event.Request.IsDirect {
+		n.recordCentreClaim(event.Peer, asked.serial, asked.status)
+		if asked.status.state != stateUnstated {
+			n.recordStartAnswer(event.Peer, asked.serial, asked.status.state)
+		}
+	}
 	// A relay can forge the sender of an announcement, so it may cost that peer only its first refusal.
 	if t := n.findTransfer(event.Peer); t != nil && len(asked.update) > 0 && asked.base == n.snapshot.digest && t.update.length == 0 && t.call == 0 && n.refusals[t.peer].count == 0 {
 		t.update, t.content = updateID{length: len(asked.update)}, asked.update
@@ -33,7 +44,7 @@ func (n *Node) serveRequest(now clock.Now, event *rpc.Event) {
 }
 
 func (n *Node) buildReply(now clock.Now, peer fleet.StationID, asked *request) reply {
-	answer := reply{serial: n.snapshot.Fleet.GetSerial()}
+	answer := reply{serial: n.snapshot.Fleet.GetSerial(), status: n.getStatus()}
 	if asked.pageBytes == 0 || asked.serial >= answer.serial {
 		return answer
 	}

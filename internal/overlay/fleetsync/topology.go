@@ -13,6 +13,9 @@ type topology struct {
 	sources map[fleet.StationID][]fleet.StationID
 	// A node announces a revision to its dependents at once, and to its secondaryDependents after secondaryDelay.
 	dependents, secondaryDependents map[fleet.StationID][]fleet.StationID
+	// witnesses is the result of chooseWitnesses, and isInWitness has each of its nodes.
+	witnesses   [][]fleet.StationID
+	isInWitness map[fleet.StationID]bool
 }
 
 type topologyKey struct{}
@@ -24,7 +27,10 @@ func getTopology(f *fleet.Fleet) *topology {
 
 func buildTopology(f *fleet.Fleet) *topology {
 	type edges = map[fleet.StationID][]fleet.StationID
-	t := &topology{sources: edges{}, dependents: edges{}, secondaryDependents: edges{}}
+	t := &topology{sources: edges{}, dependents: edges{}, secondaryDependents: edges{}, witnesses: chooseWitnesses(f), isInWitness: map[fleet.StationID]bool{}}
+	for _, id := range slices.Concat(t.witnesses...) {
+		t.isInWitness[id] = true
+	}
 	addSource := func(station, node *fleet.Station, dependents edges) {
 		if node == nil {
 			return

@@ -40,6 +40,8 @@ type transfer struct {
 	// call is the outstanding request, or zero.
 	call         rpc.CallID
 	timeoutCount int
+	// hasTimedOut stays set after a timeout, which a queue of bulk requests may have caused.
+	hasTimedOut bool
 }
 
 func (t *transfer) isComplete() bool {
@@ -126,8 +128,12 @@ func (n *Node) requestPage(now clock.Now, t *transfer) {
 		return
 	}
 	asked := request{pageBytes: n.getPageBytes(t.peer), offset: len(t.content), base: n.snapshot.digest}
+	priority := rpc.PriorityNormal
+	if asked.offset > 0 && !t.hasTimedOut && n.start.isComplete {
+		priority = rpc.PriorityBulk
+	}
 	t.call = n.startCall(now, asked, rpc.Call{
-		Peers: []fleet.StationID{t.peer}, Timeout: pageTimeout, IsDirect: true, RetryInterval: pageRetryInterval, Owner: t,
+		Peers: []fleet.StationID{t.peer}, Priority: priority, Timeout: pageTimeout, IsDirect: true, RetryInterval: pageRetryInterval, Owner: t,
 		ReplyBytes: min(cmp.Or(t.update.length-asked.offset, smallUpdateBytes), asked.pageBytes),
 	})
 }
@@ -153,9 +159,12 @@ func (n *Node) receivePage(t *transfer, answer *reply) {
 }
 
 func (n *Node) handlePageTimeout(now clock.Now, t *transfer) {
-	if t.call, t.timeoutCount = 0, t.timeoutCount+1; t.timeoutCount == maxPageTimeouts {
+	if t.call, t.timeoutCount, t.hasTimedOut = 0, t.timeoutCount+1, true; t.timeoutCount == maxPageTimeouts {
 		n.removeTransfer(t)
-		n.start.hasAnswer = false // The node may be dark, and knows that it is behind.
+		// The node may be dark, and knows that it is behind.
+		n.start.isConfirmed = false
+		clear(n.start.answers)
+		n.resetContacts()
 	}
 	n.startPoll(now) // Another source may have the revision too.
 }

@@ -24,6 +24,10 @@ const (
 	maxTransfers = 3
 	// sourceCount nodes stand in for the sources of a node that has none by its role.
 	sourceCount = 2
+	// minWitnessCount lets a fleet start without two of its witnesses.
+	minWitnessCount = 5
+	// maxContactsPerScan keeps the requests of a centre, which hears every station, to a sixth of its endpoint's limit.
+	maxContactsPerScan = 1024
 )
 
 // Times.
@@ -36,6 +40,12 @@ const (
 	backoffDivisor = 8
 	// startTimeout is how long a node that has started waits for further sources, once one has answered.
 	startTimeout = 2 * time.Second
+	// minStartPollInterval is the least time between two polls of a node that is catching up.
+	minStartPollInterval = 500 * time.Millisecond
+	// A scan in each contactScanInterval asks the peers that were heard within contactLifetime, which exceeds the keepalives' interval.
+	contactScanInterval, contactLifetime, contactTimeout = 2 * time.Second, 30 * time.Second, 10 * time.Second
+	// A station asks wired relays only wiredContactDelay after a revision. By then those that have it have asked the station.
+	wiredContactDelay = 5 * time.Second
 	// retryInterval exceeds a round trip with a handshake, and pageRetryInterval the wait of a page for a field relay's budget.
 	retryInterval, pageRetryInterval = time.Second, 3 * time.Second
 	// A transfer ends after maxPageTimeouts in a row. Each lets another transfer go first.

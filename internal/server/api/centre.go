@@ -76,7 +76,11 @@ func registerAtCentre[I, O any](s *server, router huma.API, handler func(context
 }
 
 func (h *centreHandlers) listStations(context.Context, *struct{}) (*response[client.Fleet], error) {
-	return &response[client.Fleet]{h.centre.Stations.DescribeFleet()}, nil
+	listing := h.centre.Stations.DescribeFleet()
+	if publisher, canPublish := h.centre.Node.(Publisher); canPublish {
+		listing.OtherCentres = publisher.ListOtherCentres()
+	}
+	return &response[client.Fleet]{listing}, nil
 }
 
 type keyInput struct {

@@ -21,6 +21,8 @@ const fleetTransferTimeout = 3 * time.Minute
 type Publisher interface {
 	// PublishFleet returns once the signed file content is in use and on disk. A *decision.Error means that it had no effect.
 	PublishFleet(content []byte) error
+	// ListOtherCentres returns the fleet's other centres, in order of ID.
+	ListOtherCentres() []client.CentreState
 }
 
 func (s *server) registerFleetOperations(router huma.API, h *centreHandlers) {

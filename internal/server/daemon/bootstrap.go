@@ -170,6 +170,7 @@ func (b *bootstrap) fetchRevision(ctx context.Context, provisional *fleet.Fleet,
 	})
 	node := fleetsync.New(now, fleetsync.Config{
 		Self: identity.Self, Snapshot: fleetsync.NewEmptySnapshot(provisional, b.config.Publishing.parseSigners()), RPC: layers.RPC(), Random: random,
+		ListHeardPeers: func(time.Duration) []fleet.StationID { return nil },
 	})
 	b.logger.Info("a relay has answered; fetching its fleet file", "relay_address", provisional.FindByID(identity.Peer).Address, "id", identity.Self)
 	for answeredAt, loggedAt := now.Mono, now.Mono; now.Mono < answeredAt+bootstrapSilence; {

@@ -9,6 +9,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"github.com/pelham-grid/gonogo/client"
 	"github.com/pelham-grid/gonogo/internal/base/clock"
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
 	"github.com/pelham-grid/gonogo/internal/overlay/fleetsync"
@@ -151,6 +152,27 @@ func (p *publisher) reloadFiles() (err error) {
 		p.mutex.Unlock()
 	}
 	return err
+}
+
+// ListOtherCentres is api.Publisher.ListOtherCentres.
+func (d *driver) ListOtherCentres() (centres []client.CentreState) {
+	p := d.publisher
+	if p == nil {
+		return nil
+	}
+	_ = d.callEngine(func(clock.Now) error { // It fails only after stop.
+		for _, centre := range d.GetFleet().ListCentres() {
+			state := client.CentreState{Name: centre.Name}
+			if revision, isKnown := d.engine.FleetSync().GetCentreRevision(centre.ID); isKnown {
+				state.FleetRevision = revision.String()
+			}
+			if centre.ID != p.daemon.self {
+				centres = append(centres, state)
+			}
+		}
+		return nil
+	})
+	return centres
 }
 
 // PublishFleet is api.Publisher.PublishFleet.

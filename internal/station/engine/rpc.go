@@ -32,6 +32,7 @@ func (e *Engine) pollRPC(now clock.Now) {
 			e.node.Reconciler.HandleEvent(e.node.CorrectClock(now), &event)
 			e.live.ApplyChanges(now)
 		case e.node.Self.IsCentre:
+			e.observeReportedRevision(&event)
 			e.centre.events = append(e.centre.events, event)
 		case event.Type == rpc.EventRequest:
 			e.RPC().Reject(now, event.Request)

@@ -93,7 +93,8 @@ func DecodeReport(body []byte) (*Report, error) {
 	return report, c.Finish()
 }
 
-func (r *Report) codeFields(c *codec.Coder) {
+// codeHeader codes the fields up to Health.
+func (r *Report) codeHeader(c *codec.Coder) (hasExtension bool) {
 	codeUint32(c, &r.Sequence)
 	codec.Unsigned(c, &r.Receipt, math.MaxUint64)
 	c.Time(&r.ResumeFrom)
@@ -102,7 +103,11 @@ func (r *Report) codeFields(c *codec.Coder) {
 		c.Text(&r.Name, fleet.MaxNameBytes)
 	}
 	r.HasTexts = CodeHealth(c, &r.Health, r.HasTexts)
-	if hasExtension {
+	return hasExtension
+}
+
+func (r *Report) codeFields(c *codec.Coder) {
+	if r.codeHeader(c) {
 		c.Delimited(func(c *codec.Coder) {
 			codec.Optional(c, &r.Equipment, func(update *EquipmentUpdate) { update.codeFields(c) })
 			codec.Optional(c, &r.Traffic, func(traffic *Traffic) { traffic.codeFields(c) })
