@@ -34,6 +34,8 @@ type lineage struct {
 	nextID StationID
 	// removed is in order of removal.
 	removed []removedStation
+	// rekeyed has, in ascending order, each ID whose key a build has replaced.
+	rekeyed []StationID
 	// signerLists has the value of each signers attribute, oldest first.
 	signerLists []string
 	// signed is nil unless the fleet's file has a signature.
@@ -46,12 +48,28 @@ func (f *Fleet) GetSerial() Serial { return f.serial }
 // HasIssuedID reports whether a current or removed station has id.
 func (f *Fleet) HasIssuedID(id StationID) bool { return id != 0 && id < f.nextID }
 
+// HasReplacedKey reports whether a predecessor of f had another key for id.
+func (f *Fleet) HasReplacedKey(id StationID) bool {
+	_, found := slices.BinarySearch(f.rekeyed, id)
+	return found
+}
+
+// ListRekeyedIn returns the IDs for which other has another key than f.
+func (f *Fleet) ListRekeyedIn(other *Fleet) (ids []StationID) {
+	for index := range f.stations {
+		if kept := other.FindByID(f.stations[index].ID); kept != nil && kept.PublicKey != f.stations[index].PublicKey {
+			ids = append(ids, kept.ID)
+		}
+	}
+	return ids
+}
+
 // HasSameStations ignores the serial number and the removed stations.
 func (f *Fleet) HasSameStations(other *Fleet) bool { return slices.Equal(f.stations, other.stations) }
 
 // Equal reports whether both fleets give the same file.
 func (f *Fleet) Equal(other *Fleet) bool {
-	return f.serial == other.serial && f.nextID == other.nextID && slices.Equal(f.removed, other.removed) && f.HasSameStations(other) &&
+	return f.serial == other.serial && f.nextID == other.nextID && slices.Equal(f.removed, other.removed) && slices.Equal(f.rekeyed, other.rekeyed) && f.HasSameStations(other) &&
 		slices.Equal(f.signerLists, other.signerLists) && (f.signed == nil) == (other.signed == nil) && (f.signed == nil || f.signed.Signature == other.signed.Signature)
 }
 
@@ -116,8 +134,10 @@ func (f *Fleet) deriveLineage(previous *Fleet) lineage {
 	for _, station := range previous.ListAbsentFrom(f) {
 		removed = append(removed, removedStation{station.ID, station.PublicKey.computeFingerprint()})
 	}
+	rekeyed := append(previous.ListRekeyedIn(f), previous.rekeyed...)
+	slices.Sort(rekeyed)
 	return lineage{
-		serial: previous.serial + 1, nextID: max(f.nextID, previous.nextID),
+		serial: previous.serial + 1, nextID: max(f.nextID, previous.nextID), rekeyed: slices.Compact(rekeyed),
 		removed: removed[max(0, len(removed)-maxRemovedStations):], signerLists: previous.signerLists,
 	}
 }

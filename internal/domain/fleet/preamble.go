@@ -56,6 +56,9 @@ func writeAttributes(output io.Writer, f *Fleet) error {
 	for _, removed := range f.removed {
 		line = fmt.Appendf(line, ",removed=%d:%016x", removed.id, removed.keyFingerprint)
 	}
+	for _, id := range f.rekeyed {
+		line = fmt.Appendf(line, ",rekeyed=%d", id)
+	}
 	for _, list := range f.signerLists {
 		line = append(line, signersAttribute+list...)
 	}
@@ -113,7 +116,19 @@ func (p *preamble) parseAttributes(cells []string) (err error) {
 	nextID, idErr := values.parseNumber("next_id", 1, uint64(MaxStationID)+1)
 	serial, serialErr := values.parseNumber("serial", 0, math.MaxInt64)
 	p.stationCount, p.nextID, p.serial = int(stationCount), StationID(nextID), Serial(serial)
-	return cmp.Or(countErr, idErr, serialErr, p.parseRemovedStations(values["removed"]))
+	return cmp.Or(countErr, idErr, serialErr, p.parseRemovedStations(values["removed"]), p.parseRekeyedStations(values["rekeyed"]))
+}
+
+func (p *preamble) parseRekeyedStations(values []string) error {
+	for _, value := range values {
+		id, err := strconv.ParseUint(value, 10, 32)
+		if err != nil || id == 0 || StationID(id) >= p.nextID {
+			return fmt.Errorf("rekeyed=%.80q is not an ID below next_id=%d", value, p.nextID)
+		}
+		p.rekeyed = append(p.rekeyed, StationID(id))
+	}
+	slices.Sort(p.rekeyed)
+	return nil
 }
 
 func (p *preamble) parseRemovedStations(values []string) error {

@@ -1,6 +1,7 @@
 package wire
 
 import (
+	"encoding/binary"
 	"errors"
 	"time"
 
@@ -21,7 +22,19 @@ type Offer struct {
 	// Seals is indexed like the members, and is valid for those in Sealed.
 	Seals  []Seal
 	Sealed protocol.MemberSet
+	// KeyDigest, unless zero, admits only the relays that have the initiator's public keys for the members.
+	KeyDigest KeyDigest
 }
+
+// KeyDigest identifies the public keys of a group. It is too short to authenticate them.
+type KeyDigest uint32
+
+const (
+	// keyDigestTag is the extension of an opening that holds Offer.KeyDigest.
+	keyDigestTag codec.FieldTag = 1
+	// keyDigestBytes is its value, and keyDigestHeaderBytes its tag and the two lengths.
+	keyDigestBytes, keyDigestHeaderBytes = 4, 3
+)
 
 // FindRelayIndex returns the index in Route of the relay to which member is assigned.
 func (o *Offer) FindRelayIndex(member fleet.StationID) int {
@@ -110,8 +123,12 @@ func (o *Opening) Encode() []byte {
 	} else if o.Offer != nil {
 		o.Offer.write(&w)
 	}
-	if o.Extensions != "" {
-		writeFields(&w, o.Extensions)
+	extensions := o.Extensions
+	if o.Offer != nil && o.Offer.KeyDigest != 0 {
+		extensions = extensions.With(keyDigestTag, binary.BigEndian.AppendUint32(nil, uint32(o.Offer.KeyDigest)))
+	}
+	if extensions != "" {
+		writeFields(&w, extensions)
 	}
 	return w.finish()
 }
@@ -143,6 +160,9 @@ func DecodeOpening(message []byte) (Opening, error) {
 	}
 	if !r.isExhausted() {
 		o.Extensions = readFields(&r, uint64(len(message)))
+	}
+	if digest, _ := o.Extensions.Get(keyDigestTag); o.Offer != nil && len(digest) == keyDigestBytes {
+		o.Offer.KeyDigest = KeyDigest(binary.BigEndian.Uint32(digest))
 	}
 	if r.hasFailed || !r.isExhausted() || o.Role == RoleInitiator && !hasSpec {
 		return o, errInvalidOpening

@@ -39,7 +39,11 @@ func (o *Offer) GetInvitationBytes() int {
 
 // GetOfferBytes returns about how long the offer to a relay is, with sealCount seals.
 func (o *Offer) GetOfferBytes(sealCount int) int {
-	return o.GetInvitationBytes() + relayPaceBytes + o.Route.getBytes(len(o.Spec.Members)) + (sealCount-1)*sealBytes
+	size := o.GetInvitationBytes() + relayPaceBytes + o.Route.getBytes(len(o.Spec.Members)) + (sealCount-1)*sealBytes
+	if o.KeyDigest != 0 {
+		size += keyDigestHeaderBytes + keyDigestBytes
+	}
+	return size
 }
 
 func (r Route) getBytes(memberCount int) int {

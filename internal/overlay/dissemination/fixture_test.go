@@ -130,6 +130,8 @@ func (s *station) FindSecondaryRelay(relay fleet.StationID) fleet.StationID {
 	return s.secondaries[relay]
 }
 
+func (*station) ComputeKeyDigest([]fleet.StationID) wire.KeyDigest { return 0 }
+
 func (*station) ListFieldRelays(fleet.StationID) []fleet.StationID { return nil }
 
 func (*station) HasWiredTower() bool         { return false }

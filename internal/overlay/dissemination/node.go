@@ -54,6 +54,8 @@ type Host interface {
 	FindSecondaryRelay(relay fleet.StationID) fleet.StationID
 	// ListFieldRelays returns the other stations that would serve member without the wired relays of its tower, in order.
 	ListFieldRelays(member fleet.StationID) []fleet.StationID
+	// ComputeKeyDigest returns the digest of the public keys that this station's fleet has for members.
+	ComputeKeyDigest(members []fleet.StationID) wire.KeyDigest
 	// HasWiredTower reports whether this is a field station whose tower has a wired relay, lost or not.
 	HasWiredTower() bool
 	// IsLost reports whether the wired relay of a cell node has been replaced.

@@ -123,6 +123,10 @@ func (r *relay) takeOffer(now clock.Now, sender fleet.StationID, opening *wire.O
 
 func (r *relay) start(now clock.Now, sender fleet.StationID, opening *wire.Opening) (isStarted bool) {
 	offer, route := opening.Offer, r.node.extendRoute(opening.Offer)
+	if offer.KeyDigest != 0 && offer.KeyDigest != r.node.host.ComputeKeyDigest(offer.Spec.Members) {
+		// This relay would take the claims of a replaced key, from the member itself or from its relay.
+		return false
+	}
 	owner := offer.Route.FindRelay(sender)
 	isFieldHelper := owner >= 0 && sender.IsCell() && offer.Route.FindRelay(r.node.self) < 0 && r.node.isFieldRelay(offer, r.node.self)
 	if isFieldHelper && route.FindRelay(r.node.self) < 0 {

@@ -7,25 +7,30 @@ import (
 	"github.com/pelham-grid/gonogo/internal/overlay/rpc"
 )
 
-// A centre's orders operate equipment, so a station does not take a relay's word for their source:
-// a relay with an earlier fleet file forwards for a key that has been replaced.
+// A relay with an earlier fleet file forwards for a key that has been replaced or removed. So a station does not take a relay's
+// word for the source of a centre's order, which operates equipment, nor for a source that has had another key.
 
-// centreMACTag is the extension of an envelope that holds the MAC of its body, from a centre to the destination.
+// centreMACTag is the extension of an envelope that holds the MAC of its body, from the source to the destination.
 const centreMACTag codec.FieldTag = 1
+
+func (r *controlRouter) needsMAC(source *fleet.Station, body []byte) bool {
+	return r.config.Fleet.HasReplacedKey(source.ID.GetProcess()) || source.IsCentre && rpc.HasOrder(body)
+}
 
 // encodeEnvelope returns the message for hop.
 func (r *controlRouter) encodeEnvelope(envelope wire.Envelope, hop fleet.StationID) []byte {
 	self := r.config.Self
-	if self.IsCentre && envelope.Source == self.ID && hop != envelope.Destination && rpc.HasOrder(envelope.Body) {
+	if envelope.Source == self.ID && hop != envelope.Destination && r.needsMAC(self, envelope.Body) {
 		envelope.Extensions = envelope.Extensions.With(centreMACTag, r.config.Sessions.ComputeMessageMAC(envelope.Destination, envelope.Body))
 	}
 	return envelope.Encode(self.ID, hop)
 }
 
-// isForgedOrder reports whether sender has forwarded an order in the name of a centre whose key has not authenticated it.
+// isForgedOrder reports whether sender has forwarded a message whose source is not in the fleet, or that lacks the MAC that it needs.
 func (r *controlRouter) isForgedOrder(envelope *wire.Envelope, sender fleet.StationID) bool {
-	if source := r.config.Fleet.FindByID(envelope.Source); envelope.Source == sender || source == nil || !source.IsCentre || !rpc.HasOrder(envelope.Body) {
-		return false
+	source := r.config.Fleet.FindByID(envelope.Source)
+	if source == nil || envelope.Source.GetProcess() == sender.GetProcess() || !r.needsMAC(source, envelope.Body) {
+		return source == nil
 	}
 	mac, _ := envelope.Extensions.Get(centreMACTag)
 	return !r.config.Sessions.VerifyMessageMAC(envelope.Source, envelope.Body, mac)

@@ -70,6 +70,8 @@ type Network struct {
 	liveness      livenessReporter
 	startedAt     time.Duration
 	isDraining    bool
+	// hasReplacedKey has the stations whose key a fleet has replaced since the start.
+	hasReplacedKey map[fleet.StationID]bool
 
 	// now is the time of the current call, for the transport's questions.
 	now          clock.Now
@@ -93,6 +95,7 @@ func New(now clock.Now, config Config) *Network {
 	})
 	n.gate, n.dispatchTimer.Fire = admission.NewGate(n.linkState.GetConditions(), n.scheduler, config.Random.Float64()), n.dispatchInvitations
 	n.liveness.timer.Fire, n.liveness.acceptedUntil = n.reportLiveness, map[fleet.StationID]time.Duration{}
+	n.hasReplacedKey = map[fleet.StationID]bool{}
 	n.applyPlacement(now, placement.Get(config.Fleet))
 	return n
 }
@@ -100,6 +103,7 @@ func New(now clock.Now, config Config) *Network {
 // SetFleet replaces the fleet. Measurements and reservations stay. rekeyed lists the peers whose
 // sessions were dropped.
 func (n *Network) SetFleet(now clock.Now, self *fleet.Station, f *fleet.Fleet, rekeyed []fleet.StationID) {
+	n.recordReplacedKeys(f)
 	n.now, n.config.Self, n.config.Fleet = now, self, f
 	n.transport.SetFleet(self, f, rekeyed)
 	n.planner.SetFleet(self, f)

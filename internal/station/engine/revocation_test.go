@@ -2,7 +2,6 @@ package engine_test
 
 import (
 	"crypto/rand"
-	"errors"
 	"fmt"
 	"slices"
 	"testing"
@@ -11,7 +10,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pelham-grid/gonogo/internal/base/clock"
-	"github.com/pelham-grid/gonogo/internal/base/testutil"
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
 	"github.com/pelham-grid/gonogo/internal/domain/fleet"
 	"github.com/pelham-grid/gonogo/internal/link/mux"
@@ -114,7 +112,7 @@ func TestMemberWithTheRevisionHasNoGoOnTheVoteOfARevokedKey(t *testing.T) {
 
 // All honest members have the new key, so the holder of the old one cannot open its seal, and the unchanged program stays out.
 // A valid seal stands for a modified program that votes without the threshold.
-func TestKnownIssueLaggingRelayCountsTheVoteOfARevokedKeyThatIgnoresItsSeal(t *testing.T) {
+func TestLaggingRelayCountsNoVoteOfARevokedKeyThatIgnoresItsSeal(t *testing.T) {
 	f := startFleet(t, 6, nil)
 	_, others := f.splitByRole()
 	initiator, revoked, updated := others[0], others[1], others[2]
@@ -129,9 +127,5 @@ func TestKnownIssueLaggingRelayCountsTheVoteOfARevokedKeyThatIgnoresItsSeal(t *t
 		require.NoError(t, e.ResealUnsentOffer(id, 1, &node.Node{Fleet: f.GetFleet(), Sessions: mux.New(sessions)}))
 	})
 	f.advance(testDeadline + decision.ExecuteWindow)
-	var violation error
-	if f.countEvents(updated, id, decision.EventExecute) > 0 {
-		violation = errors.New("a member with the revision has executed on the vote of the revoked key")
-	}
-	testutil.RequireKnownIssue(t, violation)
+	require.Empty(t, f.executeTimes[id], "executions with a modified program")
 }

@@ -103,6 +103,7 @@ func (s *Set) Initiate(now clock.Now, record decision.Record, plan *planner.Plan
 		return nil, err
 	}
 	offer.Spec, offer.Sealed = record.Spec, protocol.AllMembers(len(offer.Seals))
+	offer.KeyDigest = s.Network.ChooseKeyDigest(record.Spec.Members)
 	s.Network.Debit(offer)
 	m = s.addDecision(now, record, false)
 	m.route.unsentOffer, m.route.waitedTime = offer, waitedTime
