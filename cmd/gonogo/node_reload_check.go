@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"time"
 
@@ -51,7 +52,9 @@ func checkReloadable(ctx context.Context, configPath string) error {
 		return err
 	}
 	stations, err := daemon.LoadFleet(&config)
-	if err != nil {
+	if errors.Is(err, daemon.ErrFetchDue) {
+		return fmt.Errorf("%s is valid, but needs a restart: %w", configPath, err)
+	} else if err != nil {
 		return err
 	}
 	switch self := stations.FindByName(config.Station); {

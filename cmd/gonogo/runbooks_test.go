@@ -72,8 +72,8 @@ func (f *runbookFleet) writeConfig(node string, index, minSerial int) {
 	config := daemon.DefaultConfig()
 	config.Station, config.KeyFile, config.DataDirectory, config.API.ListenAddress = node, "station.key", "../../var/lib/gonogo", f.getAddress(index)
 	config.Publishing = daemon.PublishingConfig{Signers: f.signers, MinSerial: minSerial, RelayAddress: f.getAddress(0), RelayKey: strings.Split(f.rows[0], ",")[2]}
-	if index == 0 {
-		config.FleetFile, config.Publishing = "fleet.csv", daemon.PublishingConfig{Signers: f.signers}
+	if config.FleetFile = "fleet.csv"; index == 0 {
+		config.Publishing = daemon.PublishingConfig{Signers: f.signers}
 	}
 	require.NoError(f.t, config.WriteFile(f.getConfigFile(node)))
 }

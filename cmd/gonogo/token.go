@@ -2,6 +2,8 @@ package main
 
 import (
 	"fmt"
+	"io"
+	"os"
 	"slices"
 	"strings"
 
@@ -54,6 +56,9 @@ func createToken(cmd *cobra.Command, tokensFile, name string, scopeNames []strin
 	if err != nil {
 		return err
 	}
+	if err := restrictOutputFile(cmd.OutOrStdout()); err != nil {
+		return fmt.Errorf("standard output is a file that other users can read, so no token was created: %w", err)
+	}
 	err = access.UpdateFile(tokensFile, func(tokens []access.Token) ([]access.Token, error) {
 		if slices.ContainsFunc(tokens, func(other access.Token) bool { return other.Name == name }) {
 			return nil, fmt.Errorf("%s already has a token named %q; revoke it first", tokensFile, name)
@@ -66,6 +71,19 @@ func createToken(cmd *cobra.Command, tokensFile, name string, scopeNames []strin
 	fmt.Fprintf(cmd.ErrOrStderr(), "Added %q to %s. %s\n", name, tokensFile, reloadReminder)
 	_, err = fmt.Fprintln(cmd.OutOrStdout(), secret)
 	return err
+}
+
+// restrictOutputFile takes the access of other users from a regular file, which a shell's redirection usually grants.
+func restrictOutputFile(output io.Writer) error {
+	file, isFile := output.(*os.File)
+	if !isFile {
+		return nil
+	}
+	info, err := file.Stat()
+	if err != nil || !info.Mode().IsRegular() || info.Mode().Perm()&0o077 == 0 {
+		return err
+	}
+	return file.Chmod(info.Mode().Perm() &^ 0o077)
 }
 
 func listTokens(cmd *cobra.Command, tokensFile string, _ []string) error {

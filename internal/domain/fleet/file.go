@@ -22,6 +22,23 @@ func Load(path string) (*Fleet, error) { return Reload(path, nil) }
 
 // Reload is Load, but returns known, which may be nil, if that was loaded from a file with the same content.
 func Reload(path string, known *Fleet) (*Fleet, error) {
+	content, err := readFile(path)
+	if err != nil {
+		return nil, err
+	}
+	digest := sha256.Sum256(content)
+	if known != nil && known.fileDigest == digest {
+		return known, nil
+	}
+	f, err := parseContent(content)
+	if err != nil {
+		return nil, fmt.Errorf("fleet file %s: %w", path, err)
+	}
+	f.fileDigest = digest
+	return f, nil
+}
+
+func readFile(path string) ([]byte, error) {
 	file, err := os.Open(path)
 	if err != nil {
 		return nil, fmt.Errorf("fleet file: %w", err)
@@ -34,16 +51,7 @@ func Reload(path string, known *Fleet) (*Fleet, error) {
 	if _, err := content.ReadFrom(&sizeLimitedReader{input: file}); err != nil {
 		return nil, fmt.Errorf("fleet file %s: %w", path, err)
 	}
-	digest := sha256.Sum256(content.Bytes())
-	if known != nil && known.fileDigest == digest {
-		return known, nil
-	}
-	f, err := parseContent(content.Bytes())
-	if err != nil {
-		return nil, fmt.Errorf("fleet file %s: %w", path, err)
-	}
-	f.fileDigest = digest
-	return f, nil
+	return content.Bytes(), nil
 }
 
 // Parse reads a fleet file. Its errors name the line and the cause.
@@ -159,6 +167,11 @@ func writeStations(output io.Writer, f *Fleet) error {
 
 // Save replaces the fleet file at path atomically and durably. The file holds no secret, and has mode 0644.
 func Save(path string, f *Fleet) error {
+	return saveFile(path, f, func(content []byte) []byte { return content })
+}
+
+// saveFile writes what transform makes of the text of f.
+func saveFile(path string, f *Fleet, transform func(content []byte) []byte) error {
 	if target, err := filepath.EvalSymlinks(path); err == nil {
 		path = target
 	} else if _, linkErr := os.Readlink(path); linkErr == nil {
@@ -168,7 +181,7 @@ func Save(path string, f *Fleet) error {
 	var content bytes.Buffer
 	err := Write(&content, f)
 	if err == nil {
-		err = durable.ReplaceFile(path, content.Bytes(), 0o644)
+		err = durable.ReplaceFile(path, transform(content.Bytes()), 0o644)
 	}
 	if err != nil {
 		return fmt.Errorf("write fleet file %s: %w", path, err)

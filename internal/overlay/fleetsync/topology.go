@@ -76,12 +76,23 @@ func buildTopology(f *fleet.Fleet) *topology {
 	return t
 }
 
-// ListSources returns the nodes that station polls.
-func (s *Snapshot) ListSources(station fleet.StationID) (sources []*fleet.Station) {
-	for _, id := range getTopology(s.Fleet).sources[station] {
-		sources = append(sources, s.Fleet.FindByID(id))
+// ListServers returns the nodes to ask for a revision that changes station, in order. The revision may change its sources too, so
+// the centres, the wired relays and nodes from all over the fleet follow.
+func (s *Snapshot) ListServers(station fleet.StationID) (servers []*fleet.Station) {
+	t, stations := getTopology(s.Fleet), s.Fleet.Stations()
+	ids := slices.Clone(t.sources[station])
+	for _, nodes := range t.witnesses {
+		ids = append(ids, nodes[0])
 	}
-	return sources
+	for index := range min(spareServerCount, len(stations)) {
+		ids = append(ids, stations[index*len(stations)/min(spareServerCount, len(stations))].ID)
+	}
+	for index, id := range ids {
+		if id != station && !slices.Contains(ids[:index], id) {
+			servers = append(servers, s.Fleet.FindByID(id))
+		}
+	}
+	return servers
 }
 
 // listDependentsOfRemovedKeys returns the dependents in previous of each node whose key next lacks. Such a node never gets next.

@@ -76,6 +76,12 @@ func (n *Node) compareSerial(peer fleet.StationID, serial fleet.Serial) {
 	}
 }
 
+// Fetch asks peer for a newer revision.
+func (n *Node) Fetch(peer fleet.StationID) { n.compareSerial(peer, n.snapshot.Fleet.GetSerial()+1) }
+
+// IsFetching is false once every transfer has been applied, refused or given up.
+func (n *Node) IsFetching() bool { return len(n.transfers) > 0 }
+
 // restartTransfers follows a change of the base.
 func (n *Node) restartTransfers() {
 	previous := n.transfers

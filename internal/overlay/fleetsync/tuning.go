@@ -24,6 +24,8 @@ const (
 	maxTransfers = 3
 	// sourceCount nodes stand in for the sources of a node that has none by its role.
 	sourceCount = 2
+	// spareServerCount nodes, spread over the fleet, can serve a station whose revision changes its sources and the centres too.
+	spareServerCount = 16
 	// minWitnessCount lets a fleet start without two of its witnesses.
 	minWitnessCount = 5
 	// maxContactsPerScan keeps the requests of a centre, which hears every station, to a sixth of its endpoint's limit.

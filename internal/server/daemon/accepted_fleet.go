@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io/fs"
 	"log/slog"
+	"os"
 	"path/filepath"
 	"sync"
 	"time"
@@ -74,15 +75,23 @@ func (c fleetChoice) requireFile() (membership, error) {
 	return c.member, nil
 }
 
-// errFetchDue means that a start would fetch a fleet file.
-var errFetchDue = errors.New("a start will fetch a fleet file from a relay")
+// describeFetchCause leaves out the advice of unusableErr, since the file on the disk may be older than node.yaml.
+func (c fleetChoice) describeFetchCause() string {
+	if unknown, isUnknown := errors.AsType[*unknownStationError](c.unusableErr); isUnknown && unknown.keyOwner != "" {
+		return fmt.Sprintf("station: %s, which has key_file under the name %q", unknown.description, unknown.keyOwner)
+	}
+	return c.unusableErr.Error()
+}
+
+// ErrFetchDue means that a start would fetch a fleet file.
+var ErrFetchDue = errors.New("a start will fetch a fleet file from a relay")
 
 // checkMembership returns what a start would use. It also fails on a file that a start would only log.
 func checkMembership(config *Config) (membership, error) {
-	accepted, _ := fleet.Load(config.getAcceptedFleetFile()) // A start also carries on without it.
+	accepted, _ := fleet.LoadCopy(config.getAcceptedFleetFile()) // A start also carries on without it.
 	choice := chooseFleet(config, accepted)
 	if choice.fileErr == nil && choice.unusableErr != nil && len(choice.listRelays(config)) > 0 {
-		return membership{}, fmt.Errorf("%w, because of %s", errFetchDue, choice.unusableErr.Error())
+		return membership{}, fmt.Errorf("%w, because of %s", ErrFetchDue, choice.describeFetchCause())
 	}
 	return choice.requireFile()
 }
@@ -98,20 +107,40 @@ func LoadFleet(config *Config) (*fleet.Fleet, error) {
 type fleetCopy struct {
 	path, historyPath string
 	logger            *slog.Logger
+	// fleetFileAtStart describes fleet_file as the start found it, and may be nil.
+	fleetFileAtStart fs.FileInfo
 
 	mutex sync.Mutex
 	// saved is the file's content, or nil.
-	saved     *fleet.Fleet
+	saved *fleet.Fleet
+	// savedInfo describes the file that holds saved.
+	savedInfo fs.FileInfo
 	hasFailed bool
 }
 
 // openFleetCopy carries on without a damaged copy, which the next save replaces.
 func openFleetCopy(config *Config, logger *slog.Logger) *fleetCopy {
-	saved, err := fleet.Load(config.getAcceptedFleetFile())
+	info := statFile(config.getAcceptedFleetFile())
+	saved, err := fleet.LoadCopy(config.getAcceptedFleetFile())
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		logger.Error("cannot check whether the fleet file is older than the accepted one", "error", err)
 	}
-	return &fleetCopy{path: config.getAcceptedFleetFile(), historyPath: config.getFleetHistoryFile(), logger: logger, saved: saved}
+	return &fleetCopy{
+		path: config.getAcceptedFleetFile(), historyPath: config.getFleetHistoryFile(), logger: logger,
+		fleetFileAtStart: statFile(config.FleetFile), saved: saved, savedInfo: info,
+	}
+}
+
+// statFile returns nil on any error.
+func statFile(path string) fs.FileInfo {
+	info, _ := os.Stat(path)
+	return info
+}
+
+// isFileReplaced reports whether path exists, and has been written or replaced since statFile returned previous.
+func isFileReplaced(path string, previous fs.FileInfo) bool {
+	info := statFile(path)
+	return info != nil && (previous == nil || !os.SameFile(info, previous) || !info.ModTime().Equal(previous.ModTime()))
 }
 
 // save waits for the disk if getMember returns a fleet that the file does not hold. It logs a failure, which retrySaves repairs.
@@ -119,19 +148,21 @@ func (c *fleetCopy) save(getMember func() *membership) error {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	member := getMember()
-	if c.saved == nil || c.saved != member.fleet && !c.saved.Equal(member.fleet) {
+	// A disk that is mounted again brings an earlier file back.
+	if c.saved == nil || c.saved != member.fleet && !c.saved.Equal(member.fleet) || isFileReplaced(c.path, c.savedInfo) {
 		var err error
 		if member.snapshot != nil {
 			// After a crash between the two writes, the node fetches the revision again, which gives a new history.
 			err = durable.ReplaceFile(c.historyPath, member.snapshot.EncodeHistory(), 0o644)
 		}
-		if err = errors.Join(err, fleet.Save(c.path, member.fleet)); err != nil {
+		if err = errors.Join(err, fleet.SaveCopy(c.path, member.fleet)); err != nil {
 			if !c.hasFailed {
 				c.logger.Warn("until the accepted fleet is saved, a restart would accept an older fleet file", "error", err)
 			}
 			c.hasFailed = true
 			return err
 		}
+		c.savedInfo = statFile(c.path)
 	}
 	c.saved, c.hasFailed = member.fleet, false
 	return nil

@@ -1,6 +1,7 @@
 package daemon
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -10,6 +11,10 @@ import (
 	"net"
 	"net/netip"
 	"os"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"syscall"
 	"time"
 
 	"github.com/pelham-grid/gonogo/internal/base/clock"
@@ -26,10 +31,12 @@ import (
 const (
 	// Identity queries follow each other after minQueryInterval at first, and after up to maxQueryInterval.
 	minQueryInterval, maxQueryInterval = 500 * time.Millisecond, 15 * time.Second
-	// bootstrapLogInterval is the time between log lines while the node waits.
-	bootstrapLogInterval = time.Minute
-	// bootstrapSilence exceeds the interval of polls. After it, the relay is given up.
-	bootstrapSilence = 15 * time.Minute
+	queriesPerInterval                 = 4
+	// A server that had no usable revision is left alone for up to maxServerBackoff, and with each repeat for refetchDelayFactor
+	// times the length of its fetch more.
+	maxServerBackoff, refetchDelayFactor = time.Minute, 10
+	// While the node waits, it logs after firstLogDelay and then in each bootstrapLogInterval.
+	firstLogDelay, bootstrapLogInterval = 2 * time.Second, time.Minute
 	// maxReadWait bounds the time that a stop takes.
 	maxReadWait = 200 * time.Millisecond
 )
@@ -50,6 +57,16 @@ type bootstrap struct {
 	buffer     [session.MaxDatagramBytes]byte
 	// wireBytes have been sent and received.
 	wireBytes uint64
+	// sendErr is the result of the last send.
+	sendErr error
+}
+
+// fleetServer is a node that a bootstrap asks.
+type fleetServer struct {
+	*fleet.Station
+	// failureCount fetches have given no usable revision, and the next may begin at retryAt.
+	failureCount int
+	retryAt      time.Time
 }
 
 // obtainMembership returns the node's fleet and key at its start, and sets isReloadDue if fleet_file is refused.
@@ -63,28 +80,71 @@ func (d *daemon) obtainMembership(ctx context.Context) (member membership, err e
 	if len(relays) == 0 {
 		return member, start.unusableErr
 	}
-	d.logger.Warn("fetching a fleet file, since none on the disk is usable", "cause", start.unusableErr)
+	d.logger.Warn("fetching a fleet file, since none on the disk is usable", "cause", start.describeFetchCause())
 	b := &bootstrap{config: &d.config, logger: d.logger, readClock: d.options.Clock, accepted: accepted, newest: start.newest}
 	fetchContext, cancel := context.WithCancel(ctx)
-	defer cancel()
 	done := make(chan struct{})
 	go func() {
 		defer close(done)
 		member, err = b.fetchMembership(fetchContext, relays)
 	}()
-	if !d.waitUnlessStopped(ctx, done) {
-		cancel()
-		<-done
+	reloaded, isStopped := d.waitForFetch(ctx, done)
+	cancel()
+	<-done
+	switch d.bootstrapBytes = b.wireBytes; {
+	case isStopped:
 		return membership{}, errStoppedWhileFetching
+	case reloaded != nil:
+		return *reloaded, nil
+	default:
+		return member, err
 	}
-	d.bootstrapBytes = b.wireBytes
-	return member, err
 }
 
-func (b *bootstrap) fetchMembership(ctx context.Context, relays []*fleet.Station) (member membership, err error) {
-	if b.key, err = fleet.LoadPrivateKey(b.config.KeyFile); err != nil {
-		return member, &fieldError{field: "key_file", cause: err}
+// waitForFetch serves reloads until done is closed, or one of them finds a usable fleet on the disk, which it returns.
+func (d *daemon) waitForFetch(ctx context.Context, done <-chan struct{}) (reloaded *membership, isStopped bool) {
+	results, hasReloaded := make(chan membership, 1), atomic.Bool{}
+	reload := func() error {
+		hasReloaded.Store(true)
+		choice := chooseFleet(&d.config, d.fleetCopy.saved)
+		if choice.unusableErr != nil {
+			err := fmt.Errorf("the node goes on fetching a fleet file: %w", cmp.Or(choice.fileErr, choice.unusableErr))
+			d.logger.Error("reload found no usable fleet file", "error", err)
+			return err
+		}
+		select {
+		case results <- choice.member:
+		default:
+		}
+		return choice.fileErr
 	}
+	defer func() { d.isReloadDue = d.isReloadDue || hasReloaded.Load() }()
+	if listener := d.options.ReloadListener; listener != nil {
+		var workers sync.WaitGroup
+		workers.Go(func() { acceptReloads(listener, &workers, reload) })
+		defer func() {
+			_ = listener.SetDeadline(time.Now()) // It fails only on a closed listener, which ends the loop too.
+			workers.Wait()
+			_ = listener.SetDeadline(time.Time{})
+		}()
+	}
+	for {
+		select {
+		case <-done:
+			return nil, ctx.Err() != nil
+		case member := <-results:
+			return &member, false
+		case received := <-d.options.Signals:
+			if received != syscall.SIGHUP {
+				return nil, true
+			}
+			_ = reload() // It has logged a failure.
+		}
+	}
+}
+
+// fetchMembership asks relays in turn, since any of them may lack the revision or have another key by now.
+func (b *bootstrap) fetchMembership(ctx context.Context, relays []*fleet.Station) (member membership, err error) {
 	// Without listen_address the node's port is not known yet. The relay answers to any.
 	var address *net.UDPAddr
 	if b.config.ListenAddress != "" {
@@ -94,11 +154,23 @@ func (b *bootstrap) fetchMembership(ctx context.Context, relays []*fleet.Station
 		return member, &fieldError{field: "listen_address", cause: err}
 	}
 	defer b.connection.Close()
-	for member.fleet == nil && err == nil {
-		var provisional *fleet.Fleet
-		var identity session.Identity
-		if provisional, identity, err = b.queryIdentity(ctx, relays); err == nil {
-			member, err = b.fetchRevision(ctx, provisional, identity)
+	servers := make([]*fleetServer, len(relays))
+	for index, relay := range relays {
+		servers[index] = &fleetServer{Station: relay}
+	}
+	for startedAt, logAt := time.Now(), time.Now().Add(firstLogDelay); member.fleet == nil && err == nil; {
+		if b.key, err = fleet.LoadPrivateKey(b.config.KeyFile); err != nil {
+			return member, &fieldError{field: "key_file", cause: err}
+		}
+		// Those that were asked last go to the end.
+		asked := slices.DeleteFunc(slices.Clone(servers), func(server *fleetServer) bool { return time.Now().Before(server.retryAt) })
+		asked = asked[:min(len(asked), queriesPerInterval)]
+		servers = append(slices.DeleteFunc(servers, func(server *fleetServer) bool { return slices.Contains(asked, server) }), asked...)
+		member, err = b.queryServers(ctx, asked, time.Now().Add(min(minQueryInterval+time.Since(startedAt)/4, maxQueryInterval)))
+		if member.fleet == nil && err == nil && time.Now().After(logAt) {
+			logAt = time.Now().Add(bootstrapLogInterval)
+			b.logger.Warn("no relay answers with a usable fleet file; check its address and key, and that a revision with this node's name and public key has been published",
+				"relay_address", relays[0].Address, "public_key", b.key.DerivePublicKey(), "send_error", b.sendErr)
 		}
 	}
 	return member, err
@@ -117,48 +189,56 @@ func (b *bootstrap) readDatagram(ctx context.Context, timeout time.Duration) (pa
 	return b.buffer[:max(length, 0)], netip.AddrPortFrom(from.Addr().Unmap(), from.Port()), err
 }
 
-func (b *bootstrap) sendDatagram(payload []byte, to netip.AddrPort) error {
+// sendDatagram treats a failure as a loss.
+func (b *bootstrap) sendDatagram(payload []byte, to netip.AddrPort) {
 	b.wireBytes += uint64(len(payload) + transport.HeaderBytes)
-	_, err := b.connection.WriteToUDPAddrPort(payload, to)
-	return err
+	_, b.sendErr = b.connection.WriteToUDPAddrPort(payload, to)
 }
 
-// queryIdentity asks the relays in turn until one answers, and returns a fleet of that relay and this node.
-func (b *bootstrap) queryIdentity(ctx context.Context, relays []*fleet.Station) (*fleet.Fleet, session.Identity, error) {
-	for attempt, startedAt, loggedAt := 0, time.Now(), time.Now(); ; attempt++ {
-		relay := relays[attempt%len(relays)]
-		query, err := session.NewIdentityQuery(b.key, relay.PublicKey, rand.Reader)
-		if err != nil {
-			return nil, session.Identity{}, &fieldError{field: "publishing.relay_key", cause: err}
+// queryServers fetches from the first of servers that answers. Without a usable revision it returns the zero membership, no earlier than endAt.
+func (b *bootstrap) queryServers(ctx context.Context, servers []*fleetServer, endAt time.Time) (member membership, err error) {
+	queries := make([]*session.IdentityQuery, len(servers))
+	for index, server := range servers {
+		if queries[index], err = session.NewIdentityQuery(b.key, server.PublicKey, rand.Reader); err != nil {
+			return member, &fieldError{field: "publishing.relay_key", cause: err}
 		}
-		sendErr := b.sendDatagram(query.Datagram, relay.Address)
-		if attempt == 2*len(relays) || time.Since(loggedAt) > bootstrapLogInterval {
-			loggedAt = time.Now()
-			b.logger.Warn("no relay answers; check its address and key, and that a revision with this node's public key has been published",
-				"relay_address", relay.Address, "public_key", b.key.DerivePublicKey(), "send_error", sendErr)
-		}
-		for endAt := time.Now().Add(min(minQueryInterval+time.Since(startedAt)/4, maxQueryInterval)); time.Now().Before(endAt); {
-			payload, _, err := b.readDatagram(ctx, time.Until(endAt))
-			if err != nil {
-				return nil, session.Identity{}, err
-			}
+		b.sendDatagram(queries[index].Datagram, server.Address)
+	}
+	for member.fleet == nil && err == nil && time.Now().Before(endAt) {
+		var payload []byte
+		payload, _, err = b.readDatagram(ctx, time.Until(endAt))
+		for index, query := range queries {
 			if identity, isValid := query.ParseAnswer(payload); isValid {
-				// As a centre, the relay gets no traffic but the calls. Nothing is sent to the own address.
-				provisional, err := fleet.New([]fleet.Station{
-					{ID: identity.Peer, Name: "relay", Address: relay.Address, PublicKey: relay.PublicKey, IsCentre: true},
-					{
-						ID: identity.Self, Name: "self", Address: netip.AddrPortFrom(relay.Address.Addr(), relay.Address.Port()%2+1),
-						PublicKey: b.key.DerivePublicKey(), Link: fleet.Link{Rate: identity.Rate, Delay: fleet.DefaultLinkDelay},
-					},
-				})
-				return provisional, identity, err
+				server, startedAt := servers[index], time.Now()
+				member, err = b.fetchRevision(ctx, server.Station, identity)
+				// A whole file that is refused must not use up a metered link.
+				delay := min(time.Second<<min(server.failureCount, 8), maxServerBackoff) + time.Duration(server.failureCount)*refetchDelayFactor*time.Since(startedAt)
+				server.failureCount, server.retryAt, queries = server.failureCount+1, time.Now().Add(delay), nil
+				break
 			}
 		}
 	}
+	return member, err
 }
 
-// fetchRevision returns the zero membership if the relay has gone silent.
-func (b *bootstrap) fetchRevision(ctx context.Context, provisional *fleet.Fleet, identity session.Identity) (membership, error) {
+// fetchRevision returns the zero membership if relay has no usable revision, or has gone silent.
+func (b *bootstrap) fetchRevision(ctx context.Context, relay *fleet.Station, identity session.Identity) (membership, error) {
+	// As a centre, the relay gets no traffic but the calls. Nothing is sent to the own address.
+	provisional, err := fleet.New([]fleet.Station{
+		{ID: identity.Peer, Name: "relay", Address: relay.Address, PublicKey: relay.PublicKey, IsCentre: true},
+		{
+			ID: identity.Self, Name: "self", Address: netip.AddrPortFrom(relay.Address.Addr(), relay.Address.Port()%2+1),
+			PublicKey: b.key.DerivePublicKey(), Link: fleet.Link{Rate: identity.Rate, Delay: fleet.DefaultLinkDelay},
+		},
+	})
+	if err != nil {
+		return membership{}, err
+	}
+	// A node that has an earlier revision fetches only the changes.
+	base := b.newest
+	if base == nil || base.Fleet.FindByID(identity.Self) == nil {
+		base = fleetsync.NewEmptySnapshot(provisional, b.config.Publishing.parseSigners())
+	}
 	sessions, err := session.New(identity.Self, b.key, provisional, rand.Reader)
 	if err != nil {
 		return membership{}, err
@@ -169,11 +249,12 @@ func (b *bootstrap) fetchRevision(ctx context.Context, provisional *fleet.Fleet,
 		MaxClockError: b.config.MaxClockError, ToMono: clock.Now.ToMono, MayLackOpenDecisions: func() bool { return false },
 	})
 	node := fleetsync.New(now, fleetsync.Config{
-		Self: identity.Self, Snapshot: fleetsync.NewEmptySnapshot(provisional, b.config.Publishing.parseSigners()), RPC: layers.RPC(), Random: random,
+		Self: identity.Self, Snapshot: base, RPC: layers.RPC(), Random: random,
 		ListHeardPeers: func(time.Duration) []fleet.StationID { return nil },
 	})
-	b.logger.Info("a relay has answered; fetching its fleet file", "relay_address", provisional.FindByID(identity.Peer).Address, "id", identity.Self)
-	for answeredAt, loggedAt := now.Mono, now.Mono; now.Mono < answeredAt+bootstrapSilence; {
+	node.Fetch(identity.Peer)
+	b.logger.Info("a relay has answered; fetching its fleet file", "relay_address", relay.Address, "id", identity.Self)
+	for loggedAt := now.Mono; node.IsFetching(); {
 		if receivedBytes, totalBytes := node.GetProgress(); totalBytes > 0 && now.Mono > loggedAt+bootstrapLogInterval {
 			loggedAt = now.Mono
 			b.logger.Info("fetching a fleet file", "received_bytes", receivedBytes, "total_bytes", totalBytes)
@@ -186,22 +267,19 @@ func (b *bootstrap) fetchRevision(ctx context.Context, provisional *fleet.Fleet,
 			if event.Kind == rpc.KindFleet {
 				node.HandleEvent(now, &event)
 			}
-			if event.Type == rpc.EventReply {
-				answeredAt = now.Mono
-			}
 		}
 		output := node.Advance(now)
 		if output.Update != nil {
 			member, err := b.applyUpdate(output.Update)
-			if err == nil {
-				return member, nil
+			if err != nil {
+				b.logger.Error("refused the relay's fleet file; waiting for another revision", "error", err)
+				return membership{}, nil
 			}
-			b.logger.Error("refused the relay's fleet file; waiting for another revision", "error", err)
-			node.RefuseUpdate(now, output.Update)
+			return member, nil
 		}
 		datagrams, wakeAt := layers.Transmit(now)
 		for _, datagram := range datagrams {
-			_ = b.sendDatagram(datagram.Payload, datagram.Address) // A failure equals a loss.
+			b.sendDatagram(datagram.Payload, datagram.Address)
 		}
 		payload, from, err := b.readDatagram(ctx, min(wakeAt, output.WakeAt)-now.Mono)
 		if now = b.readClock(); err != nil {
@@ -215,11 +293,12 @@ func (b *bootstrap) fetchRevision(ctx context.Context, provisional *fleet.Fleet,
 
 func (b *bootstrap) applyUpdate(update *fleetsync.Update) (membership, error) {
 	snapshot, err := update.Apply()
-	if err == nil && b.newest != nil {
+	if err == nil && b.newest != nil && update.Base != b.newest {
 		snapshot, err = b.newest.AcceptFile(snapshot.Fleet.GetSignedFile().Encode())
 	}
 	if err != nil {
 		return membership{}, fmt.Errorf("verify it: %w", err)
 	}
+	b.newest = snapshot
 	return findSignedMembership(b.config, snapshot, b.accepted)
 }

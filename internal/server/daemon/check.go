@@ -30,7 +30,7 @@ func CheckConfig(path string) (summary string, err error) {
 		memberErr = errors.Join(checkListenFamily(config, member), checkBackupInterface(config, member.self))
 		directoryErr = cmp.Or(directoryErr, store.CheckDirectory(config.DataDirectory, member.self.ID))
 	}
-	if errors.Is(memberErr, errFetchDue) {
+	if errors.Is(memberErr, ErrFetchDue) {
 		summary, memberErr = memberErr.Error(), nil
 	}
 	if directoryErr != nil {

@@ -37,19 +37,33 @@ func findMembership(config *Config, stations *fleet.Fleet) (membership, error) {
 	return matchMembership(config, stations, key)
 }
 
+// unknownStationError is a configured name that a fleet lacks.
+type unknownStationError struct {
+	description string
+	// keyOwner is the name that the fleet has for the configured key, or empty.
+	keyOwner string
+}
+
+func (e *unknownStationError) Error() string {
+	if e.keyOwner == "" {
+		return e.description
+	}
+	return fmt.Sprintf("%s; key_file belongs to another name, so write station: %q", e.description, e.keyOwner)
+}
+
 // matchMembership uses no disk.
 func matchMembership(config *Config, stations *fleet.Fleet, key fleet.PrivateKey) (membership, error) {
 	self, public := stations.FindByName(config.Station), key.DerivePublicKey()
 	if self == nil {
-		var hint string
-		if index := slices.IndexFunc(stations.Stations(), func(s fleet.Station) bool { return s.PublicKey == public }); index >= 0 {
-			hint = fmt.Sprintf("; key_file belongs to another name, so write station: %q", stations.Stations()[index].Name)
-		}
 		source := config.FleetFile
 		if config.Publishing.isEnabled() {
 			source = fmt.Sprint("with serial number ", stations.GetSerial())
 		}
-		return membership{}, newFieldError("station", "%q is not in the fleet file %s%s", config.Station, source, hint)
+		unknown := &unknownStationError{description: fmt.Sprintf("%q is not in the fleet file %s", config.Station, source)}
+		if index := slices.IndexFunc(stations.Stations(), func(s fleet.Station) bool { return s.PublicKey == public }); index >= 0 {
+			unknown.keyOwner = stations.Stations()[index].Name
+		}
+		return membership{}, &fieldError{field: "station", cause: unknown}
 	}
 	if public != self.PublicKey {
 		return membership{}, newFieldError("key_file", "%s has the public key %s, but the fleet file lists %s for station %s",

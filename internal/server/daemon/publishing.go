@@ -12,6 +12,7 @@ import (
 	"github.com/pelham-grid/gonogo/client"
 	"github.com/pelham-grid/gonogo/internal/base/clock"
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
+	"github.com/pelham-grid/gonogo/internal/domain/fleet"
 	"github.com/pelham-grid/gonogo/internal/overlay/fleetsync"
 	"github.com/pelham-grid/gonogo/internal/server/api"
 )
@@ -151,7 +152,27 @@ func (p *publisher) reloadFiles() (err error) {
 		}
 		p.mutex.Unlock()
 	}
+	if err == nil {
+		err = p.confirmCopiedFile()
+	}
 	return err
+}
+
+// confirmCopiedFile takes a fleet_file that has been written since the start, and holds the revision in use, for the newest.
+// That is how an operator starts a tower that reaches no node that has caught up.
+func (p *publisher) confirmCopiedFile() error {
+	d := p.daemon
+	if !isFileReplaced(d.config.FleetFile, d.fleetCopy.fleetFileAtStart) {
+		return nil
+	}
+	content, _ := readFleetText(d.config.FleetFile) // A file that cannot be read confirms nothing.
+	if file := fleet.SplitSignature(content); file == nil || file.Signature != d.member.Load().fleet.GetSignedFile().Signature {
+		return nil
+	}
+	return d.driver.callEngine(func(clock.Now) error {
+		d.driver.engine.FleetSync().ConfirmRevision()
+		return nil
+	})
 }
 
 // ListOtherCentres is api.Publisher.ListOtherCentres.

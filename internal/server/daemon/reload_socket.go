@@ -43,19 +43,24 @@ func readPeerCredentials(connection *net.UnixConn) (peer *unix.Ucred, err error)
 	return peer, errors.Join(controlErr, err)
 }
 
-// serveReloads accepts the users that may send SIGHUP, until ctx ends.
+// serveReloads runs until ctx ends.
 func (r *reloader) serveReloads(ctx context.Context, listener *net.UnixListener, workers *sync.WaitGroup) {
 	context.AfterFunc(ctx, func() { _ = listener.Close() }) // Closing only ends the loop.
+	acceptReloads(listener, workers, func() error { return r.reloadAndWait(ctx) })
+}
+
+// acceptReloads runs reload for the users that may send SIGHUP, until listener is closed or its deadline passes.
+func acceptReloads(listener *net.UnixListener, workers *sync.WaitGroup, reload func() error) {
 	for {
 		connection, err := listener.AcceptUnix()
-		if errors.Is(err, net.ErrClosed) {
+		if errors.Is(err, net.ErrClosed) || errors.Is(err, os.ErrDeadlineExceeded) {
 			return
 		} else if err != nil {
 			time.Sleep(time.Second) // The process is out of file descriptors or memory.
 		} else if peer, err := readPeerCredentials(connection); err != nil || peer.Uid != 0 && int(peer.Uid) != os.Geteuid() {
 			sendReloadResult(connection, errors.New("only root and the node's user may reload it"))
 		} else {
-			workers.Go(func() { sendReloadResult(connection, r.reloadAndWait(ctx)) })
+			workers.Go(func() { sendReloadResult(connection, reload()) })
 		}
 	}
 }

@@ -99,7 +99,7 @@ func (c *fleetChoice) listRelays(config *Config) (relays []*fleet.Station) {
 		public, named := key.DerivePublicKey(), c.newest.Fleet.FindByName(config.Station)
 		for _, station := range c.newest.Fleet.Stations() {
 			if station.PublicKey == public || named != nil && named.ID == station.ID {
-				relays = append(relays, c.newest.ListSources(station.ID)...)
+				relays = append(relays, c.newest.ListServers(station.ID)...)
 			}
 		}
 	}
