@@ -3,7 +3,10 @@ package fleet
 import (
 	"io"
 	"math"
+	"regexp"
 	"strings"
+
+	"golang.org/x/text/unicode/norm"
 )
 
 const kilometresPerDegree = 111.195
@@ -37,6 +40,8 @@ func Build(list io.Reader, previous *Fleet) (f *Fleet, ignoredColumns []string, 
 	}
 	checkUsableKeys(stations, &t.problems)
 	checkTowerSpellings(stations, &t.problems)
+	checkBackupTowers(stations, &t.problems)
+	t.checkNumberSignRows(previous)
 	assignIDs(stations, previous)
 	if f, err = assemble(stations, &t.problems); err != nil {
 		return nil, nil, err
@@ -45,14 +50,34 @@ func Build(list io.Reader, previous *Fleet) (f *Fleet, ignoredColumns []string, 
 	return f, t.ignoredColumns, nil
 }
 
+var (
+	wordPattern = regexp.MustCompile(`[\pL\pM\pN\pS]+`)
+	// doubtfulTowerPattern matches an answer, a placeholder or a spreadsheet's error.
+	doubtfulTowerPattern = regexp.MustCompile(`(?i)^(yes|y|true|x|n|na|0|tb[acd]|unknown|\?+|#(n/a|\S+[!?]))$`)
+)
+
+// checkBackupTowers accepts a doubtful name only if that is some station's primary tower.
+func checkBackupTowers(stations []Station, problems *problemList) {
+	isPrimary := map[string]bool{}
+	for index := range stations {
+		isPrimary[stations[index].Tower.Name] = true
+	}
+	for index := range stations {
+		if name := stations[index].Backup.Tower.Name; !isPrimary[name] && doubtfulTowerPattern.MatchString(name) {
+			problems.addCell(index, columnBackupTower, "backup_tower %q may not be a tower's name; leave it empty for no backup link, or give a longer name", name)
+		}
+	}
+}
+
 // checkTowerSpellings applies only to Build, so that the fleet file of an earlier release still loads.
 func checkTowerSpellings(stations []Station, problems *problemList) {
 	spellings := map[string]string{}
 	check := func(index, column int, name string) {
-		if first, isKnown := spellings[strings.ToLower(name)]; !isKnown {
-			spellings[strings.ToLower(name)] = name
+		key := strings.Join(wordPattern.FindAllString(strings.ToLower(norm.NFKC.String(name)), -1), " ")
+		if first, isKnown := spellings[key]; !isKnown {
+			spellings[key] = name
 		} else if first != name {
-			problems.addCell(index, column, "%s %q differs from %q only in letter case; use one spelling, or give two towers distinct names", columnNames[column], name, first)
+			problems.addCell(index, column, "%s %q differs from %q only in letter case or punctuation; use one spelling, or give two towers distinct names", columnNames[column], name, first)
 		}
 	}
 	for index := range stations {

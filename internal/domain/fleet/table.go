@@ -34,6 +34,11 @@ var columnsByHeading = map[string]int{
 var (
 	headingUnitPattern = regexp.MustCompile(`[(\[]([^)\]]*)[)\]]$`)
 	headingNoise       = regexp.MustCompile(`[^\pL\pN]`)
+	// These words in brackets are no unit. They make the column another one than its name says.
+	backupQualifierPattern = regexp.MustCompile(`(?i)[\s,;]*\bback[ -]?up( link)?\b[\s,;]*`)
+	otherQualifierPattern  = regexp.MustCompile(`(?i)\b(secondary|2nd|2|stand-?by|spare|reserve|fallback|failover|alt|alternat\w+|old|previous|former)\b`)
+	// noLinkPattern matches what people write for an absent tower or link.
+	noLinkPattern = regexp.MustCompile(`(?i)^(none|no|false|null|nil|n/a|n\.a\.?|not applicable|\p{Pd}+)$`)
 )
 
 // heading is one cell of a header.
@@ -43,6 +48,8 @@ type heading struct {
 	key string
 	// unit is "ms" for "Link delay (ms)".
 	unit string
+	// isAmbiguous means that the words in brackets may make the column another one.
+	isAmbiguous bool
 }
 
 func parseHeading(text string) heading {
@@ -52,6 +59,14 @@ func parseHeading(text string) heading {
 		name, h.unit = strings.TrimSuffix(name, match[0]), strings.TrimSpace(match[1])
 	}
 	h.key = headingNoise.ReplaceAllString(strings.ToLower(name), "")
+	h.isAmbiguous = otherQualifierPattern.MatchString(h.unit)
+	if backupQualifierPattern.MatchString(h.unit) && !strings.HasPrefix(h.key, "backup") {
+		if _, isKnown := columnsByHeading["backup"+h.key]; isKnown {
+			h.key, h.unit = "backup"+h.key, backupQualifierPattern.ReplaceAllString(h.unit, "")
+		} else {
+			h.isAmbiguous = true
+		}
+	}
 	return h
 }
 
@@ -60,7 +75,11 @@ type table struct {
 	delimiter      rune
 	headings       [columnCount]heading
 	ignoredColumns []string
-	rows           []row
+	// minCellCount cells of a row reach the last known column.
+	minCellCount int
+	rows         []row
+	// numberSignRows has the indexes of the rows that start with "#".
+	numberSignRows []int
 	problems       problemList
 }
 
@@ -112,13 +131,15 @@ func findHeader(reader *csv.Reader) []heading {
 }
 
 func (t *table) mapColumns(header []heading, line int) {
-	for _, h := range header {
+	for index, h := range header {
 		column, isKnown := columnsByHeading[h.key]
 		switch {
 		case isKnown && t.headings[column].text != "":
 			t.problems.addLine(line, "columns %q and %q both give %s; remove or rename one", t.headings[column].text, h.text, columnNames[column])
 		case isKnown:
-			t.headings[column] = h
+			if t.headings[column], t.minCellCount = h, index+1; h.isAmbiguous {
+				t.problems.addLine(line, "column %q may not mean %s; name it as in the manual, or give it another name to have it ignored", h.text, columnNames[column])
+			}
 		case h.text != "":
 			t.ignoredColumns = append(t.ignoredColumns, h.text)
 		}
@@ -174,7 +195,30 @@ func (t *table) addRow(record []string, header []heading, line int) {
 		}
 		isEmpty = false
 	}
-	if !isEmpty {
-		t.rows, t.problems.lines = append(t.rows, cells), append(t.problems.lines, line)
+	hasNumberSign := strings.HasPrefix(strings.TrimSpace(record[0]), "#")
+	switch {
+	case isEmpty, hasNumberSign && cells[columnPublicKey] == "" && (cells[columnAddress] == "" || len(record) < t.minCellCount):
+		return
+	case len(record) < t.minCellCount:
+		t.problems.addLine(line, "has %d cells, but the header has %d; if the row is not cut off, end it with %d more %q", len(record), len(header), len(header)-len(record), t.delimiter)
+		return
+	case hasNumberSign:
+		t.numberSignRows = append(t.numberSignRows, len(t.rows))
+	}
+	for _, column := range [...]int{columnTower, columnBackupAddress, columnBackupTower, columnBackupTowerRate, columnBackupLinkRate, columnBackupLinkDelay} {
+		if noLinkPattern.MatchString(cells[column]) {
+			cells[column] = ""
+		}
+	}
+	t.rows, t.problems.lines = append(t.rows, cells), append(t.problems.lines, line)
+}
+
+// checkNumberSignRows refuses a station's row that may have been commented out. A "#" in every row, or in a name that previous has, is data.
+func (t *table) checkNumberSignRows(previous *Fleet) {
+	for _, index := range t.numberSignRows {
+		name := t.rows[index][columnName]
+		if isKnownName := strings.HasPrefix(name, "#") && previous.FindByName(name) != nil; !isKnownName && len(t.numberSignRows) < len(t.rows) {
+			t.problems.addLine(t.problems.lines[index], `starts with "#", but has a station; delete the row to remove it, or put another column first to keep it`)
+		}
 	}
 }
