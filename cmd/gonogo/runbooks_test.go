@@ -1,6 +1,7 @@
 package main
 
 import (
+	"errors"
 	"fmt"
 	"net/netip"
 	"os"
@@ -8,6 +9,7 @@ import (
 	"path/filepath"
 	"regexp"
 	"slices"
+	"strconv"
 	"strings"
 	"syscall"
 	"testing"
@@ -174,6 +176,9 @@ func TestRunbooks(t *testing.T) {
 	requireCommand(t, exitCodeUsage, "removed hazel (ID 6) Publish the 1 removals above?", "fleet", "publish", fleetFile, atCentre)
 	require.Contains(t, f.runBlocks(1, ""), "5 of 5 nodes have it")
 	require.Contains(t, f.runBlocks(1, ""), "open breaker 1")
+	require.NoError(t, os.MkdirAll(f.getPath("hazel", "var/lib/gonogo-controller"), 0o755))
+	f.runBlocks(2, "hazel")
+	require.NoDirExists(t, f.getPath("hazel", "var/lib/gonogo"))
 
 	// Another operator's station list still has the stolen key.
 	staleFile, current := filepath.Join(f.workstation, "stale.csv"), requireCommand(t, 0, "", "fleet", "get", atCentre)
@@ -186,13 +191,28 @@ func TestRunbooks(t *testing.T) {
 	require.Equal(t, current, requireCommand(t, 0, "", "fleet", "get", atCentre))
 
 	// The backup is older than the change of the signers.
-	signerBlocks := slices.Clone(f.blocks[:2])
-	f.blocks = slices.Concat(f.blocks[2:3], signerBlocks, f.blocks[3:])
+	signerBlocks := slices.Clone(f.blocks[:3])
+	f.blocks = slices.Concat(f.blocks[3:4], signerBlocks, f.blocks[4:])
+	createToken := func(name string) (path string) {
+		path = filepath.Join(f.workstation, name+".token")
+		secret, err := newMainProcess(t, "token", "create", name, "--scopes", "operate", atCentre).Output()
+		require.NoError(t, errors.Join(err, os.WriteFile(path, secret, 0o600)))
+		return path
+	}
+	revokedToken, replacedToken := createToken("alice"), f.getPath("centre", "default.token")
 	f.runBlocks(1, "centre")
-	require.Contains(t, f.runBlocks(2, "", "LOST_SIGNER="+f.signers[0]), "5 of 5 nodes have it")
+	requireCommand(t, 0, "", "token", "revoke", "alice", atCentre)
+	laterToken := createToken("bob")
+	require.NoError(t, os.Rename(f.getPath("centre", "var/lib/gonogo/api.token"), replacedToken))
+	requireCommand(t, 0, "", "node", "reload", strconv.Itoa(f.processes["centre"].Process.Pid))
+	require.Contains(t, f.runBlocks(3, "", "LOST_SIGNER="+f.signers[0]), "5 of 5 nodes have it")
 	requireCommand(t, exitCodeFailure, "sign with one of those", "fleet", "sign", fleetFile, "--key", filepath.Join(f.workstation, "signing.key"))
 
 	f.runBlocks(1, "centre")
+	for token, isValid := range map[string]bool{revokedToken: false, replacedToken: false, laterToken: true} {
+		output, err := newMainProcess(t, "list", "--api", f.getAddress(0), "--token-file", token).CombinedOutput()
+		require.Equal(t, isValid, err == nil, "%s: %s", token, output)
+	}
 	testutil.WaitUntil(t, "the restored centre has the newest revision", func() bool {
 		return strings.Contains(requireCommand(t, 0, "", "fleet", "get", atCentre), "serial=5")
 	})

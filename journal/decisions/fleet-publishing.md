@@ -1,5 +1,7 @@
 # Publishing signed fleet revisions
 
+The rules for spreading and for a start have since been [extended](fleet-catch-up.md).
+
 ## Problem
 
 Every change meant copying an unsigned file to each station. At 20,000 stations that file has 3.1 MB, and a metered station has 50 MB for a month. A removed

@@ -41,7 +41,8 @@ func Build(list io.Reader, previous *Fleet) (f *Fleet, ignoredColumns []string, 
 	checkUsableKeys(stations, &t.problems)
 	checkTowerSpellings(stations, &t.problems)
 	checkBackupTowers(stations, &t.problems)
-	t.checkNumberSignRows(previous)
+	t.checkCommentedRows(previous)
+	t.checkShortRows()
 	assignIDs(stations, previous)
 	if f, err = assemble(stations, &t.problems); err != nil {
 		return nil, nil, err

@@ -56,10 +56,10 @@ func TestAmbiguousStationListIsRefused(t *testing.T) {
 
 func TestNameWithANumberSignStaysValidInAFleetThatHasIt(t *testing.T) {
 	stations := slices.Clone(mustBuild(t, twoLinkList, nil).Stations())
-	stations[1].Name = "#4 pump"
+	stations[1].Name = "#B pump"
 	previous, err := New(stations)
 	require.NoError(t, err)
-	require.True(t, mustBuild(t, strings.Replace(twoLinkList, "\nb,", "\n#4 pump,", 1), previous).HasSameStations(previous))
+	require.True(t, mustBuild(t, strings.Replace(twoLinkList, "\nb,", "\n#B pump,", 1), previous).HasSameStations(previous))
 }
 
 func TestReplacedKeysStayOnRecord(t *testing.T) {

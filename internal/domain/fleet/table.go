@@ -37,6 +37,7 @@ var (
 	// These words in brackets are no unit. They make the column another one than its name says.
 	backupQualifierPattern = regexp.MustCompile(`(?i)[\s,;]*\bback[ -]?up( link)?\b[\s,;]*`)
 	otherQualifierPattern  = regexp.MustCompile(`(?i)\b(secondary|2nd|2|stand-?by|spare|reserve|fallback|failover|alt|alternat\w+|old|previous|former)\b`)
+	numberedPattern        = regexp.MustCompile(`^#\d`)
 	// noLinkPattern matches what people write for an absent tower or link.
 	noLinkPattern = regexp.MustCompile(`(?i)^(none|no|false|null|nil|n/a|n\.a\.?|not applicable|\p{Pd}+)$`)
 )
@@ -78,9 +79,15 @@ type table struct {
 	// minCellCount cells of a row reach the last known column.
 	minCellCount int
 	rows         []row
-	// numberSignRows has the indexes of the rows that start with "#".
-	numberSignRows []int
-	problems       problemList
+	// shapes is indexed like rows.
+	shapes   []rowShape
+	problems problemList
+}
+
+// rowShape is what shows a row to be commented out or cut off.
+type rowShape struct {
+	firstCell string
+	cellCount int
 }
 
 // readTable reads delimited text as a spreadsheet exports it.
@@ -195,16 +202,11 @@ func (t *table) addRow(record []string, header []heading, line int) {
 		}
 		isEmpty = false
 	}
-	hasNumberSign := strings.HasPrefix(strings.TrimSpace(record[0]), "#")
-	switch {
-	case isEmpty, hasNumberSign && cells[columnPublicKey] == "" && (cells[columnAddress] == "" || len(record) < t.minCellCount):
+	isComment := strings.HasPrefix(strings.TrimSpace(record[0]), "#") && cells[columnPublicKey] == "" && (cells[columnAddress] == "" || len(record) < t.minCellCount)
+	if isEmpty || isComment {
 		return
-	case len(record) < t.minCellCount:
-		t.problems.addLine(line, "has %d cells, but the header has %d; if the row is not cut off, end it with %d more %q", len(record), len(header), len(header)-len(record), t.delimiter)
-		return
-	case hasNumberSign:
-		t.numberSignRows = append(t.numberSignRows, len(t.rows))
 	}
+	t.shapes = append(t.shapes, rowShape{firstCell: strings.TrimSpace(record[0]), cellCount: len(record)})
 	for _, column := range [...]int{columnTower, columnBackupAddress, columnBackupTower, columnBackupTowerRate, columnBackupLinkRate, columnBackupLinkDelay} {
 		if noLinkPattern.MatchString(cells[column]) {
 			cells[column] = ""
@@ -213,12 +215,28 @@ func (t *table) addRow(record []string, header []heading, line int) {
 	t.rows, t.problems.lines = append(t.rows, cells), append(t.problems.lines, line)
 }
 
-// checkNumberSignRows refuses a station's row that may have been commented out. A "#" in every row, or in a name that previous has, is data.
-func (t *table) checkNumberSignRows(previous *Fleet) {
-	for _, index := range t.numberSignRows {
-		name := t.rows[index][columnName]
-		if isKnownName := strings.HasPrefix(name, "#") && previous.FindByName(name) != nil; !isKnownName && len(t.numberSignRows) < len(t.rows) {
+// checkCommentedRows refuses a station's row that may have been commented out. A "#" is data in a name that previous has, and
+// before a digit, unless previous has that name without it.
+func (t *table) checkCommentedRows(previous *Fleet) {
+	for index, shape := range t.shapes {
+		rest, hasNumberSign := strings.CutPrefix(shape.firstCell, "#")
+		if hasNumberSign && previous.FindByName(shape.firstCell) == nil && (!numberedPattern.MatchString(shape.firstCell) || shape.firstCell == t.rows[index][columnName] && previous.FindByName(rest) != nil) {
 			t.problems.addLine(t.problems.lines[index], `starts with "#", but has a station; delete the row to remove it, or put another column first to keep it`)
+		}
+	}
+}
+
+// checkShortRows refuses a row that may have been cut off, unless it has a defect already. A list in which most rows leave their last cells out is typed that way.
+func (t *table) checkShortRows() {
+	var shortRows []int
+	for index, shape := range t.shapes {
+		if shape.cellCount < t.minCellCount {
+			shortRows = append(shortRows, index)
+		}
+	}
+	for _, index := range shortRows {
+		if count := t.shapes[index].cellCount; 2*len(shortRows) <= len(t.rows) && !t.problems.isInvalid(index, columnAddress) && !t.problems.isInvalid(index, columnPublicKey) {
+			t.problems.addLine(t.problems.lines[index], "has %d cells, but the header has %d; if the row is not cut off, end it with %d more %q", count, t.minCellCount, t.minCellCount-count, t.delimiter)
 		}
 	}
 }

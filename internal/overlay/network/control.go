@@ -123,7 +123,7 @@ func (r *controlRouter) receiveEnvelope(now clock.Now, l *transport.Link, messag
 		// Only a relay may speak for another station.
 		r.recordRelayMismatch(now, envelope.Source)
 		return false
-	case envelope.Destination == r.config.Self.ID && r.isForgedOrder(&envelope, sender):
+	case envelope.Destination == r.config.Self.ID && r.hasForgedSource(&envelope, sender):
 		return false
 	case envelope.Destination == r.config.Self.ID:
 		r.recordControlArrival(now, envelope.Source, sender)

@@ -59,8 +59,10 @@ func (r *partitionedRun) listCatchingUp(nodes []int) []int {
 func TestRevisionSpreadsThroughFieldRelays(t *testing.T) {
 	isWired := func(node int) bool { return node == partitionedStationCount || node == partitionedStationCount+1 }
 	for name, isCut := range map[string]func(r *partitionedRun, a, b int) bool{
-		"the wired relays are down":       func(_ *partitionedRun, a, _ int) bool { return isWired(a) },
-		"a tower has lost them":           func(r *partitionedRun, a, b int) bool { return isWired(a) && slices.Contains(r.world.Towers[0].Stations, b) },
+		"the wired relays are down": func(_ *partitionedRun, a, _ int) bool { return isWired(a) },
+		"a tower has lost them": func(r *partitionedRun, a, b int) bool {
+			return isWired(a) && slices.Contains(r.world.Towers[0].Stations, b)
+		},
 		"the centre is cut off from them": func(_ *partitionedRun, a, b int) bool { return isWired(a) && b > partitionedStationCount+1 },
 	} {
 		t.Run(name, func(t *testing.T) {

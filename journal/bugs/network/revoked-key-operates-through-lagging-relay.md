@@ -1,5 +1,7 @@
 # A revoked key still switched equipment at stations that had the revision
 
+The open parts of this entry have since been [fixed](replaced-key-votes-and-queries-through-lagging-relay.md).
+
 Found by an independent model's test on real processes, with field relays and with wired ones. Each case passed once the relays had the revision too.
 
 **Cause.** A revocation ended sessions, but a station has no session with most of the nodes whose word it takes. A relay with the previous file, because it
