@@ -41,7 +41,7 @@ var scadaConfig = scada.Config{
 	ListenAddress: "127.0.0.1:0", CommonAddress: 7, Alarms: map[string]int{"failed": failedAlarm},
 	Masters: []scada.Master{{Name: "ems", Address: operatorAddress, CanOperate: true}, {Name: "display", Address: observerAddress}},
 	Actions: []scada.Action{
-		{Action: "Close tie", Members: []string{"s3", "s1", "s2"}, Command: tieCommand, Value: "on", State: closeState, VoteTime: 5 * time.Second},
+		{Action: "Close tie", Members: []string{"s3", "s1", "s2"}, Command: tieCommand, Value: "on", State: closeState, VoteTime: new(5 * time.Second)},
 		{Action: "open tie", Members: []string{"s1", "s2", "s3"}, Command: tieCommand, Value: "off", State: openState},
 		{Action: "close tie 2", Members: []string{"s1", "s2"}, Command: unknownActionCommand, Value: "on", State: unknownActionState},
 	},

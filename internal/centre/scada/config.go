@@ -1,6 +1,7 @@
 package scada
 
 import (
+	"cmp"
 	"crypto/tls"
 	"crypto/x509"
 	"errors"
@@ -17,6 +18,7 @@ import (
 
 	"github.com/pelham-grid/gonogo/internal/domain/alarm"
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
+	"github.com/pelham-grid/gonogo/internal/domain/fleet"
 	"github.com/pelham-grid/gonogo/internal/domain/protocol"
 	"github.com/pelham-grid/gonogo/internal/station/feed"
 )
@@ -26,6 +28,7 @@ const (
 	maxCommonAddress = 1<<16 - 2
 	maxObjectAddress = 1<<24 - 1
 	maxActionCount   = 10000
+	minRisk          = 1.0 / protocol.MaxRounds
 	// maxMasterNameBytes leaves room for the centre's name in decision.MaxCallerBytes.
 	maxMasterNameBytes = 32
 )
@@ -66,11 +69,12 @@ type Action struct {
 	Value   string `yaml:"value"`
 	State   int    `yaml:"state"`
 
-	MaxRisk  float64       `yaml:"max_risk"`
-	Deadline time.Duration `yaml:"deadline"`
-	VoteTime time.Duration `yaml:"vote_time"`
-	MaxSkew  time.Duration `yaml:"max_skew"`
-	Priority string        `yaml:"priority"`
+	// MaxRisk, Deadline and VoteTime are nil if absent, since a request takes zero for the default.
+	MaxRisk  *float64       `yaml:"max_risk"`
+	Deadline *time.Duration `yaml:"deadline"`
+	VoteTime *time.Duration `yaml:"vote_time"`
+	MaxSkew  time.Duration  `yaml:"max_skew"`
+	Priority string         `yaml:"priority"`
 }
 
 // commandKey identifies an Action in a command.
@@ -107,7 +111,7 @@ func (c *Config) Validate() error {
 	require(err == nil, "listen_address", "%q is not an IP address and port, such as 10.0.0.2:2404", c.ListenAddress)
 	require(c.CommonAddress >= 1 && c.CommonAddress <= maxCommonAddress, "common_address", "is required, from 1 to %d", maxCommonAddress)
 	if c.TLS != nil {
-		_, err := c.TLS.load()
+		_, err := c.TLS.Load()
 		require(err == nil, "tls", "%v", err)
 	}
 	require(len(c.Masters) > 0, "masters", "needs at least one")
@@ -142,9 +146,13 @@ func (c *Config) Validate() error {
 		if keyByCommand[command] = key; action.State != 0 {
 			claimAddress(key+".state", action.State)
 		}
-		require(action.MaxRisk >= 0 && action.MaxRisk <= 1, key+".max_risk", "%v is outside 0 to 1", action.MaxRisk)
-		for name, duration := range map[string]time.Duration{"deadline": action.Deadline, "vote_time": action.VoteTime} {
-			require(duration >= 0 && duration <= decision.MaxDeadline, key+"."+name, "%v is outside 0s to %v", duration, decision.MaxDeadline)
+		if risk := action.MaxRisk; risk != nil {
+			require(*risk > 0 && *risk <= 1, key+".max_risk", "%v is outside %v to 1", *risk, minRisk)
+		}
+		for name, duration := range map[string]*time.Duration{"deadline": action.Deadline, "vote_time": action.VoteTime} {
+			if duration != nil {
+				require(*duration > 0 && *duration <= decision.MaxDeadline, key+"."+name, "%v is outside 1ms to %v", *duration, decision.MaxDeadline)
+			}
 		}
 		require(action.MaxSkew >= 0 && action.MaxSkew <= decision.MaxSkewLimit, key+".max_skew", "%v is outside 0s to %v", action.MaxSkew, decision.MaxSkewLimit)
 		require(slices.Contains([]decision.Priority{"", decision.PriorityNormal, decision.PriorityUrgent}, decision.Priority(strings.ToLower(action.Priority))),
@@ -158,8 +166,52 @@ func (c *Config) Validate() error {
 	return errors.Join(problems...)
 }
 
-// load returns settings that require a master's certificate.
-func (f *TLSFiles) load() (*tls.Config, error) {
+// CheckActions reports the actions of a valid Config that can open no decision in stations. The others still can.
+func (c *Config) CheckActions(stations *fleet.Fleet) error {
+	var problems []error
+	for index := range c.Actions {
+		if err := c.Actions[index].checkOpening(stations); err != nil {
+			problems = append(problems, fmt.Errorf("actions[%d].%w", index, err))
+		}
+	}
+	return errors.Join(problems...)
+}
+
+func (a *Action) checkOpening(stations *fleet.Fleet) error {
+	voteTime := cmp.Or(getValueOrZero(a.VoteTime), decision.DefaultVoteTime)
+	switch {
+	case a.MaxRisk != nil && *a.MaxRisk < minRisk:
+		return fmt.Errorf("max_risk: %v is outside %v to 1", *a.MaxRisk, minRisk)
+	case a.Deadline != nil && *a.Deadline <= voteTime:
+		return fmt.Errorf("deadline: %v leaves no time after the vote_time of %v", *a.Deadline, voteTime)
+	case len(a.Members) > protocol.MaxMembers:
+		return fmt.Errorf("members: %d exceed the limit of %d", len(a.Members), protocol.MaxMembers)
+	}
+	var members []*fleet.Station
+	for _, name := range a.Members {
+		switch member := stations.FindByName(name); {
+		case member == nil:
+			return fmt.Errorf("members: the fleet has no station %q", name)
+		case !member.CanBeMember():
+			return fmt.Errorf("members: %q is a wired relay or a control centre, and cannot be a member", name)
+		case slices.Contains(members, member):
+			return fmt.Errorf("members: %q is listed twice", name)
+		default:
+			members = append(members, member)
+		}
+	}
+	return nil
+}
+
+func getValueOrZero[T any](optional *T) (value T) {
+	if optional != nil {
+		value = *optional
+	}
+	return value
+}
+
+// Load returns settings that require a master's certificate.
+func (f *TLSFiles) Load() (*tls.Config, error) {
 	if f.CertificateFile == "" || f.KeyFile == "" || f.ClientCAFile == "" {
 		return nil, errors.New("needs certificate_file, key_file and client_ca_file")
 	}

@@ -141,7 +141,7 @@ func (p *actionPoint) planCommand(ctx context.Context, master *Master) (plan com
 func (p *actionPoint) buildRequest(master *Master, members *group, basis centre.MemberActionState) decision.Request {
 	digest := sha256.Sum256(fmt.Appendf(nil, "%q %d %d %d", p.text, members.ids, basis.Member, basis.Version))
 	return decision.Request{
-		Members: members.names, Action: p.text, MaxRisk: p.MaxRisk, Deadline: p.Deadline, VoteTime: p.VoteTime, MaxSkew: p.MaxSkew,
+		Members: members.names, Action: p.text, MaxRisk: getValueOrZero(p.MaxRisk), Deadline: getValueOrZero(p.Deadline), VoteTime: getValueOrZero(p.VoteTime), MaxSkew: p.MaxSkew,
 		Timing: decision.TimingEarliest, Priority: decision.Priority(strings.ToLower(p.Priority)),
 		OpenedBy: callerPrefix + master.Name, IdempotencyKey: fmt.Sprintf("%s%x", callerPrefix, digest[:16]),
 	}

@@ -15,15 +15,11 @@ import (
 	protocol "github.com/otfabric/go-iec104"
 	"github.com/otfabric/go-iec104/asdu"
 	"github.com/otfabric/go-iec104/server"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/pelham-grid/gonogo/internal/centre"
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
 	"github.com/pelham-grid/gonogo/internal/station/feed"
-)
-
-const (
-	// maxSessions covers redundant masters, and connections that have died and await t1.
-	maxSessions = 32
 )
 
 // pointValue is the value of a state point or, with isAlarm, of an alarm's single point.
@@ -81,15 +77,10 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 	handlers.HandleFunc(asdu.C_IC_NA_1, s.route((*session).answerInterrogation))
 	handlers.HandleFunc(asdu.C_TS_TA_1, s.route((*session).answerTest))
 	handlers.Handle(server.HandlerFunc(s.route((*session).handleCommand)), asdu.C_SC_NA_1, asdu.C_DC_NA_1, asdu.C_SC_TA_1, asdu.C_DC_TA_1)
+	log := newConnectionLog(s.logger)
+	listener = &masterListener{listener, s, log, map[*Master]*semaphore.Weighted{}}
 	outstation, err := server.New(handlers,
-		server.WithCommonAddrs(asdu.CommonAddr(s.config.CommonAddress)), server.WithMaxSessions(maxSessions),
-		server.WithAccept(func(remote net.Addr) bool {
-			isListed := s.findMaster(remote) != nil
-			if !isListed {
-				s.logger.Warn("refused a connection from an address that masters does not list", "address", remote)
-			}
-			return isListed
-		}),
+		server.WithCommonAddrs(asdu.CommonAddr(s.config.CommonAddress)), server.WithLogger(log),
 		server.WithStateHandler(func(link *server.Session, state protocol.State, cause error) {
 			s.handleState(taskCtx, link, state, cause)
 		}))
@@ -100,11 +91,7 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 	defer outstation.Close()
 	if files := s.config.TLS; files != nil {
 		listener = tls.NewListener(listener, &tls.Config{GetConfigForClient: func(*tls.ClientHelloInfo) (*tls.Config, error) {
-			settings, err := files.load()
-			if err != nil {
-				s.logger.Error("cannot load the TLS files", "error", err)
-			}
-			return settings, err
+			return files.Load()
 		}})
 	}
 	s.centre.SetEventObserver(s.observeEvents)

@@ -13,8 +13,8 @@ import (
 	"github.com/pelham-grid/gonogo/internal/station/feed"
 )
 
-// maxEquipmentBytes holds 1,000 actions of 40 members.
-const maxEquipmentBytes = 1 << 20
+// maxEquipmentBytes holds 500 devices and 1,000 actions of 64 members, all with the longest names and texts.
+const maxEquipmentBytes = 12 << 20
 
 // EquipmentHolder is the part of a station's Backend that keeps its controller's last report.
 type EquipmentHolder interface {

@@ -76,13 +76,17 @@ func (c *apiCertificate) getExpirySeconds() float64 {
 
 // checkValidityPeriod accepts a nil certificate.
 func checkValidityPeriod(certificate *tls.Certificate, now time.Time) error {
+	return checkCertificateDates("API", certificate, now)
+}
+
+func checkCertificateDates(server string, certificate *tls.Certificate, now time.Time) error {
 	switch {
 	case certificate == nil:
 		return nil
 	case now.After(certificate.Leaf.NotAfter):
-		return fmt.Errorf("the API certificate expired at %s", certificate.Leaf.NotAfter.Format(time.RFC3339))
+		return fmt.Errorf("the %s certificate expired at %s", server, certificate.Leaf.NotAfter.Format(time.RFC3339))
 	case now.Before(certificate.Leaf.NotBefore):
-		return fmt.Errorf("the API certificate is not valid before %s", certificate.Leaf.NotBefore.Format(time.RFC3339))
+		return fmt.Errorf("the %s certificate is not valid before %s", server, certificate.Leaf.NotBefore.Format(time.RFC3339))
 	default:
 		return nil
 	}

@@ -42,7 +42,7 @@ func CheckConfig(path string) (summary string, err error) {
 	if err := checkValidityPeriod(certificate, time.Now()); err != nil {
 		certificateErr = &fieldError{field: "api.tls_certificate_file", cause: err}
 	}
-	_, scadaErr := loadScadaConfig(config, member.self == nil || member.self.IsCentre)
+	scadaErr := checkScadaFile(config, member)
 	if err := errors.Join(scadaErr, memberErr, directoryErr, tokenErr, namedTokensErr, certificateErr); err != nil {
 		return "", file.locateErrors(err)
 	}

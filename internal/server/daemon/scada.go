@@ -2,12 +2,16 @@ package daemon
 
 import (
 	"context"
+	"crypto/tls"
+	"errors"
 	"fmt"
 	"net"
 	"path/filepath"
+	"time"
 
 	"github.com/pelham-grid/gonogo/internal/base/decimal"
 	"github.com/pelham-grid/gonogo/internal/centre/scada"
+	"github.com/pelham-grid/gonogo/internal/domain/fleet"
 )
 
 // maxScadaBytes holds 10,000 actions with their members.
@@ -35,6 +39,32 @@ func loadScadaConfig(config *Config, isCentre bool) (*scada.Config, error) {
 	return loaded, nil
 }
 
+// checkScadaFile also fails for what makes only a part of the file unusable, which does not prevent a start.
+func checkScadaFile(config *Config, member membership) error {
+	loaded, err := loadScadaConfig(config, member.self == nil || member.self.IsCentre)
+	if loaded == nil {
+		return err
+	}
+	if err := findScadaProblems(loaded, member.fleet, time.Now()); err != nil {
+		return newFieldError("scada_file", "%s: %s", config.ScadaFile, err.Error())
+	}
+	return nil
+}
+
+// findScadaProblems takes a valid config. stations is nil if the fleet file is unknown.
+func findScadaProblems(config *scada.Config, stations *fleet.Fleet, now time.Time) (err error) {
+	if config.TLS != nil {
+		var settings *tls.Config
+		if settings, err = config.TLS.Load(); err == nil {
+			err = checkCertificateDates("SCADA", &settings.Certificates[0], now)
+		}
+	}
+	if stations != nil {
+		err = errors.Join(err, config.CheckActions(stations))
+	}
+	return err
+}
+
 // scadaServer is a centre's IEC 104 server with its socket.
 type scadaServer struct {
 	*scada.Server
@@ -46,6 +76,9 @@ func (d *daemon) listenScada() error {
 	config, err := loadScadaConfig(&d.config, d.driver.centre != nil)
 	if config == nil {
 		return err
+	}
+	if err := findScadaProblems(config, d.driver.centre.GetFleet(), d.readWallClock()); err != nil {
+		d.logger.Error("a part of scada_file cannot work", "error", err)
 	}
 	listener, err := net.Listen("tcp", config.ListenAddress)
 	if err != nil {
