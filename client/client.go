@@ -9,7 +9,6 @@ import (
 	"context"
 	"crypto/rand"
 	"crypto/tls"
-	"errors"
 	"fmt"
 	"io"
 	"net"
@@ -49,7 +48,8 @@ type Client struct {
 	// canUpgrade is false with Config.HTTPClient, whose transport may speak HTTP/2, or expect to see every call.
 	canUpgrade bool
 	// channel is the newest upgraded event connection, or nil.
-	channel atomic.Pointer[callChannel]
+	channel  atomic.Pointer[callChannel]
+	refusals receivedRefusals
 }
 
 // New validates config. It does not connect.
@@ -89,29 +89,6 @@ func New(config Config) (*Client, error) {
 // Close closes idle connections.
 func (c *Client) Close() { c.httpClient.CloseIdleConnections() }
 
-// Open opens a decision and returns once it is on the station's disk. It generates an idempotency key
-// if request has none. If the decision may exist despite an error, the error is an *IndeterminateError. That includes
-// CodeBusy for a key without IsNewKey, because an overloaded node does not look for an earlier request.
-func (c *Client) Open(ctx context.Context, request OpenRequest) (Decision, error) {
-	if err := errors.Join(checkUTF8("members", request.Members...), checkUTF8("action", request.Action),
-		checkUTF8("note", request.Note), checkUTF8("idempotency_key", request.IdempotencyKey)); err != nil {
-		return Decision{}, err
-	}
-	if request.IdempotencyKey == "" {
-		request.IdempotencyKey, request.IsNewKey = rand.Text(), true
-	}
-	opening := call{method: http.MethodPost, path: "/v1/decisions", header: http.Header{}, body: request}
-	if request.IsNewKey {
-		opening.header.Set(keyUseHeader, "first")
-	}
-	var decision Decision
-	uncertain, err := c.doJSON(ctx, opening, &decision)
-	if uncertain || !request.IsNewKey && GetErrorCode(err) == CodeBusy {
-		return Decision{}, &IndeterminateError{IdempotencyKey: request.IdempotencyKey, Err: err}
-	}
-	return decision, err
-}
-
 // Vote casts this station's vote and returns once it is on disk. Repeating the same vote is harmless.
 func (c *Client) Vote(ctx context.Context, id string, vote Vote) (Decision, error) {
 	return c.VoteWithNote(ctx, id, vote, "")
@@ -131,8 +108,8 @@ func (c *Client) CastVote(ctx context.Context, id string, request VoteRequest) (
 }
 
 // Cancel stops every attempt of the action of the decision id, also after this station's YES. Only a retry that names the
-// returned CancellationID can switch afterwards; see Decision.Complete for the exception. After the decision's CommitAt it
-// may fail with CodeTooLate. Each call adds a cancellation, even one that fails. note may be empty.
+// returned CancellationID can switch afterwards. After the decision's CommitAt it may fail with CodeTooLate, and if too few
+// members answer with CodeTimeout; see Error.ConfirmedBy. Each call adds a cancellation, even one that fails. note may be empty.
 func (c *Client) Cancel(ctx context.Context, id, note string) (Decision, error) {
 	if err := checkUTF8("note", note); err != nil {
 		return Decision{}, err

@@ -16,7 +16,7 @@ const (
 	CodeUnavailable ErrorCode = "unavailable"
 	CodeNotFound    ErrorCode = "not_found"
 	// CodeConflict means a second, different vote or result, an idempotency key reused for another
-	// request, or a retry that another attempt or a cancellation stops. See Error.Attempt and Error.Cancellations.
+	// request, or a request that another attempt, a cancellation or a refusal stops. See Error.Attempt, Error.Cancellations and Error.RefusalID.
 	CodeConflict ErrorCode = "conflict"
 	// CodeTooLate means a vote after vote_by, or a cancellation after the member has started the levels.
 	CodeTooLate ErrorCode = "too_late"
@@ -41,7 +41,10 @@ type Error struct {
 	Alternatives []Plan    `json:"alternatives,omitempty" doc:"For infeasible from /v1/plan: the possible plans, in order of deadline."`
 
 	Attempt       string         `json:"attempt,omitempty" doc:"For conflict and too_late: the attempt of the action that is in the way."`
-	Cancellations []Cancellation `json:"cancellations,omitempty" doc:"For conflict: the cancellations that the request would have to name in after_cancellations."`
+	Cancellations []Cancellation `json:"cancellations,omitempty" doc:"For conflict: the cancellations that the request would have to name in after_cancellations. For timeout: the incomplete cancellation that this call has added."`
+	ConfirmedBy   []string       `json:"confirmed_by,omitempty" doc:"For an incomplete cancellation: the members that have saved it. No attempt with one of them switches."`
+	RefusalID     string         `json:"refusal_id,omitempty" doc:"What a later request with this idempotency_key must give as after_refusal. For invalid and infeasible it names this answer, and for conflict an earlier one."`
+	RefusalAge    Duration       `json:"refusal_age,omitempty" format:"duration" doc:"For conflict: at least this time has passed since the answer that refusal_id names."`
 }
 
 func (e *Error) Error() string {
@@ -78,9 +81,9 @@ type IndeterminateError struct {
 
 func (e *IndeterminateError) Error() string {
 	if GetErrorCode(e.Err) == CodeBusy {
-		return "the node is busy, and an earlier request may have opened the decision; repeat the request with idempotency key " + e.IdempotencyKey + ": " + e.Err.Error()
+		return "the node is busy, and an earlier request may have opened the decision; repeat the request at this node, or elsewhere with every member named, with idempotency key " + e.IdempotencyKey + ": " + e.Err.Error()
 	}
-	return "the decision may have been opened; repeat the request with idempotency key " + e.IdempotencyKey + ": " + e.Err.Error()
+	return "the decision may have been opened; repeat the request at this node, or elsewhere with every member named, with idempotency key " + e.IdempotencyKey + ": " + e.Err.Error()
 }
 
 func (e *IndeterminateError) Unwrap() error {

@@ -45,7 +45,7 @@ type PlanRequest struct {
 // OpenRequest asks for a decision. The planner chooses whatever is zero of the risk (Rounds or MaxRisk)
 // and the time (Deadline or ExecuteAt).
 type OpenRequest struct {
-	Members        []string      `json:"members" doc:"Station names, 2 to 64 with this station, which is added if absent."`
+	Members        []string      `json:"members" doc:"Station names, 2 to 64 with this station, which is added if absent. With an idempotency_key, a group of more than two must name it."`
 	Action         string        `json:"action" doc:"Text for the controllers, at most 256 bytes."`
 	Vote           Vote          `json:"vote,omitempty" enum:"yes,no" doc:"This station's vote. If absent, it votes later like any member."`
 	Note           string        `json:"note,omitempty" doc:"With vote no: the reason, which every member sees. At most 120 bytes."`
@@ -65,9 +65,13 @@ type OpenRequest struct {
 	IdempotencyKey string        `json:"idempotency_key,omitempty" minLength:"1" doc:"At most 128 bytes. A repeated request returns the first decision."`
 
 	AfterCancellations []string `json:"after_cancellations,omitempty" maxItems:"16" doc:"With retry_of: the IDs of the cancellations that this retry overrides. A conflict lists the missing ones."`
+	AfterRefusal       string   `json:"after_refusal,omitempty" minLength:"1" doc:"The refusal_id of the last answer of invalid or infeasible to this idempotency_key. Without it the key opens nothing any more."`
 
 	// IsNewKey states that no request has had IdempotencyKey yet. A refusal then waits for no other member, and CodeBusy is certain.
 	IsNewKey bool `json:"-"`
+	// IssuedAt, a result of time.Now, is when the caller took up the order. Zero means the call of Client.Open, which overrides
+	// only a refusal that is provably older.
+	IssuedAt time.Time `json:"-"`
 }
 
 // VoteRequest carries a controller's vote.

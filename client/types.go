@@ -180,7 +180,7 @@ type Decision struct {
 	Repeated bool `json:"repeated,omitempty" doc:"Only in the answer to an opening request: an earlier request with this idempotency key opened the decision."`
 
 	CancellationID string   `json:"cancellation_id,omitempty" doc:"Only in the answer to a cancellation: the ID that a retry must name in after_cancellations."`
-	Complete       *bool    `json:"complete,omitempty" doc:"Only in the answer to a cancellation: whether a quorum has saved it. If false, a retry that leaves out all of confirmed_by can still switch."`
+	Complete       *bool    `json:"complete,omitempty" doc:"Only in the answer to a cancellation: true, since a cancellation that no quorum has saved is a timeout."`
 	ConfirmedBy    []string `json:"confirmed_by,omitempty" doc:"Only in the answer to a cancellation: the members that have saved it."`
 
 	MemberStates   []MemberState `json:"member_states,omitempty" doc:"At a control centre, except in events and alarms: what each member has reported."`

@@ -77,8 +77,8 @@ func TestCancellationIsShownAndOverriddenByItsID(t *testing.T) {
 	id, cancellationID := view.Spec.ID.String(), apitest.CancellationID.String()
 	require.NotContains(t, requireCommand(t, 0, "cancellation "+cancellationID, "cancel", id), "only")
 	station.Update(func(script *apitest.Script) { script.IsCutOff = true })
-	requireCommand(t, 0, "only north confirmed the cancellation", "cancel", id)
-	requireCommand(t, 0, `"complete":false,"confirmed_by":["north"]`, "cancel", id, "--json")
+	requireCommand(t, exitCodeUnavailable, "confirmed only by north", "cancel", id)
+	requireCommand(t, exitCodeUnavailable, `"confirmed_by":["north"]`, "cancel", id, "--json")
 
 	retry := []string{"propose", "a", "-m", "east", "--no-wait", "--retry-of", id}
 	station.Update(func(script *apitest.Script) {

@@ -39,7 +39,7 @@ func (s *stationSession) runAttempts(ctx context.Context, request client.OpenReq
 			// With this key, a command that is repeated with firstKey follows the same attempts, and the retry overrides
 			// only the cancellations that it inherits.
 			request.RetryOf, request.IdempotencyKey, request.IsNewKey = decided.ID, decision.FormatAutomaticRetryKey(decided.ID), false
-			request.AfterCancellations = nil
+			request.Members, request.AfterCancellations, request.AfterRefusal = decided.Members, nil, ""
 		default:
 			return decided, err
 		}
@@ -69,8 +69,8 @@ func (s *stationSession) runAttempt(ctx context.Context, request client.OpenRequ
 }
 
 // isRetryable excludes a cancellation: whoever voted NO is asked again, but whoever cancelled is not. It
-// also excludes an abstention, whose reason would hide a cancellation.
+// also excludes an abstention, whose reason would hide a cancellation, and an attempt that a refusal has stopped.
 func isRetryable(d client.Decision) bool {
 	code, _ := classifyDecision(d, false)
-	return code == exitCodeNoGo && d.Reason != client.ReasonCancelled && d.CancelledBy == ""
+	return code == exitCodeNoGo && d.Reason != client.ReasonCancelled && d.Reason != client.ReasonRefused && d.CancelledBy == ""
 }

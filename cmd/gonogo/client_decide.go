@@ -52,7 +52,6 @@ func (s *stationSession) updateProposal(ctx context.Context, update func() (clie
 	if err != nil {
 		return err
 	}
-	fmt.Fprint(s.stderr, display.FormatCancellationWarning(decision))
 	return s.print(decision, display.FormatDecision(decision))
 }
 

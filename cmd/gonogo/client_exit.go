@@ -70,7 +70,7 @@ func (s *stationSession) printOutcome(ctx context.Context, decision client.Decis
 	}
 	code, warning := classifyDecision(decision, needsConfirmation)
 	if (code == exitCodeNoGo || code == exitCodeAbstained) && !decision.Test {
-		if warning = s.checkOtherAttempts(ctx, decision.ID); warning != "" {
+		if warning = s.checkOtherAttempts(ctx, decision); warning != "" {
 			code = exitCodeUncertain
 		}
 	}
@@ -80,12 +80,14 @@ func (s *stationSession) printOutcome(ctx context.Context, decision client.Decis
 	return nil
 }
 
-// checkOtherAttempts returns a warning unless the whole action of the NO-GO id is proven to switch nothing.
-func (s *stationSession) checkOtherAttempts(ctx context.Context, id string) (warning string) {
+// checkOtherAttempts returns a warning unless the whole action of a NO-GO is proven to switch nothing.
+func (s *stationSession) checkOtherAttempts(ctx context.Context, decision client.Decision) (warning string) {
 	// An interruption between two attempts needs the proof too. A second signal ends the process.
-	switch state, err := s.GetActionState(context.WithoutCancel(ctx), id); {
+	switch state, err := s.GetActionState(context.WithoutCancel(ctx), decision.ID); {
 	case err != nil:
 		return "another attempt of this action may switch or have switched; get the decision again: " + display.FormatError(err)
+	case state.MaySwitch && state.Attempt == decision.ID && decision.Reason == client.ReasonRefused:
+		return "this attempt was refused, so a repeat of its request can still switch; cancel it to rule that out"
 	case state.MaySwitch:
 		return display.Escape(fmt.Sprintf("attempt %s of this action may switch or have switched equipment; follow that decision", state.Attempt))
 	default:

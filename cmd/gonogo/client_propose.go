@@ -19,7 +19,7 @@ import (
 func addPlanFlags(command *cobra.Command) func() (client.PlanRequest, error) {
 	var request client.PlanRequest
 	flags := command.Flags()
-	memberLists := flags.StringArrayP("members", "m", nil, "station `names`, separated by commas; this station is added")
+	memberLists := flags.StringArrayP("members", "m", nil, "station `names`, separated by commas; this station is added, but with --idempotency-key a group of more than two must name it")
 	flags.StringArrayVar(&request.Members, "member", nil, "one station `name`, which may contain commas; can be repeated")
 	flags.IntVar(&request.Rounds, "rounds", 0, "number of rounds R, for a split bound of 1/R")
 	flags.Float64Var(&request.MaxRisk, "max-risk", 0, "highest acceptable split probability, such as 0.01")
@@ -114,12 +114,14 @@ GO comes before the equipment switches. For a step that depends on this one, use
 	flags.StringVar(&request.RetryOf, "retry-of", "", "`ID` of the latest attempt; refused while any attempt of the action may have switched anything")
 	flags.StringSliceVar(&request.AfterCancellations, "after-cancellation", nil, "`ID` of a cancellation that this retry overrides; can be repeated")
 	flags.StringVar(&request.IdempotencyKey, "idempotency-key", "", "a repeated request with this `key` returns the first decision")
+	flags.StringVar(&request.AfterRefusal, "after-refusal", "", "`ID` of a refusal of the key that this request overrides, if that is not provably older than the command")
 	maxAttempts := flags.Int("attempts", 1, "most attempts: a NO-GO of the whole group is retried unless it was cancelled, and the risks add")
 	noWait := flags.Bool("no-wait", false, "exit with 0 once the decision is opened")
 	needsConfirmation := addConfirmationFlag(command)
 	command.MarkFlagsMutuallyExclusive("no-wait", "wait-for-confirmation")
 	command.MarkFlagsMutuallyExclusive("no-wait", "attempts")
 	return newClientCommand(command, func(ctx context.Context, station *stationSession, args []string) error {
+		request.IssuedAt = time.Now()
 		_, retryOfErr := decision.ParseID(request.RetryOf)
 		station.isAdmissionRequest, station.hasValidRetryOf = true, retryOfErr == nil
 		plan, err := readPlanRequest()
@@ -138,6 +140,9 @@ GO comes before the equipment switches. For a step that depends on this one, use
 		}
 		if flags.Changed("after-cancellation") && request.RetryOf == "" {
 			return newClientUsageError("--after-cancellation needs --retry-of")
+		}
+		if flags.Changed("after-refusal") && request.IdempotencyKey == "" {
+			return newClientUsageError("--after-refusal needs --idempotency-key")
 		}
 		if len(request.Members) == 0 {
 			if err := station.fillGroup(ctx, &request); err != nil {

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"sync"
 	"time"
 
 	"github.com/pelham-grid/gonogo/internal/base/clock"
@@ -52,27 +51,6 @@ func (c *Centre) FindSpec(id decision.ID) (*decision.Spec, error) {
 	spec := *summary.Spec
 	spec.SettleAt, spec.CloseAt = spec.Deadline, spec.Deadline
 	return &spec, nil
-}
-
-// reviewKeys tells the members of an action if its key has opened decisions with different groups, which may share no station.
-// They then vote no in each that has not started its levels.
-func (c *Centre) reviewKeys(ctx context.Context) {
-	var rounds sync.WaitGroup
-	defer rounds.Wait()
-	for {
-		select {
-		case spec := <-c.keyedSpecs:
-			// The disk's fault has its own alarm.
-			if state, _ := c.LoadActionState(spec.GetActionID()); len(state.FirstGroups) > 1 {
-				rounds.Go(func() {
-					_, err := c.ReadAction(ctx, spec.ID)
-					c.config.Logger.Warn("one idempotency key has opened decisions with different groups", "decision", spec.ID.String(), "error", err)
-				})
-			}
-		case <-ctx.Done():
-			return
-		}
-	}
 }
 
 // ReadAction asks the members, because their reports can lag.

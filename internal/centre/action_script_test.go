@@ -85,6 +85,7 @@ type scriptCall struct {
 	duration     time.Duration
 	id           decision.ID
 	cancellation decision.CancelResult
+	refusal      decision.RefusalID
 	status       *decision.ActionStatus
 	err          error
 }
@@ -296,6 +297,8 @@ func (r *scriptRun) buildRequest(command scriptCommand) (request decision.Reques
 			request.RideThrough = r.parseDuration(value)
 		case "max-skew":
 			request.Timing, request.MaxSkew = decision.TimingEarliest, r.parseDuration(value)
+		case "after-refusal":
+			request.AfterRefusal = r.calls[value].refusal
 		case "after":
 			for name := range strings.SplitSeq(value, ",") {
 				request.AfterCancellations = append(request.AfterCancellations, r.calls[name].cancellation.ID)
@@ -325,7 +328,12 @@ func (r *scriptRun) requireResult(call *scriptCall, command scriptCommand, expec
 		}
 	}
 	switch refusal, isRefusal := errors.AsType[*decision.Error](call.err); {
+	case isRefusal && len(refusal.ConfirmedBy) > 0:
+		results, call.cancellation.ID = append(results, "incomplete", string(refusal.Code)), refusal.Cancellations[0].ID
 	case isRefusal:
+		if call.refusal = refusal.Refusal; refusal.Code == decision.CodeConflict && refusal.Refusal != 0 {
+			results = append(results, map[bool]string{true: "conflict:older-refusal", false: "conflict:refusal"}[refusal.RefusalAge > call.duration])
+		}
 		results = append(results, string(refusal.Code))
 		addNames(string(refusal.Code)+":", refusal.Attempt, refusal.Cancellations)
 	case call.err != nil:
@@ -334,8 +342,6 @@ func (r *scriptRun) requireResult(call *scriptCall, command scriptCommand, expec
 		addNames("", call.status.Attempt, nil)
 	case call.status != nil:
 		results = append(results, "nothing")
-	case call.request.Action == "" && !call.cancellation.IsComplete:
-		results = append(results, "incomplete")
 	default:
 		results = append(results, "ok")
 		addNames("", call.id, nil)

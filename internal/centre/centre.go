@@ -77,7 +77,7 @@ type Centre struct {
 	caller    *caller
 	refresher *refresher
 	collector *collector
-	// keyedSpecs has the first attempts that reviewKeys has yet to see.
+	// keyedSpecs has the attempts that reviewKeys has yet to see.
 	keyedSpecs    chan *decision.Spec
 	observeEvents atomic.Pointer[func([]decision.Event)]
 
@@ -173,11 +173,7 @@ func (c *Centre) SetEventObserver(observe func([]decision.Event)) { c.observeEve
 // publishEvents informs the Node, reviewKeys and the observer.
 func (c *Centre) publishEvents(events []decision.Event) {
 	c.PublishEvents(events)
-	for index := range events {
-		if spec := &events[index].View.Spec; events[index].Type == decision.EventProposed && spec.ID.HasKey() && spec.RetryOf.IsZero() {
-			tryEnqueue(c.keyedSpecs, new(*spec))
-		}
-	}
+	c.queueKeyReviews(events)
 	if observe := c.observeEvents.Load(); observe != nil {
 		(*observe)(events)
 	}

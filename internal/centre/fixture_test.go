@@ -232,7 +232,10 @@ func (r scriptedRounds) Cancel(_ clock.Now, subject engine.Subject, note, caller
 	confirmedBy := r.listUpMembers(subject.Spec)
 	added := decision.ActionCancellation{ID: decision.CancellationID{byte(len(r.cancellations[subject.ID]) + 1)}, Caller: caller, Note: note}
 	r.cancellations[subject.ID] = append(r.cancellations[subject.ID], added)
-	return &engine.Call{Cancellation: decision.CancelResult{ID: added.ID, IsComplete: len(confirmedBy) == len(subject.Spec.Members), ConfirmedBy: confirmedBy}}
+	if 2*len(confirmedBy) <= len(subject.Spec.Members) {
+		return &engine.Call{Err: &decision.Error{Code: decision.CodeTimeout, Message: "incomplete", Cancellations: []decision.ActionCancellation{added}, ConfirmedBy: confirmedBy}}
+	}
+	return &engine.Call{Cancellation: decision.CancelResult{ID: added.ID, ConfirmedBy: confirmedBy}}
 }
 
 func (r scriptedRounds) ReadAction(_ clock.Now, subject engine.Subject) *engine.Call {

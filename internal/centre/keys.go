@@ -97,7 +97,7 @@ func (c *Centre) findKeyOwner(ctx context.Context, request *decision.Request, pr
 
 // checkSameRequest compares what a spec has of its request. An expired decision has no spec, and matches.
 func checkSameRequest(stations *fleet.Fleet, first *decision.Spec, request *decision.Request) error {
-	if first.Rounds == 0 || first.IsOpenedBy(request) && first.MayHaveMembers(stations, request.Members) && first.MeetsTerms(request) {
+	if first.Rounds == 0 || first.IsOpenedBy(request) && first.MayHaveRequestedMembers(stations, request.Members) && first.MeetsTerms(request) {
 		return nil
 	}
 	err := decision.NewError(decision.CodeConflict, "idempotency_key", "the key has been used for a different request, which opened decision %s", first.ID)

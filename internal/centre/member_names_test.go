@@ -43,6 +43,9 @@ func TestOrderIsRefusedWhileTheCentreNamesOtherStations(t *testing.T) {
 		_, err = f.tryOpen(f.centres[0], affected)
 		f.requireCode(err, decision.CodeInvalid)
 		require.ErrorContains(f.t, err, "other names")
+		var refusal *decision.Error
+		require.ErrorAs(f.t, err, &refusal)
+		affected.AfterRefusal = refusal.Refusal
 		f.runCall(func(ctx context.Context) { _, err = f.centres[0].Plan(ctx, affected) })
 		require.ErrorContains(f.t, err, "other names")
 		require.Equal(f.t, earlierID, f.openDecision(f.centres[1], earlier), "repeat")

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/pelham-grid/gonogo/internal/base/clock"
 	"github.com/pelham-grid/gonogo/internal/centre/database"
@@ -108,7 +109,14 @@ func (c *Centre) OpenIfUnchanged(ctx context.Context, request decision.Request, 
 	}
 	request.OpenedBy, request.KeyScope = "", decision.KeyScopeCentres
 	o := &opening{Centre: c, stations: c.GetFleet(), operator: operator, request: request, basis: basis}
-	if err := runUntilCancelled(ctx, func() error { return o.run(ctx) }); err != nil {
+	startedAt := time.Now()
+	err = runUntilCancelled(ctx, func() error { return o.run(ctx) })
+	// The centre itself derives the key of a request with a basis, so it is the caller that overrides an older refusal.
+	if conflict, isRefused := errors.AsType[*decision.Error](err); isRefused && basis != nil && conflict.RefusalAge > time.Since(startedAt) {
+		o.request.AfterRefusal = conflict.Refusal
+		err = runUntilCancelled(ctx, func() error { return o.run(ctx) })
+	}
+	if err != nil {
 		return decision.View{}, false, err
 	}
 	return o.view, o.isRepeat, nil
@@ -170,14 +178,26 @@ func (o *opening) run(ctx context.Context) error {
 	}
 	code := decision.GetErrorCode(err)
 	if isFirstUse && code != "" && code != decision.CodeTimeout {
-		if err := o.writer.releaseKey(o.request.IdempotencyKey, decision.ID{}); err != nil {
-			o.config.Logger.Error("cannot free the idempotency key of a refused request", "error", err)
-		}
+		o.releaseKey()
 	}
 	if !isFirstUse && (code == decision.CodeBusy || code == decision.CodeUnavailable) {
 		return newIndeterminateError(fmt.Sprintf("%s: %v; a member may have taken an earlier request with this key", code, err))
 	}
 	return o.confirmRefusal(ctx, err)
+}
+
+func (o *opening) releaseKey() {
+	if err := o.writer.releaseKey(o.request.IdempotencyKey, decision.ID{}); err != nil {
+		o.config.Logger.Error("cannot free the idempotency key of a refused request", "error", err)
+	}
+}
+
+// findRefusalID returns the decision.Error.Refusal of err, or zero.
+func findRefusalID(err error) decision.RefusalID {
+	if refusal, isRefusal := errors.AsType[*decision.Error](err); isRefusal {
+		return refusal.Refusal
+	}
+	return 0
 }
 
 // compareAtMember returns the conflict of a member that holds the decision of the key. Only the initiator has the whole
@@ -270,6 +290,8 @@ func (o *opening) returnRepeat(ctx context.Context, owner *decision.View, stored
 // confirmRefusal returns refusal, unless it would deny an attempt that the members hold or may hold.
 func (o *opening) confirmRefusal(ctx context.Context, refusal error) error {
 	switch code := decision.GetErrorCode(refusal); {
+	case findRefusalID(refusal) != 0:
+		// If this centre has answered with the refusal that the member names, it knows that refusal's age best.
 	case code != decision.CodeInvalid && code != decision.CodeInfeasible && code != decision.CodeBusy, len(o.request.Members) > protocol.MaxMembers:
 		return refusal
 	case code != decision.CodeBusy && !o.request.RetryOf.IsZero() && o.previous == nil:
@@ -278,6 +300,9 @@ func (o *opening) confirmRefusal(ctx context.Context, refusal error) error {
 	call, err := o.RunActionCall(ctx, func(now clock.Now, e ActionEngine) *engine.Call {
 		return e.ConfirmRefusal(now, o.request, o.previous, refusal)
 	})
+	if findRefusalID(err) != 0 && decision.GetErrorCode(err) != decision.CodeConflict {
+		o.releaseKey() // No earlier send can switch any more.
+	}
 	if err != nil {
 		return err
 	}

@@ -20,8 +20,10 @@ func TestPageShowsEachCancellationBeforeARetryOverridesIt(t *testing.T) {
 	f.setDownStations(9)
 	f.page.Click("#cancel")
 	f.page.TypeText("#note", "crew <b>on</b> site\r")
-	f.page.WaitForText("#message", "Only Station <7> confirmed")
+	f.page.WaitForText("#confirmation", "Only Station <7> confirmed")
 	f.setDownStations()
+	f.page.Click("#confirm")
+	f.page.WaitForText("#message", "will not execute")
 	f.page.WaitForText("#detail", "Cancelled bydefault@North: “crew <b>on</b> site”")
 
 	f.page.Click("#prepare-retry")
@@ -33,9 +35,9 @@ func TestPageShowsEachCancellationBeforeARetryOverridesIt(t *testing.T) {
 	require.Equal(t, 1, f.countOpened(), "decisions without the tick")
 
 	// Another cancellation arrives after the review.
-	later, opening := decision.ActionCancellation{ID: decision.CancellationID{2}, Caller: "east", Note: "earth applied", At: time.Now()}, f.answerCall
+	later, opening := decision.ActionCancellation{ID: decision.CancellationID{3}, Caller: "east", Note: "earth applied", At: time.Now()}, f.answerCall
 	f.setAnswerCall(func(call *feed.Call, reply *feed.Reply) *feed.Reply {
-		if call.Operation != feed.OperationOpen || len(call.Request.AfterCancellations) == 2 {
+		if call.Operation != feed.OperationOpen || len(call.Request.AfterCancellations) == 3 {
 			return opening(call, reply)
 		}
 		delete(f.openedByKey, call.Request.IdempotencyKey)
@@ -54,6 +56,6 @@ func TestPageShowsEachCancellationBeforeARetryOverridesIt(t *testing.T) {
 	f.page.Click("#confirm")
 	f.page.WaitForText("#message", "Opened “close tie”")
 	request := f.lastRequest.Load()
-	require.Equal(t, []any{first, []decision.CancellationID{{1}, later.ID}}, []any{request.RetryOf, request.AfterCancellations})
+	require.Equal(t, []any{first, []decision.CancellationID{{1}, {2}, later.ID}}, []any{request.RetryOf, request.AfterCancellations})
 	f.page.WaitUntil(`document.getElementById("retry").hidden && !document.getElementById("action").readOnly`)
 }

@@ -34,9 +34,9 @@ type actionRun struct {
 	cancelPeriod       int
 	// requests has the first request, and then each explicit retry.
 	requests []decision.Request
-	// retryCallers has the caller of the explicit retry with each key.
-	retryCallers map[string]retryCaller
-	operators    sync.WaitGroup
+	// namedCancellations has those of the explicit retry with each key.
+	namedCancellations map[string][]decision.CancellationID
+	operators          sync.WaitGroup
 	// diskLostAt has the last disk loss of each station. The last station, which is in every group, has none.
 	diskLostAt         map[*virtualNode]time.Time
 	partialSwitchCount int
@@ -53,7 +53,7 @@ type actionRun struct {
 func newActionRun(f *virtualFleet, seed, stream uint64) *actionRun {
 	return &actionRun{
 		virtualFleet: f, choices: rand.New(rand.NewPCG(seed, stream)), diskLostAt: map[*virtualNode]time.Time{}, lateCancellations: map[decision.ID]time.Time{},
-		openedAt: map[decision.ID]time.Time{}, retryCallers: map[string]retryCaller{},
+		openedAt: map[decision.ID]time.Time{}, namedCancellations: map[string][]decision.CancellationID{},
 	}
 }
 
@@ -234,7 +234,7 @@ func (r *actionRun) cancelDecision(ctx context.Context, node operatorAPI, id dec
 	if err == nil {
 		r.addAssurance(assurance{kind: assuredCancellation, node: node, at: startedAt, cancellation: result})
 	} else if refusal, _ := errors.AsType[*decision.Error](err); refusal != nil && refusal.Code == decision.CodeTooLate && refusal.Attempt.CreatedAt().Before(startedAt) {
-		// A later attempt can list the cancellation by the shorthand.
+		// A later attempt can name the cancellation.
 		r.logMutex.Lock()
 		defer r.logMutex.Unlock()
 		lateID := cmp.Or(refusal.Attempt, id)

@@ -43,11 +43,6 @@ type assurance struct {
 	isUnknownRetry bool
 }
 
-type retryCaller struct {
-	named           []decision.CancellationID
-	allowsShorthand bool
-}
-
 // hasRecord reports whether isSelected holds for some station's record of id.
 func (r *actionRun) hasRecord(id decision.ID, isSelected func(decision.Record) bool) bool {
 	return slices.ContainsFunc(r.stations, func(station *virtualNode) bool {
@@ -62,27 +57,19 @@ func (r *actionRun) hasFailed(id decision.ID) bool {
 		!r.hasRecord(id, func(record decision.Record) bool { return record.Switched != 0 })
 }
 
-// noteRetry records what the caller of retry knows. The shorthand may stand for one cancellation, unless the retry is automatic or
-// a member shows the previous attempt as ended for another reason.
+// noteRetry records what the caller of retry knows.
 func (r *actionRun) noteRetry(retry decision.Request) {
-	allowsShorthand := retry.IdempotencyKey != decision.FormatAutomaticRetryKey(retry.RetryOf.String()) && !r.hasRecord(retry.RetryOf, func(previous decision.Record) bool {
-		return previous.Outcome != protocol.OutcomeNone && previous.Reason != decision.ReasonCancelled && previous.Reason != decision.ReasonRecovered
-	})
-	r.retryCallers[retry.IdempotencyKey] = retryCaller{retry.AfterCancellations, allowsShorthand}
+	r.namedCancellations[retry.IdempotencyKey] = retry.AfterCancellations
 }
 
 // isNamedBy reports whether the caller of spec, or of an attempt before it, knew of the cancellation id.
 func (r *actionRun) isNamedBy(spec *decision.Spec, id decision.CancellationID) bool {
-	var caller retryCaller
-	for key, noted := range r.retryCallers {
-		if spec.ID.HasDigestOf(key) {
-			caller = noted
+	for key, named := range r.namedCancellations {
+		if spec.ID.HasDigestOf(key) && slices.Contains(named, id) {
+			return true
 		}
 	}
-	return slices.Contains(caller.named, id) || r.hasRecord(spec.RetryOf, func(previous decision.Record) bool {
-		return r.isNamedBy(&previous.Spec, id) ||
-			caller.allowsShorthand && slices.Contains(spec.Lineage.Listed, id) && len(spec.Lineage.Listed) == len(previous.Spec.Lineage.Listed)+1
-	})
+	return r.hasRecord(spec.RetryOf, func(previous decision.Record) bool { return r.isNamedBy(&previous.Spec, id) })
 }
 
 func (r *actionRun) isRuledOut(executed execution, given assurance) bool {
@@ -92,18 +79,14 @@ func (r *actionRun) isRuledOut(executed execution, given assurance) bool {
 	switch given.kind {
 	case assuredCancellation:
 		isCovered := slices.ContainsFunc(given.cancellation.ConfirmedBy, func(station fleet.StationID) bool {
-			return r.diskLostAt[r.stations[station-1]].Before(given.at) && (given.cancellation.IsComplete || slices.Contains(spec.Members, station))
+			return r.diskLostAt[r.stations[station-1]].Before(given.at)
 		})
 		return isCovered && !r.isNamedBy(spec, given.cancellation.ID) && (executed.at.After(given.endedAt) || !r.hasFailed(id))
 	case assuredNothingSwitched:
-		closedNumber := given.number
-		if r.hasRecord(given.attempt, func(record decision.Record) bool { return record.Reason == decision.ReasonRefused }) {
-			closedNumber-- // A refusal leaves its key free.
-		}
 		openedAt, isShown := r.openedAt[id]
-		return !isQuorumLost && (spec.GetLineage().Number <= closedNumber || executed.at.Before(given.at) || isShown && openedAt.Before(given.at))
+		return !isQuorumLost && (spec.GetLineage().Number <= given.number || executed.at.Before(given.at) || isShown && openedAt.Before(given.at))
 	default:
-		return id.HasDigestOf(given.key) && id.CreatedAt().Before(given.at) || executed.at.Before(given.at) && len(r.diskLostAt) < 2 && !given.isUnknownRetry
+		return id.HasDigestOf(given.key) && (id.CreatedAt().Before(given.at) || !given.isUnknownRetry) || executed.at.Before(given.at) && len(r.diskLostAt) < 2 && !given.isUnknownRetry
 	}
 }
 
@@ -123,7 +106,7 @@ func (r *actionRun) checkGuarantees() {
 	}
 }
 
-// checkLiveness follows the end of all faults. Unless an attempt has had GO and not failed, a cancellation must be complete,
+// checkLiveness follows the end of all faults. Unless an attempt has had GO and not failed, a cancellation must succeed or name a failed attempt,
 // and a retry must switch, also without a dead member.
 func (r *actionRun) checkLiveness() (isRetried bool) {
 	for _, node := range r.nodes {
@@ -146,15 +129,16 @@ func (r *actionRun) checkLiveness() (isRetried bool) {
 	r.resolveUncertainDecisions()
 	previous, mayHaveSwitched := r.shownIDs[firstIndex], r.mayHaveSwitched()
 	if r.choices.IntN(2) == 0 || mayHaveSwitched {
-		var result decision.CancelResult
 		var err error
 		node := drawNode()
-		r.runCall(func(ctx context.Context) { result, err = r.cancelDecision(ctx, node, previous) })
+		r.runCall(func(ctx context.Context) { _, err = r.cancelDecision(ctx, node, previous) })
 		if mayHaveSwitched && decision.GetErrorCode(err) == decision.CodeTooLate {
 			return false
 		}
+		if refusal, _ := errors.AsType[*decision.Error](err); refusal != nil && refusal.Code == decision.CodeTooLate && r.hasFailed(refusal.Attempt) {
+			err = nil // The retry must still name this cancellation.
+		}
 		require.NoError(r.t, err, "a cancellation at a %T after the faults", node)
-		require.True(r.t, result.IsComplete, "the cancellation is complete")
 	}
 	// A member with GO, or a second one that does not count, is needed.
 	if index := r.choices.IntN(2 * len(members)); index < len(members) && len(members) > 2 && len(r.diskLostAt)+len(r.executed) == 0 {

@@ -45,7 +45,6 @@ func (r *actionRun) runOrderSteps(isRetryLast bool) {
 	order := buildOrder(group...)
 	group[2].vote = drawItem(r, protocol.VoteYes, protocol.VoteNo)
 	r.requests = []decision.Request{order}
-	isYes := group[2].vote == protocol.VoteYes
 	first := r.openDecision(drawOperator(group...), order)
 	r.runFor(time.Second)
 	r.endFaults()
@@ -63,9 +62,6 @@ func (r *actionRun) runOrderSteps(isRetryLast bool) {
 		require.NoError(r.t, err, "a cancellation without a fault")
 		retry.AfterCancellations = append(retry.AfterCancellations, result.ID)
 		pause()
-	}
-	if len(retry.AfterCancellations) == 1 && isYes {
-		retry.AfterCancellations = nil // The shorthand applies.
 	}
 	if delayed := drawItem(r, holders...); !isRetryLast {
 		cutAfterOpening := func() { holders[0].cutAfterOpening = 8 * time.Second }

@@ -23,7 +23,7 @@ func (s *scriptedFleet) saveFailedAttempt() decision.Record {
 func setRetryOf(t testing.TB, retry, previous *decision.Spec) {
 	var err error
 	retry.RetryOf = previous.ID
-	retry.Lineage, err = decision.NewRetryLineage(previous, retry.Test, nil)
+	retry.Lineage, err = decision.NewRetryLineage(previous, &decision.Request{})
 	require.NoError(t, err)
 }
 

@@ -3,6 +3,7 @@ package centre_test
 import (
 	"cmp"
 	"errors"
+	"slices"
 	"testing"
 	"time"
 
@@ -65,7 +66,9 @@ func (n *virtualNode) finishCall(start func(clock.Now) *engine.Call) *engine.Cal
 // tryAttempt returns once the decision has an ID, or the call has failed. request needs only the fields that identify its action.
 func (n *virtualNode) tryAttempt(request decision.Request, members ...*virtualNode) (decision.ID, error) {
 	request.Action, request.Rounds, request.Deadline = cmp.Or(request.Action, "close Q1"), 10, cmp.Or(request.Deadline, attemptDeadline)
-	request.Members = buildOrder(members...).Members
+	if request.Members = buildOrder(members...).Members; !slices.Contains(members, n) {
+		request.Members = append(request.Members, n.row.Name)
+	}
 	call := n.callEngine(func(now clock.Now) *engine.Call { return n.engine.Open(now, request) }, func(call *engine.Call) bool { return !call.ID.IsZero() })
 	return call.ID, call.Err
 }

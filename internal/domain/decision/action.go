@@ -87,7 +87,7 @@ type ActionCancellation struct {
 	ID CancellationID
 	// Caller is a token name.
 	Caller, Note string
-	// At is for display only, in whole milliseconds. No rule depends on it.
+	// At is in whole milliseconds. No rule depends on it. A node that has only the ID has none of the other fields.
 	At time.Time
 }
 
@@ -132,7 +132,7 @@ type Lineage struct {
 	ActionID ActionID
 	// Number is 1 for a first request, and that of retry_of plus 1 for a retry. It is 1 in every attempt of a disk format before 5.
 	Number int
-	// Listed has the cancellations that the attempt may override, in increasing order.
+	// Listed has the cancellations that the attempt may override, and at most one refusal (see ListRefusal), in increasing order.
 	Listed []CancellationID
 	// FirstGroup has no members in a retry of a disk format before 5 whose first attempt this node lacks.
 	FirstGroup FirstGroup
@@ -172,13 +172,13 @@ func (s *Spec) FormatActionID() string {
 	return cmp.Or(ActionID(s.Lineage.PublishedID), s.GetActionID()).String()
 }
 
-// NewRetryLineage returns the lineage of a retry of previous whose request has afterCancellations.
-func NewRetryLineage(previous *Spec, isTest bool, afterCancellations []CancellationID) (Lineage, error) {
+// NewRetryLineage returns the lineage of request, which retries previous.
+func NewRetryLineage(previous *Spec, request *Request) (Lineage, error) {
 	lineage := previous.GetLineage()
 	lineage.Number++
-	lineage.Listed = slices.Compact(slices.SortedFunc(slices.Values(slices.Concat(lineage.Listed, afterCancellations)), CompareCancellationIDs))
+	lineage.Listed = ListRefusal(slices.Concat(lineage.Listed, request.AfterCancellations), request.AfterRefusal)
 	switch {
-	case isTest != previous.Test:
+	case request.Test != previous.Test:
 		return Lineage{}, NewError(CodeInvalid, "retry_of", "a test retries only a test, and a real request only a real one; decision %s has test=%t", previous.ID, previous.Test)
 	case lineage.Number > MaxAttempts:
 		return Lineage{}, NewError(CodeConflict, "retry_of", "the action has had %d attempts, which is the limit", MaxAttempts)
@@ -209,11 +209,9 @@ func (r *Record) HasSwitchEvidence() bool {
 	return !r.Spec.Test && (r.Result == ResultSwitched || r.HasConflictingResult || r.Switched|r.Conflicting != 0 || r.Resolution.HasSwitched())
 }
 
-// CancelResult describes a cancellation that has succeeded.
+// CancelResult describes a cancellation that has succeeded, and so stops every attempt that does not list it.
 type CancelResult struct {
 	ID CancellationID
-	// IsComplete means that the cancellation stops every attempt that does not list it. Otherwise it stops those with one of ConfirmedBy.
-	IsComplete bool
 	// ConfirmedBy is the stations that have saved the cancellation, in increasing order.
 	ConfirmedBy []fleet.StationID
 }
@@ -238,7 +236,7 @@ type SavedAction struct {
 	ID ActionID
 	// State is in the encoding of package station/action.
 	State []byte
-	// ExpiresWith is the latest attempt. Retention deletes the state when it would delete that decision.
+	// ExpiresWith is the latest attempt, or an ID with the time of a later refusal. Retention deletes the state when it would delete that decision.
 	ExpiresWith ID
 }
 

@@ -4,6 +4,8 @@ import (
 	"errors"
 	"fmt"
 	"time"
+
+	"github.com/pelham-grid/gonogo/internal/domain/fleet"
 )
 
 // ErrorCode classifies an Error.
@@ -47,8 +49,14 @@ type Error struct {
 	Alternatives []Plan
 	// Attempt is the attempt of the action that causes a CodeTooLate or a CodeConflict, or zero.
 	Attempt ID
-	// Cancellations is set for a CodeConflict that the request can override by naming them.
+	// Cancellations is set for a CodeConflict that the request can override by naming them, and for the CodeTimeout of an
+	// incomplete cancellation. ConfirmedBy is the stations that have saved that one.
 	Cancellations []ActionCancellation
+	ConfirmedBy   []fleet.StationID
+	// Refusal is what a later request with the key must name: for CodeInvalid and CodeInfeasible this answer, and for
+	// CodeConflict an earlier one. At least RefusalAge has passed since that was given, unless RefusalAge is zero.
+	Refusal    RefusalID
+	RefusalAge time.Duration
 }
 
 // NewError formats an Error. field may be empty.

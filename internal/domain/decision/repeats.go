@@ -26,6 +26,15 @@ func (s *Spec) MayHaveMembers(stations *fleet.Fleet, names []string) bool {
 	return len(names) == len(s.Members)
 }
 
+// MayHaveRequestedMembers is MayHaveMembers for the names in a request, which can omit the station that has opened s for its own client.
+func (s *Spec) MayHaveRequestedMembers(stations *fleet.Fleet, names []string) bool {
+	var initiatorName string
+	if initiator := stations.FindByID(s.ID.Initiator()); initiator != nil {
+		initiatorName = initiator.Name
+	}
+	return s.MayHaveMembers(stations, names) || s.KeyScope != KeyScopeCentres && s.MayHaveMembers(stations, append(slices.Clip(names), initiatorName))
+}
+
 // FormatAutomaticRetryKey returns the idempotency key that marks a retry of previousID as automatic.
 func FormatAutomaticRetryKey(previousID string) string { return "retry-of-" + previousID }
 

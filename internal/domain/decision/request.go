@@ -72,6 +72,8 @@ type Request struct {
 	RetryOf ID
 	// AfterCancellations names the cancellations that a retry overrides, beside those of RetryOf.
 	AfterCancellations []CancellationID
+	// AfterRefusal is the refusal of IdempotencyKey that the caller has seen, or zero.
+	AfterRefusal RefusalID
 	// OpenedBy names the caller's token.
 	OpenedBy       string
 	Test           bool

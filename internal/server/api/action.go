@@ -38,7 +38,7 @@ func (s *server) cancelDecision(ctx context.Context, input *cancelInput) (*respo
 		return view, err
 	}))
 	if err == nil {
-		cancelled.Body.CancellationID, cancelled.Body.Complete = result.ID.String(), &result.IsComplete
+		cancelled.Body.CancellationID, cancelled.Body.Complete = result.ID.String(), new(true)
 		cancelled.Body.ConfirmedBy = s.views.getCurrentNames().formatStations(result.ConfirmedBy)
 	}
 	return cancelled, err
@@ -57,6 +57,21 @@ func parseAfterCancellations(request *client.OpenRequest) (ids []decision.Cancel
 		ids = append(ids, id)
 	}
 	return ids, nil
+}
+
+// parseAfterRefusal returns the ID in the request field after_refusal, or zero.
+func parseAfterRefusal(request *client.OpenRequest) (decision.RefusalID, error) {
+	if request.AfterRefusal == "" {
+		return 0, nil
+	}
+	id, err := decision.ParseRefusalID(request.AfterRefusal)
+	switch {
+	case err != nil:
+		return 0, decision.NewError(decision.CodeInvalid, "after_refusal", "%.200v", err)
+	case request.IdempotencyKey == "":
+		return 0, decision.NewError(decision.CodeInvalid, "after_refusal", "only a request with an idempotency_key can override a refusal")
+	}
+	return id, nil
 }
 
 func convertCancellations(cancellations []decision.ActionCancellation) (converted []client.Cancellation) {

@@ -17,12 +17,14 @@ func TestCancellationIsNamedInItsResponseAndInTheActionState(t *testing.T) {
 	station, view := apitest.Start(t), apitest.NewView(time.Now(), 1, decision.StatusPending)
 	station.Store(view)
 	id := view.Spec.ID.String()
-	for isCutOff, confirmedBy := range map[bool][]string{false: {"north", "east", "west"}, true: {"north"}} {
-		station.Update(func(script *apitest.Script) { script.IsCutOff = isCutOff })
-		cancelled, err := station.Client.Cancel(t.Context(), id, "crew")
-		require.NoError(t, err)
-		require.Equal(t, []any{apitest.CancellationID.String(), new(!isCutOff), confirmedBy}, []any{cancelled.CancellationID, cancelled.Complete, cancelled.ConfirmedBy})
-	}
+	cancelled, err := station.Client.Cancel(t.Context(), id, "crew")
+	require.NoError(t, err)
+	require.Equal(t, []any{apitest.CancellationID.String(), new(true), []string{"north", "east", "west"}}, []any{cancelled.CancellationID, cancelled.Complete, cancelled.ConfirmedBy})
+	station.Update(func(script *apitest.Script) { script.IsCutOff = true })
+	_, err = station.Client.Cancel(t.Context(), id, "crew")
+	var incomplete *client.Error
+	require.ErrorAs(t, err, &incomplete)
+	require.Equal(t, []any{client.CodeTimeout, cancelled.CancellationID, []string{"north"}}, []any{incomplete.Code, incomplete.Cancellations[0].ID, incomplete.ConfirmedBy})
 	shown, err := station.Client.Get(t.Context(), id, 0)
 	require.NoError(t, err)
 	require.Nil(t, shown.Complete, "complete outside the response to a cancellation")

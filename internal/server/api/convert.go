@@ -82,6 +82,10 @@ func (n stationNames) convertError(refusal *decision.Error) *client.Error {
 	result := &client.Error{
 		Code: client.ErrorCode(refusal.Code), Field: refusal.Field, Message: refusal.Message,
 		RetryAfter: client.Duration(refusal.RetryAfter), Attempt: formatOptionalID(refusal.Attempt), Cancellations: convertCancellations(refusal.Cancellations),
+		ConfirmedBy: n.formatStations(refusal.ConfirmedBy),
+	}
+	if refusal.Refusal != 0 {
+		result.RefusalID, result.RefusalAge = refusal.Refusal.String(), client.Duration(refusal.RefusalAge)
 	}
 	for _, plan := range refusal.Alternatives {
 		result.Alternatives = append(result.Alternatives, n.convertPlan(plan))

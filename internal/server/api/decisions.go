@@ -66,6 +66,9 @@ func (s *server) openDecision(ctx context.Context, input *openInput) (*response[
 	if request.AfterCancellations, err = parseAfterCancellations(&input.Body); err != nil {
 		return nil, err
 	}
+	if request.AfterRefusal, err = parseAfterRefusal(&input.Body); err != nil {
+		return nil, err
+	}
 	ctx, cancel := context.WithTimeout(ctx, backendTimeout)
 	defer cancel()
 	view, isRepeat, err := s.Backend.Open(ctx, request)

@@ -53,7 +53,7 @@ func (f *failingFleet) runAttempt(key, retryOf string, memberCount int, isAccept
 	f.t.Helper()
 	f.isAccepted.Store(isAccepted)
 	request := makeCentreRequest(8 * time.Second)
-	request.Members, request.IdempotencyKey, request.RetryOf = []string{"s1", "s2"}[:memberCount-1], key, retryOf
+	request.Members, request.IdempotencyKey, request.RetryOf = []string{"s0", "s1", "s2"}[:memberCount], key, retryOf
 	opened, err := f.members[0].Open(f.t.Context(), apitest.ExtendDeadline(f.t, f.members[0].Client, request))
 	require.NoError(f.t, err)
 	for _, node := range append(f.members[:memberCount:memberCount], f.centres[0]) {

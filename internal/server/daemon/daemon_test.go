@@ -14,6 +14,7 @@ import (
 	"net/netip"
 	"os"
 	"regexp"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"syscall"
@@ -214,6 +215,11 @@ func startReadyStations(t *testing.T, configs []Config) []*testStation {
 
 func (s *testStation) makeOpenRequest(t *testing.T, members ...string) client.OpenRequest {
 	t.Helper()
+	status, err := s.Client.GetStatus(t.Context())
+	require.NoError(t, err)
+	if len(members) > 1 && !slices.Contains(members, status.Station) {
+		members = append(slices.Clip(members), status.Station)
+	}
 	return apitest.ExtendDeadline(t, s.Client, client.OpenRequest{
 		Members: members, Action: testAction, Vote: client.VoteYes, Rounds: 10,
 		Deadline: client.Duration(6 * time.Second), IdempotencyKey: "order-1",

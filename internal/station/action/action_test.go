@@ -52,6 +52,7 @@ func drawState(random *rand.Rand) (state action.State) {
 		state.Merge(action.State{
 			FirstGroups: []decision.FirstGroup{{Members: attempt.Members, NeedsAll: random.IntN(9) == 0}}, Attempts: []action.Attempt{attempt}, Closed: random.IntN(4),
 			Cancellations: []decision.ActionCancellation{{ID: decision.CancellationID{byte(random.IntN(40))}, Note: []string{"", "a", "b"}[random.IntN(3)]}},
+			Refusals:      []action.Refusal{{Key: decision.KeyDigest{byte(random.IntN(12))}, ID: decision.RefusalID(1 + random.IntN(20))}},
 		})
 	}
 	return state
@@ -194,8 +195,8 @@ func TestFullSetOfCancellationsForbidsEveryAttempt(t *testing.T) {
 
 func TestLargestActionFitsOneMessage(t *testing.T) {
 	state := makeState()
-	for state.FindOpeningObstacle(&decision.Lineage{Number: len(state.Attempts) + 1}).Cause == action.CauseNone {
-		attempt := makeAttempt(len(state.Attempts), len(state.Attempts)+1, action.StatusNoGo, action.EndedOtherwise)
+	for state.FindOpeningObstacle(decision.KeyDigest{}, &decision.Lineage{Number: len(state.Attempts) + 1}).Cause == action.CauseNone {
+		attempt := makeAttempt(len(state.Attempts), len(state.Attempts)+1, action.StatusFailed, action.EndedOtherwise)
 		attempt.VoteBy = 10 * time.Second
 		state.Merge(makeState(attempt))
 	}
@@ -217,8 +218,8 @@ func TestOpening(t *testing.T) {
 	require.True(t, isFound && repeated.ID == first.ID, "a repeat finds its attempt")
 	_, isFound = state.FindRepeat("withdrawn", 1)
 	require.False(t, isFound, "a refusal leaves its key free")
-	require.Equal(t, action.Obstacle{Cause: action.CauseClosed, Attempt: retry.ID}, state.FindOpeningObstacle(&decision.Lineage{Number: 2}), "a second key for one retry")
-	require.Zero(t, state.FindOpeningObstacle(&decision.Lineage{Number: 3}))
+	require.Equal(t, action.Obstacle{Cause: action.CauseClosed, Attempt: retry.ID}, state.FindOpeningObstacle(decision.KeyDigest{}, &decision.Lineage{Number: 2}), "a second key for one retry")
+	require.Zero(t, state.FindOpeningObstacle(decision.KeyDigest{}, &decision.Lineage{Number: 3}))
 	require.InDelta(t, 0.2, state.GetPriorBound(&decision.Spec{Rounds: 10}), 1e-9, "the risk of the attempts that were not withdrawn")
 
 	state.Closed = 2
@@ -231,9 +232,9 @@ func TestOpening(t *testing.T) {
 	state.Merge(makeState(retry, draft, openDraft))
 	_, isFound = state.FindRepeat("draft", 2)
 	require.False(t, isFound, "no station can show a retry that was never proposed")
-	require.Equal(t, retry.ID, state.FindOpeningObstacle(&decision.Lineage{Number: 2}).Attempt, "the only proposed attempt with the closed number")
+	require.Equal(t, retry.ID, state.FindOpeningObstacle(decision.KeyDigest{}, &decision.Lineage{Number: 2}).Attempt, "the only proposed attempt with the closed number")
 	state = addCancellation(state)
-	conflict := state.FindOpeningObstacle(&decision.Lineage{Number: 3}).NewConflict()
+	conflict := state.FindOpeningObstacle(decision.KeyDigest{}, &decision.Lineage{Number: 3}).NewConflict()
 	require.ErrorContains(t, conflict, cancellation.ID.String()+` by crew, with note "still on the line"`)
 	require.Equal(t, state.Cancellations, conflict.(*decision.Error).Cancellations) //nolint:errorlint // NewConflict wraps nothing.
 }
@@ -246,7 +247,7 @@ func TestRoundWaitsNoLongerThanItMust(t *testing.T) {
 	failed.Status, failed.FailedBy, switched.Status = action.StatusFailed, 0b100, action.StatusSwitched
 	judgeRetry := func(round *action.Round, elapsed time.Duration) error { return round.JudgeRetry(open.ID, elapsed) }
 	judgeCancellation := func(round *action.Round, elapsed time.Duration) error {
-		_, err := round.JudgeCancellation(cancellation.ID, elapsed)
+		_, err := round.JudgeCancellation(cancellation.ID, void.ID, elapsed)
 		return err
 	}
 	judgeRead := func(round *action.Round, elapsed time.Duration) error {
@@ -270,7 +271,9 @@ func TestRoundWaitsNoLongerThanItMust(t *testing.T) {
 		"retry of a cancelled action":   {judgeRetry, makeState(void, open), addCancellation(makeState()), group[:1], 0, decision.CodeConflict},
 		"retry without a failed member": {judgeRetry, makeState(failed, open), makeState(), group[:2], timeout, decision.CodeConflict},
 		"cancellation by all":           {judgeCancellation, addCancellation(makeState(open)), makeState(cancelled), group, 0, ""},
-		"cancellation by one member":    {judgeCancellation, addCancellation(makeState(open)), makeState(cancelled), group[2:], optional, ""},
+		"cancellation by one member":    {judgeCancellation, addCancellation(makeState(open)), makeState(cancelled), group[2:], timeout, decision.CodeTimeout},
+		"cancellation by a quorum":      {judgeCancellation, addCancellation(makeState(open)), makeState(cancelled), group[1:], optional, ""},
+		"cancellation after a failure":  {judgeCancellation, addCancellation(makeState(failed)), makeState(), group, 0, decision.CodeTooLate},
 		"cancellation after the end":    {judgeCancellation, addCancellation(makeState(void)), makeState(), group[2:], timeout, decision.CodeTimeout},
 		"cancellation during levels":    {judgeCancellation, addCancellation(makeState(open)), makeState(), group, 0, decision.CodeTooLate},
 		"cancellation after a switch":   {judgeCancellation, addCancellation(makeState(open)), makeState(switched), []fleet.StationID{centre}, 0, decision.CodeTooLate},
@@ -300,7 +303,7 @@ func TestCancellationIsNotTooLateBeforeAMemberHasSeenTheAttempt(t *testing.T) {
 	round := action.NewRound(initial, nil, []fleet.StationID{centre})
 	round.AddReply(1, action.Reply{State: initial})
 	round.AddReply(centre, action.Reply{State: makeState(other)})
-	_, err := round.JudgeCancellation(cancellation.ID, action.OptionalReplyTimeout)
+	_, err := round.JudgeCancellation(cancellation.ID, initial.Attempts[0].ID, action.OptionalReplyTimeout)
 	require.ErrorIs(t, err, decision.ErrPending)
 }
 

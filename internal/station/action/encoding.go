@@ -12,7 +12,7 @@ import (
 
 const (
 	// maxDecodedAttempts bounds the decoder's memory. It leaves room for the attempts that nodes open before they hear of
-	// the one that reaches decision.MaxAttempts.
+	// the one that reaches maxAttemptCount.
 	maxDecodedAttempts = 4 * decision.MaxAttempts
 	maxExtensionBytes  = 1024
 )
@@ -33,9 +33,22 @@ func DecodeState(encoded []byte) (state State, err error) {
 	return state, nil
 }
 
-// NewSavedAction returns the write that stores state, which has at least one attempt.
+// NewSavedAction returns the write that stores state, which has an attempt or a refusal.
 func NewSavedAction(id decision.ActionID, state State) decision.SavedAction {
-	return decision.SavedAction{ID: id, State: state.Encode(), ExpiresWith: state.Attempts[len(state.Attempts)-1].ID}
+	saved := decision.SavedAction{ID: id, State: state.EncodeForStorage()}
+	if len(state.Refusals) > 0 {
+		saved.ExpiresWith = decision.GetLowestID(state.Refusals[0].ID.GetTime())
+	}
+	if count := len(state.Attempts); count > 0 && decision.CompareIDs(state.Attempts[count-1].ID, saved.ExpiresWith) > 0 {
+		saved.ExpiresWith = state.Attempts[count-1].ID
+	}
+	return saved
+}
+
+// EncodeForStorage is Encode without the older refused attempts, whose number has no limit.
+func (s State) EncodeForStorage() []byte {
+	s.dropOldRefusedAttempts()
+	return s.Encode()
 }
 
 // Code codes the state inside a message.
@@ -52,8 +65,22 @@ func (s *State) Code(c *codec.Coder) {
 		previous = *attempt
 	})
 	codec.Slice(c, &s.Cancellations, decision.MaxActionCancellations, func(cancellation *decision.ActionCancellation) { cancellation.Code(c) })
-	skipExtension(c)
-	c.Require(isIncreasing(s.FirstGroups, compareFirstGroups) && isIncreasing(s.Attempts, compareAttemptIDs) && isIncreasing(s.Cancellations, compareCancellationIDs))
+	c.Delimited(s.codeExtension)
+	c.Require(isIncreasing(s.Refusals, compareRefusals) && isIncreasing(s.FirstGroups, compareFirstGroups) && isIncreasing(s.Attempts, compareAttemptIDs) && isIncreasing(s.Cancellations, compareCancellationIDs))
+}
+
+// codeExtension codes the fields that release 0.5.0 skips. A later version may append others.
+func (s *State) codeExtension(c *codec.Coder) {
+	if len(s.Refusals) == 0 && !c.HasInput() {
+		return
+	}
+	keys := map[decision.KeyDigest]bool{}
+	codec.Slice(c, &s.Refusals, maxRefusals, func(refusal *Refusal) {
+		c.Fixed(refusal.Key[:])
+		codec.Unsigned(c, &refusal.ID, math.MaxUint32-1)
+		c.Require(!keys[refusal.Key])
+		keys[refusal.Key] = true
+	})
 }
 
 // Code codes the reply inside a message.

@@ -5,14 +5,20 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
 	"github.com/pelham-grid/gonogo/internal/domain/fleet"
 )
 
-// maxAttemptBytes is the encoded size from which an action has no further attempt: over 400 attempts of one group, or 40 if each
-// has another group of the largest size. With every cancellation and some concurrent attempts the state then still fits one message.
-const maxAttemptBytes = 10_000
+// An action has no further attempt beyond either limit.
+const (
+	// maxAttemptBytes is for the encoded summary: over 400 attempts that are not void, or 40 groups of the largest size with no station
+	// in common. With every cancellation and some concurrent attempts it then still fits one message.
+	maxAttemptBytes = 10_000
+	// maxAttemptCount is for the attempts that were not refused. It allows a duplicate beside each numbered one.
+	maxAttemptCount = 2 * decision.MaxAttempts
+)
 
 // Cause says why an attempt is not runnable.
 type Cause uint8
@@ -29,6 +35,8 @@ const (
 	CauseClosed
 	// CauseGo means that another attempt has GO.
 	CauseGo
+	// CauseRefused means that the attempt does not list the latest refusal of its key.
+	CauseRefused
 	// CauseSuperseded means that another open attempt takes precedence.
 	CauseSuperseded
 	// CauseFull means that the action has no room for another attempt. It stops only an opening.
@@ -45,13 +53,15 @@ type Obstacle struct {
 	Attempt decision.ID
 	// Cancellations is those that the attempt does not list, for CauseCancelled.
 	Cancellations []decision.ActionCancellation
+	// Refusal is set for CauseRefused.
+	Refusal decision.RefusalID
 }
 
-// FindObstacle is the predicate. An attempt is runnable if its number exceeds Closed, it lists every cancellation, and every
-// other attempt is void or failed. candidate need not be in s.
+// FindObstacle is the predicate. An attempt is runnable if its number exceeds Closed, it lists every cancellation and the refusal
+// of its key, and every other attempt is void or failed. candidate need not be in s.
 func (s *State) FindObstacle(candidate Attempt) Obstacle {
 	// A member asks at every level, and most actions have one attempt.
-	if len(s.Attempts) == 1 && s.Attempts[0].ID == candidate.ID && s.Attempts[0].Status == StatusOpen && len(s.Cancellations) == 0 && candidate.Number > s.Closed {
+	if len(s.Attempts) == 1 && s.Attempts[0].ID == candidate.ID && s.Attempts[0].Status == StatusOpen && len(s.Cancellations)+len(s.Refusals) == 0 && candidate.Number > s.Closed {
 		return Obstacle{}
 	}
 	findOther := func(isSelected func(*Attempt) bool) (id decision.ID) {
@@ -72,9 +82,12 @@ func (s *State) FindObstacle(candidate Attempt) Obstacle {
 	if id := findOther(func(other *Attempt) bool { return other.Status == StatusGo }); !id.IsZero() {
 		return Obstacle{Cause: CauseGo, Attempt: id}
 	}
+	if refusal := s.findUnlistedRefusal(&candidate); refusal != 0 {
+		return Obstacle{Cause: CauseRefused, Refusal: refusal}
+	}
 	// An attempt that can get no further yes displaces no other.
 	if id := findOther(func(other *Attempt) bool {
-		return other.Status == StatusOpen && comparePrecedence(*other, candidate) > 0 && len(s.listUnlisted(other.Listed)) == 0
+		return other.Status == StatusOpen && comparePrecedence(*other, candidate) > 0 && len(s.listUnlisted(other.Listed)) == 0 && s.findUnlistedRefusal(other) == 0
 	}); !id.IsZero() {
 		return Obstacle{Cause: CauseSuperseded, Attempt: id}
 	}
@@ -125,6 +138,8 @@ func (o Obstacle) GetReason() (reason decision.Reason, note string) {
 	switch {
 	case o.Cause == CauseCancelled:
 		return decision.ReasonCancelled, o.Cancellations[0].Note
+	case o.Cause == CauseRefused:
+		return decision.ReasonRefused, ""
 	case o.Attempt.IsZero():
 		return decision.ReasonDuplicate, ""
 	default:
@@ -147,6 +162,10 @@ func (o Obstacle) NewConflict() error {
 		}
 		err = decision.NewError(decision.CodeConflict, "after_cancellations", "the action is cancelled, and only a retry that names each cancellation can run: %s", strings.Join(descriptions, "; "))
 		err.Cancellations = o.Cancellations
+	case o.Cause == CauseRefused:
+		err = decision.NewError(decision.CodeConflict, "after_refusal",
+			"a request with this key was refused as invalid or infeasible, and its caller was told that nothing switches; only a request that names the refusal %s can run", o.Refusal)
+		err.Refusal = o.Refusal
 	case o.Cause == CauseFull:
 		err = decision.NewError(decision.CodeConflict, "retry_of", "the action has had too many attempts for another; confirm that none may switch, and open a new action")
 	case o.Cause == CauseSwitched:
@@ -175,10 +194,10 @@ func (s *State) FindRepeat(key string, number int) (repeated Attempt, isFound bo
 	return *found, true
 }
 
-// FindOpeningObstacle is FindObstacle for a request that FindRepeat has not found. lineage is that of the new attempt.
+// FindOpeningObstacle is FindObstacle for a request with key that FindRepeat has not found. lineage is that of the new attempt.
 // With CauseAwaited or CauseGo the state may be out of date, so the node first runs a round with Round.JudgePreparation.
-func (s *State) FindOpeningObstacle(lineage *decision.Lineage) Obstacle {
-	obstacle := s.FindObstacle(Attempt{Number: lineage.Number, Listed: lineage.Listed})
+func (s *State) FindOpeningObstacle(key decision.KeyDigest, lineage *decision.Lineage) Obstacle {
+	obstacle := s.FindObstacle(Attempt{ID: decision.NewID(time.Time{}, 0, key), Number: lineage.Number, Listed: lineage.Listed})
 	switch {
 	case obstacle.Cause == CauseSwitched || obstacle.Cause == CauseClosed:
 	case s.findGreatest(func(other *Attempt) bool {
@@ -188,10 +207,15 @@ func (s *State) FindOpeningObstacle(lineage *decision.Lineage) Obstacle {
 		return Obstacle{Cause: CauseClosed, Attempt: s.findLatest(decision.ID{})}
 	case obstacle.Cause == CauseSuperseded:
 		obstacle.Cause = CauseAwaited
-	case obstacle.Cause == CauseNone && len(s.Attempts) > 0 && len((State{FirstGroups: s.FirstGroups, Attempts: s.Attempts}).Encode()) > maxAttemptBytes:
+	case obstacle.Cause == CauseNone && len(s.Attempts) > 0 && s.isFull():
 		obstacle.Cause = CauseFull
 	}
 	return obstacle
+}
+
+func (s *State) isFull() bool {
+	return len(s.Attempts)-s.countRefusedAttempts() >= maxAttemptCount ||
+		len((State{FirstGroups: s.FirstGroups, Attempts: s.selectAttempts(&State{})}).Encode()) > maxAttemptBytes
 }
 
 // FindEndingCancellation returns the earliest cancellation that attempt does not list, or nil. It is nil for any attempt
@@ -201,7 +225,8 @@ func (s *State) FindEndingCancellation(attempt *Attempt) (earliest *decision.Act
 		return nil
 	}
 	for index := range s.Cancellations {
-		if cancellation := &s.Cancellations[index]; !slices.Contains(attempt.Listed, cancellation.ID) && (earliest == nil || cancellation.At.Before(earliest.At)) {
+		if cancellation := &s.Cancellations[index]; !slices.Contains(attempt.Listed, cancellation.ID) &&
+			(earliest == nil || earliest.At.IsZero() || !cancellation.At.IsZero() && cancellation.At.Before(earliest.At)) {
 			earliest = cancellation
 		}
 	}

@@ -124,17 +124,28 @@ func holdsForAll(stations []fleet.StationID, isCounted func(fleet.StationID) boo
 	return countStations(stations, isCounted) == len(stations)
 }
 
-// IsComplete reports whether each first group has saved required: the whole group, or a quorum with intact disks. A quorum is
-// more than half, or half with the lowest ID, so any two share a member.
+// isQuorum reports whether the members of group for which isCounted holds are more than half, or half with the lowest ID.
+// Any two quorums share a member. One station is no quorum of a pair, since its disk would hold the only copy.
+func isQuorum(group decision.FirstGroup, isCounted func(fleet.StationID) bool) bool {
+	count, size := countStations(group.Members, isCounted), len(group.Members)
+	return 2*count > size || 2*count == size && count > 1 && isCounted(group.Members[0])
+}
+
+// IsComplete reports whether each first group has saved required: a quorum with intact disks, or else the whole group. That
+// suffices only while every quorum has a member that has kept its disk since the earliest attempt.
 func (r *Round) IsComplete(required State) bool {
 	hasSaved := func(station fleet.StationID) bool {
 		return r.hasReplied(station) && r.replies[station].State.Covers(required)
 	}
 	isCounted := func(station fleet.StationID) bool { return hasSaved(station) && r.isIntact(station) }
+	hasLostState := func(station fleet.StationID) bool {
+		return len(r.State.Attempts) > 0 && !r.isIntactSince(station, r.State.Attempts[0].ID)
+	}
 	return len(r.State.FirstGroups) > 0 && !slices.ContainsFunc(r.State.FirstGroups, func(group decision.FirstGroup) bool {
-		doubledCount := 2 * countStations(group.Members, isCounted)
-		isQuorum := doubledCount > len(group.Members) || doubledCount == len(group.Members) && isCounted(group.Members[0])
-		return !holdsForAll(group.Members, hasSaved) && (group.NeedsAll || !isQuorum || r.State.mayLackFirstGroup())
+		if holdsForAll(group.Members, hasSaved) {
+			return isQuorum(group, hasLostState)
+		}
+		return group.NeedsAll || !isQuorum(group, isCounted) || r.State.mayLackFirstGroup()
 	})
 }
 

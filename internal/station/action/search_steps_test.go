@@ -32,26 +32,28 @@ func (s *search) listSteps(w *world, emit emitStep) {
 	if s.hasRead {
 		s.advanceRead(w, emit)
 	}
-	if s.hasRefusal {
-		s.advanceRefusal(w, emit)
-	}
-	if s.hasShorthand {
-		s.saveEndings(w, emit)
-		s.advanceShorthand(w, emit)
+	for index := range s.refusalLimit {
+		s.advanceRefusal(w, index, emit)
 	}
 	s.loseDisk(w, emit)
 }
 
-// listRequests has the first request, and a retry of any attempt that names any of the cancellations so far.
+// listRequests has the first requests, and a retry of any attempt that names any of the cancellations so far. A request with
+// the refused key names any of its refusals so far, or none: the latter may have been sent at any time.
 func (s *search) listRequests(w *world) (requests []request) {
-	if !s.isKeyless || w.attemptCount == 0 {
-		requests = append(requests, request{number: 1, group: s.firstGroup})
+	addRequest := func(added request) {
+		for ; added.refusal == 0 || added.number == s.refusedNumber && added.refusal <= w.highestRefusal; added.refusal++ {
+			if !slices.Contains(requests, added) {
+				requests = append(requests, added)
+			}
+		}
 	}
-	// The other searches have the retries that get no shorthand.
-	if s.hasShorthand && w.shorthand.hasSucceeded {
-		return append(requests, w.shorthandRequest)
-	} else if s.hasShorthand {
-		return requests
+	for index, group := range s.listFirstGroups() {
+		if s.otherFirstGroup != 0 {
+			addRequest(request{number: 1, group: group, firstGroups: onlyIndex(index)})
+		} else if !s.isKeyless || w.attemptCount == 0 {
+			addRequest(request{number: 1, group: group})
+		}
 	}
 	var started indexSet
 	for index, cancellation := range w.cancellations {
@@ -62,9 +64,7 @@ func (s *search) listRequests(w *world) (requests []request) {
 	for index, previous := range w.facts[:w.attemptCount] {
 		for _, group := range s.retryGroups {
 			for named := range started + 1 {
-				if retry := (request{previous.number + 1, group, previous.listed | named, w.progress[index].request.known | named}); !slices.Contains(requests, retry) {
-					requests = append(requests, retry)
-				}
+				addRequest(request{number: previous.number + 1, group: group, listed: previous.listed | named, known: w.progress[index].request.known | named, firstGroups: previous.firstGroups})
 			}
 		}
 	}
@@ -80,16 +80,18 @@ func (s *search) openAttempts(w *world, emit emitStep) {
 		for initiator := range protocol.MemberSet(received.group).Indexes() {
 			next, isRetry := *w, received.number > 1
 			fact, known := &next.facts[index], &next.stations[initiator]
-			*fact = attemptFacts{group: received.group, number: received.number, listed: received.listed}
+			*fact = attemptFacts{group: received.group, number: received.number, listed: received.listed, refusal: received.refusal, firstGroups: received.firstGroups}
 			if isRetry && s.weakened == retryTakesNextFreeNumber {
 				fact.number = max(fact.number, known.closed+1)
 			} else if isRetry && s.weakened == retryListsWhatItsInitiatorHolds {
 				fact.listed |= known.cancellations
+			} else if s.weakened == requestNamesWhatItsInitiatorHolds {
+				fact.refusal = known.refusal
 			}
 			if !s.isRunnable(&next, *known, index, true) {
 				continue
 			}
-			own := knowledge{attempts: onlyIndex(index)}
+			own := next.getAttemptKnowledge(index)
 			*known, next.attemptCount = s.mergeKnowledge(&next, *known, own), w.attemptCount+1
 			next.progress[index] = attemptProgress{request: received, isInvited: true, followsEvidence: w.isEvidenceUnresolved || w.witness&received.group != 0}
 			if progress := &next.progress[index]; isRetry && s.weakened != retryRunsNoRound {
@@ -99,6 +101,11 @@ func (s *search) openAttempts(w *world, emit emitStep) {
 			emit(&next, step{"station %d opens an attempt with the group %04b", initiator, int(received.group)})
 		}
 	}
+}
+
+// getAttemptKnowledge returns what the spec of an attempt implies.
+func (w *world) getAttemptKnowledge(index int) knowledge {
+	return knowledge{attempts: onlyIndex(index), firstGroups: w.facts[index].firstGroups}
 }
 
 // deliverRound has station merge the state of round, and reply. A round sends no more than its question: the rest would only forbid more.
@@ -113,6 +120,7 @@ func (s *search) deliverRound(w *world, round *roundState, station int) {
 	default:
 		*saved = reply
 	}
+	reply, w.highestRefusal = s.summarizeKnowledge(w, reply, sent), max(w.highestRefusal, reply.refusal)
 	if s.weakened != roundIgnoresReplies {
 		round.merged = s.mergeKnowledge(w, round.merged, reply)
 	}
@@ -172,7 +180,7 @@ func (s *search) advanceDecision(w *world, index int, emit emitStep) {
 	for station := range protocol.MemberSet(fact.group &^ progress.committed).Indexes() {
 		if s.isRunnable(w, s.distortVote(w.stations[station], index), index, false) {
 			next := *w
-			next.stations[station] = s.mergeKnowledge(w, w.stations[station], knowledge{attempts: onlyIndex(index)})
+			next.stations[station] = s.mergeKnowledge(w, w.stations[station], w.getAttemptKnowledge(index))
 			next.progress[index].committed |= onlyIndex(station)
 			emit(&next, step{"station %d votes yes in attempt %d, and claims level 0", station, index})
 		}
@@ -220,7 +228,8 @@ func (s *search) advanceCancellation(w *world, index int, emit emitStep) {
 	if call.initial.cancellations == 0 {
 		for subject := range int(w.attemptCount) {
 			if next := *w; index == 0 || w.cancellations[index-1].initial.cancellations != 0 {
-				next.cancellations[index].roundState = roundState{isRunning: true, initial: knowledge{attempts: onlyIndex(subject), cancellations: onlyIndex(index)}}
+				next.cancellations[index].roundState = roundState{isRunning: true, initial: w.getAttemptKnowledge(subject), subject: uint8(subject)}
+				next.cancellations[index].initial.cancellations = onlyIndex(index)
 				emit(&next, step{"a caller starts cancellation %d, of attempt %d", index, subject})
 			}
 		}
@@ -230,14 +239,9 @@ func (s *search) advanceCancellation(w *world, index int, emit emitStep) {
 	if !call.isRunning {
 		return
 	}
-	if result := s.judgeRound(w, cancellationRound, call.roundState); result.isSuccess {
-		next := *w
-		next.cancellations[index] = callState{roundState: roundState{initial: call.initial}, hasSucceeded: true, confirmedBy: result.confirmedBy}
-		if result.confirmedBy != everyStation {
-			// A station that has lost its disk since its reply no longer counts.
-			next.cancellations[index].confirmedBy &^= w.lostDisk &^ call.replaced & s.getExcusedLosses()
-		}
-		emit(&next, step{"cancellation %d succeeds for the groups with one of %04b", index, int(result.confirmedBy)})
+	if next := *w; s.judgeRound(w, cancellationRound, call.roundState).isSuccess {
+		next.cancellations[index] = callState{roundState: roundState{initial: call.initial}, hasSucceeded: true}
+		emit(&next, step{"cancellation %d of attempt %d succeeds", index, int(call.subject)})
 	}
 }
 
@@ -256,10 +260,8 @@ func (s *search) advanceRead(w *world, emit emitStep) {
 	if call.initial.attempts == 0 {
 		for subject, fact := range w.facts[:w.attemptCount] {
 			if next := *w; fact.status.IsVoid() {
-				next.read = callState{roundState: roundState{isRunning: true, initial: knowledge{attempts: onlyIndex(subject)}, subject: uint8(subject)}, closedNumber: fact.number}
-				if next.read.covered = w.selectAttempts(func(p *attemptProgress) bool { return p.isInvited }); fact.endings == action.EndedAsRefused {
-					next.read.closedNumber--
-				}
+				next.read = callState{roundState: roundState{isRunning: true, initial: w.getAttemptKnowledge(subject), subject: uint8(subject)}, closedNumber: fact.number}
+				next.read.covered = w.selectAttempts(func(p *attemptProgress) bool { return p.isInvited })
 				emit(&next, step{"a caller reads the action of attempt %d with number %d", subject, int(fact.number)})
 			}
 		}
@@ -278,62 +280,35 @@ func (s *search) advanceRead(w *world, emit emitStep) {
 	}
 }
 
-func (s *search) advanceRefusal(w *world, emit emitStep) {
-	switch call := &w.refusal; {
-	case call.isRunning:
-		s.deliverMessages(w, func(w *world) *roundState { return &w.refusal.roundState }, "station %d gets the refusal's round; replies: %d", emit)
-		if next := *w; s.judgeRound(w, refusalRound, call.roundState).isSuccess {
-			next.refusal = callState{hasSucceeded: true, covered: call.covered}
-			emit(&next, step{"the request with the group %04b is refused, which covers the attempts %03b", int(call.named), int(call.covered)})
-		}
-	case !call.hasSucceeded:
+// advanceRefusal refuses one request, and then the same again.
+func (s *search) advanceRefusal(w *world, index int, emit emitStep) {
+	call := &w.refusals[index]
+	if call.refusedGroup == 0 {
 		for _, refused := range s.listRequests(w) {
-			next := *w
-			next.refusal = callState{roundState: roundState{isRunning: true, named: refused.group}}
-			next.refusal.covered = w.selectAttempts(func(p *attemptProgress) bool { return p.hasGo || p.request == refused })
-			emit(&next, step{"a node prepares to refuse a request with number %d and the group %04b", int(refused.number), int(refused.group)})
-		}
-	}
-}
-
-// saveEndings lets each member save its reason for the NO-GO of attempt 0, and a caller read it and send a retry.
-func (s *search) saveEndings(w *world, emit emitStep) {
-	if !w.facts[0].status.IsVoid() {
-		return
-	}
-	for station := range protocol.MemberSet(s.firstGroup).Indexes() {
-		for reason := uint8(1); w.endedBy[station] == 0 && int(reason) < 2+s.cancellationLimit; reason++ {
-			// A member ends the attempt as cancelled if it holds that cancellation, or has the no of a member that does.
-			if next := *w; reason == 1 || w.stations[station].cancellations.hasIndex(int(reason-2)) || slices.Contains(w.endedBy[:], reason) {
-				next.endedBy[station] = reason
-				next.stations[station] = s.mergeKnowledge(w, w.stations[station], knowledge{attempts: onlyIndex(0), hasOtherEnding: reason == 1})
-				emit(&next, step{"station %d saves NO-GO with reason %d (1: other, 2+i: cancellation i)", station, int(reason)})
+			if next := *w; refused.number == s.refusedNumber && (index == 0 || refused.group == w.refusals[0].refusedGroup) {
+				next.refusals[index] = callState{roundState: roundState{isRunning: true, named: refused.group}, refusedGroup: refused.group, earlierRefusal: w.highestRefusal}
+				next.refusals[index].covered = w.selectAttempts(func(p *attemptProgress) bool { return p.hasGo })
+				emit(&next, step{"a node prepares to refuse a request with number %d and the group %04b", int(refused.number), int(refused.group)})
 			}
 		}
-		for _, group := range s.retryGroups {
-			if next := *w; w.endedBy[station] != 0 && w.shorthandRequest.group == 0 {
-				next.shorthandRequest = request{number: 2, group: group, known: onlyIndex(int(w.endedBy[station])) >> 2}
-				next.shorthand.roundState = roundState{isRunning: true, initial: knowledge{attempts: onlyIndex(0)}}
-				emit(&next, step{"a caller reads the NO-GO at station %d, and sends a retry with the group %04b", station, int(group)})
-				next.shorthandRequest.listed, next.shorthand.listed = next.shorthandRequest.known, next.shorthandRequest.known
-				emit(&next, step{"a caller reads the NO-GO at station %d, and sends a retry that names the cancellations %02b", station, int(next.shorthand.listed)})
-			}
-		}
-	}
-}
-
-func (s *search) advanceShorthand(w *world, emit emitStep) {
-	if !w.shorthand.isRunning {
 		return
 	}
-	s.deliverMessages(w, func(w *world) *roundState { return &w.shorthand.roundState }, "station %d gets the shorthand's round; replies: %d", emit)
-	if result := s.judgeRound(w, shorthandRound, w.shorthand.roundState); result.listed != w.shorthand.listed && result.isSuccess {
-		if s.weakened == shorthandListsSeveral {
-			result.listed = w.shorthand.merged.cancellations
+	s.deliverMessages(w, func(w *world) *roundState { return &w.refusals[index].roundState }, "station %d gets the refusal's round; replies: %d", emit)
+	if !call.isRunning {
+		return
+	}
+	next, result := *w, s.judgeRound(w, refusalRound, call.roundState)
+	switch advanced := &next.refusals[index]; {
+	case !result.isSuccess:
+	case call.initial.refusal == 0 && s.weakened != refusalIsNotSaved:
+		if s.weakened == refusalReusesItsID {
+			result.nextRefusal = 1
 		}
-		next := *w
-		next.shorthand, next.shorthandRequest.listed = callState{hasSucceeded: true}, result.listed
-		emit(&next, step{"the shorthand lists the cancellations %02b of %02b", int(result.listed), int(w.shorthand.merged.cancellations)})
+		advanced.roundState = roundState{isRunning: true, named: call.named, initial: knowledge{refusal: result.nextRefusal}}
+		emit(&next, step{"call %d starts to save refusal %d", index, int(result.nextRefusal)})
+	default:
+		advanced.roundState, advanced.hasSucceeded = roundState{}, true
+		emit(&next, step{"call %d answers with refusal %d", index, int(call.initial.refusal)})
 	}
 }
 
@@ -347,21 +322,8 @@ func (s *search) loseDisk(w *world, emit emitStep) {
 				progress.initiator, progress.opening = 0, roundState{initial: progress.opening.initial}
 			}
 		}
-		for index := range next.cancellations {
-			if confirmedBy := &next.cancellations[index].confirmedBy; *confirmedBy != everyStation {
-				*confirmedBy &^= next.lostDisk & s.getExcusedLosses()
-			}
-		}
 		emit(&next, step{"station %d loses its disk after %d attempts", station, int(w.attemptCount)})
 	}
-}
-
-// getExcusedLosses returns the stations whose disk loss ends their part in a cancellation without a quorum.
-func (s *search) getExcusedLosses() indexSet {
-	if s.weakened == partialCancellationSurvivesLoss || s.weakened == replacedDiskCounts {
-		return 0
-	}
-	return everyStation
 }
 
 func (s *search) distortVote(known knowledge, index int) knowledge {
@@ -370,6 +332,8 @@ func (s *search) distortVote(known knowledge, index int) knowledge {
 		known.closed = 0
 	case voteIgnoresCancellations:
 		known.cancellations = 0
+	case voteIgnoresRefusals:
+		known.refusal = 0
 	case voteIgnoresOtherAttempts:
 		known.attempts &= onlyIndex(index)
 	case rulesIgnoreEvidence:
@@ -389,14 +353,14 @@ func (s *search) distortRound(w *world, kind roundKind, round *roundState) {
 	switch {
 	case s.weakened == oneMemberIsAQuorum && replyCount > 0, s.weakened == anyHalfIsAQuorum && 2*replyCount >= groupSize:
 		addReplies(s.firstGroup)
+	case s.weakened == intactLowerIDIsAQuorum && round.replaced != 0:
+		round.replied &^= round.replaced
+	case s.weakened == intactLowerIDIsAQuorum && round.replied.hasIndex(0):
+		addReplies(s.firstGroup)
 	case s.weakened == quorumStandsForAllMembers && 2*replyCount > groupSize:
 		addReplies(everyStation)
 	case s.weakened == answerIgnoresAttempts && kind != retryRound:
 		round.merged.attempts = 0
-	case s.weakened == shorthandIgnoresEndings:
-		round.merged.hasOtherEnding = false
-	case s.weakened == shorthandListsSeveral && kind == shorthandRound:
-		round.merged.cancellations &= -round.merged.cancellations
 	case s.weakened == rulesIgnoreEvidence:
 		round.merged.evidence = 0
 	}

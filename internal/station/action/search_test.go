@@ -34,28 +34,31 @@ const (
 type weakening string
 
 const (
-	voteIgnoresClosed               weakening = "a vote ignores closed"
-	voteIgnoresCancellations        weakening = "a vote ignores cancellations"
-	voteIgnoresOtherAttempts        weakening = "a vote ignores other attempts"
-	rulesIgnoreEvidence             weakening = "late evidence stops nothing"
-	retryTakesNextFreeNumber        weakening = "a delayed retry takes the next free number"
-	retryListsWhatItsInitiatorHolds weakening = "a retry lists the cancellations that its initiator holds"
-	retryRunsNoRound                weakening = "a retry opens without a round"
-	roundIgnoresReplies             weakening = "a round does not merge its replies"
-	replyPrecedesSync               weakening = "a station replies and does not save"
-	readSavesNoNumber               weakening = "a station does not save closed"
-	oneMemberIsAQuorum              weakening = "one member is a quorum"
-	anyHalfIsAQuorum                weakening = "any half is a quorum"
-	quorumStandsForAllMembers       weakening = "a quorum stands for all members"
-	replacedDiskCounts              weakening = "a replaced disk counts as intact"
-	replacedDiskVetoes              weakening = "a replaced disk vetoes an attempt that it lacks"
-	answerIgnoresAttempts           weakening = "an answer ignores attempts that are not void"
-	failedIsVoid                    weakening = "a round takes failed for void"
-	shorthandIgnoresEndings         weakening = "the shorthand ignores other reasons"
-	shorthandListsSeveral           weakening = "the shorthand lists several cancellations"
+	voteIgnoresClosed                 weakening = "a vote ignores closed"
+	voteIgnoresCancellations          weakening = "a vote ignores cancellations"
+	voteIgnoresOtherAttempts          weakening = "a vote ignores other attempts"
+	rulesIgnoreEvidence               weakening = "late evidence stops nothing"
+	retryTakesNextFreeNumber          weakening = "a delayed retry takes the next free number"
+	retryListsWhatItsInitiatorHolds   weakening = "a retry lists the cancellations that its initiator holds"
+	retryRunsNoRound                  weakening = "a retry opens without a round"
+	roundIgnoresReplies               weakening = "a round does not merge its replies"
+	replyPrecedesSync                 weakening = "a station replies and does not save"
+	readSavesNoNumber                 weakening = "a station does not save closed"
+	oneMemberIsAQuorum                weakening = "one member is a quorum"
+	intactLowerIDIsAQuorum            weakening = "the lower ID of a pair is a quorum, and a replaced disk never counts"
+	anyHalfIsAQuorum                  weakening = "any half is a quorum"
+	quorumStandsForAllMembers         weakening = "a quorum stands for all members"
+	replacedDiskCounts                weakening = "a replaced disk counts as intact"
+	replacedDiskVetoes                weakening = "a replaced disk vetoes an attempt that it lacks"
+	answerIgnoresAttempts             weakening = "an answer ignores attempts that are not void"
+	failedIsVoid                      weakening = "a round takes failed for void"
+	voteIgnoresRefusals               weakening = "a vote ignores refusals"
+	refusalIsNotSaved                 weakening = "a refusal takes one round"
+	refusalReusesItsID                weakening = "a second refusal has the ID of the first"
+	requestNamesWhatItsInitiatorHolds weakening = "a delayed send names the refusal that its initiator holds"
+	incompleteCancellationSucceeds    weakening = "a cancellation without a quorum succeeds"
 
-	partialCancellationIsTotal      weakening = "a cancellation without a quorum must stop every group"
-	partialCancellationSurvivesLoss weakening = "a cancellation without a quorum must survive a disk loss"
+	disjointGroupsExcludeEachOther weakening = "attempts of two first groups must exclude each other without a shared member"
 )
 
 // goal is a useful outcome. Reaching it shows that the guarantees do not hold only because nothing switches.
@@ -68,7 +71,7 @@ const (
 	switchFollowsRefusal goal = "a repeat switches after a refusal"
 	switchFollowsLoss    goal = "a retry switches after a disk loss"
 	switchFollowsFailure goal = "a retry switches after a failed attempt"
-	oneMemberCancels     goal = "one member confirms a cancellation"
+	otherGroupSwitches   goal = "an attempt of the second first group switches"
 )
 
 type diskLoss uint8
@@ -81,10 +84,13 @@ const (
 
 // bounds limits one search. A group of one station gives disjoint groups with few stations.
 type bounds struct {
-	firstGroup                                     indexSet
-	retryGroups                                    []indexSet
-	attemptLimit, cancellationLimit                int
-	hasRead, hasRefusal, hasShorthand, hasFailures bool
+	// otherFirstGroup, unless empty, is a second group with which the first request's key is sent.
+	firstGroup, otherFirstGroup                   indexSet
+	retryGroups                                   []indexSet
+	attemptLimit, cancellationLimit, refusalLimit int
+	// refusedNumber is that of the request that is refused.
+	refusedNumber        uint8
+	hasRead, hasFailures bool
 	// withdrawals is the endings that an attempt may have beside a cancellation.
 	withdrawals action.Endings
 	isKeyless   bool
@@ -94,12 +100,12 @@ type bounds struct {
 
 type search struct {
 	bounds
-	stationCount int
-	ids          [maxAttempts]decision.ID
-	endings      []action.Endings
-	merges       map[mergeKey]knowledge
-	predicates   map[predicateKey]bool
-	verdicts     map[verdictKey]verdict
+	stationCount      int
+	ids               [maxAttempts]decision.ID
+	endings           []action.Endings
+	merges, summaries map[mergeKey]knowledge
+	predicates        map[predicateKey]bool
+	verdicts          map[verdictKey]verdict
 }
 
 type searchResult struct {
@@ -110,7 +116,7 @@ type searchResult struct {
 }
 
 func (s *search) findViolation(w *world) violation {
-	var switchCount int
+	var switched []*attemptFacts
 	for index, progress := range w.progress[:w.attemptCount] {
 		fact := &w.facts[index]
 		if !progress.hasGo || fact.status == action.StatusResolved {
@@ -121,20 +127,25 @@ func (s *search) findViolation(w *world) violation {
 			return switchedAfterEvidence
 		case w.read.hasSucceeded && (progress.request.number <= w.read.closedNumber || w.read.covered.hasIndex(index)):
 			return switchedAfterDenial
-		case w.refusal.hasSucceeded && w.refusal.covered.hasIndex(index):
+		case slices.ContainsFunc(w.refusals[:], func(call callState) bool {
+			sent := &progress.request
+			return call.hasSucceeded && (call.covered.hasIndex(index) || sent.number == s.refusedNumber && sent.group == call.refusedGroup && sent.refusal <= call.earlierRefusal)
+		}):
 			return switchedAfterRefusal
 		case fact.status == action.StatusFailed:
 			continue
 		}
 		for cancellation, call := range w.cancellations {
-			if call.hasSucceeded && !progress.request.known.hasIndex(cancellation) && (call.confirmedBy&fact.group != 0 || s.weakened == partialCancellationIsTotal) {
+			if call.hasSucceeded && !progress.request.known.hasIndex(cancellation) {
 				return switchedAfterCancel
 			}
 		}
-		switchCount++
-	}
-	if switchCount > 1 {
-		return switchedTwice
+		if slices.ContainsFunc(switched, func(other *attemptFacts) bool {
+			return other.firstGroups == fact.firstGroups || other.group&fact.group != 0 || s.weakened == disjointGroupsExcludeEachOther
+		}) {
+			return switchedTwice
+		}
+		switched = append(switched, fact)
 	}
 	return noViolation
 }
@@ -145,13 +156,13 @@ func (s *search) recordGoals(w *world, reached map[goal]bool) {
 			reached[name] = true
 		}
 	}
-	record(oneMemberCancels, bits.OnesCount8(uint8(w.cancellations[0].confirmedBy)) == 1)
 	for index, fact := range w.facts[:w.attemptCount] {
 		if fact.status == action.StatusGo {
 			record(smallerGroupSwitches, s.firstGroup&^fact.group != 0)
-			record(switchFollowsCancel, w.cancellations[0].confirmedBy == everyStation)
+			record(switchFollowsCancel, w.cancellations[0].hasSucceeded)
+			record(otherGroupSwitches, fact.firstGroups.hasIndex(1))
 			record(switchFollowsDenial, w.read.hasSucceeded)
-			record(switchFollowsRefusal, w.refusal.hasSucceeded)
+			record(switchFollowsRefusal, w.refusals[max(s.refusalLimit, 1)-1].hasSucceeded)
 			record(switchFollowsLoss, fact.number > 1 && w.lostDisk&fact.group != 0 && int(w.lostAttemptCount) <= index)
 			record(switchFollowsFailure, w.facts[0].status == action.StatusFailed)
 		}
@@ -161,7 +172,7 @@ func (s *search) recordGoals(w *world, reached map[goal]bool) {
 // runSearch is breadth first, so its counterexample is a shortest one. It tells worlds apart by 64-bit hashes: with n worlds,
 // it misses one with a probability of about n*n/2^65.
 func runSearch(limits bounds) searchResult {
-	s := &search{bounds: limits, stationCount: bits.Len8(uint8(slices.Max(append([]indexSet{limits.firstGroup}, limits.retryGroups...))))}
+	s := &search{bounds: limits, stationCount: bits.Len8(uint8(slices.Max(append([]indexSet{limits.firstGroup, limits.otherFirstGroup}, limits.retryGroups...))))}
 	for index := range s.ids {
 		s.ids[index] = s.makeID(index)
 	}
@@ -238,18 +249,27 @@ func TestSearchFindsNoViolation(t *testing.T) {
 		{"2 members, 3 attempts", bounds{firstGroup: pair, retryGroups: pairGroups, attemptLimit: 3}, []goal{smallerGroupSwitches}, false},
 		{"3 members, disk loss", bounds{firstGroup: triple, retryGroups: tripleGroups, attemptLimit: 2, diskLoss: detectedLoss}, []goal{switchFollowsLoss}, false},
 		{"3 members, no key, disk loss", bounds{firstGroup: triple, retryGroups: tripleGroups, attemptLimit: 2, diskLoss: detectedLoss, isKeyless: true}, []goal{switchFollowsLoss}, false},
-		{"2 members, cancellation", bounds{firstGroup: pair, retryGroups: pairGroups, attemptLimit: 2, cancellationLimit: 1}, []goal{switchFollowsCancel, oneMemberCancels}, false},
-		{"3 members, repeat, cancellation, disk loss", bounds{firstGroup: triple, attemptLimit: 2, cancellationLimit: 1, diskLoss: detectedLoss}, []goal{oneMemberCancels}, false},
+		{"2 members, cancellation", bounds{firstGroup: pair, retryGroups: pairGroups, attemptLimit: 2, cancellationLimit: 1}, []goal{switchFollowsCancel}, false},
+		{"3 members, repeat, cancellation, disk loss", bounds{firstGroup: triple, attemptLimit: 2, cancellationLimit: 1, diskLoss: detectedLoss}, nil, false},
 		{"2 members, read, withdrawals", bounds{firstGroup: pair, retryGroups: pairGroups, attemptLimit: 2, hasRead: true, withdrawals: withdrawn}, []goal{switchFollowsDenial}, false},
-		{"2 members, refusal, failures", bounds{firstGroup: pair, retryGroups: pairGroups, attemptLimit: 2, hasRefusal: true, hasFailures: true}, []goal{switchFollowsRefusal}, false},
+		{"2 members, refusal, failures", bounds{firstGroup: pair, retryGroups: pairGroups, attemptLimit: 2, refusalLimit: 1, refusedNumber: 1, hasFailures: true}, []goal{switchFollowsRefusal}, false},
 		{"3 members, failures", bounds{firstGroup: triple, retryGroups: tripleGroups, attemptLimit: 2, hasFailures: true}, []goal{switchFollowsFailure}, false},
-		{"2 members, no key, 2 cancellations, shorthand", bounds{firstGroup: pair, retryGroups: []indexSet{0b01}, attemptLimit: 2, cancellationLimit: 2, hasShorthand: true, isKeyless: true}, []goal{switchFollowsCancel}, false},
+		{"2 members, disk loss", bounds{firstGroup: pair, retryGroups: pairGroups, attemptLimit: 3, diskLoss: detectedLoss}, []goal{switchFollowsLoss}, false},
+		{"2 members, cancellation, disk loss", bounds{firstGroup: pair, retryGroups: pairGroups, attemptLimit: 2, cancellationLimit: 1, diskLoss: detectedLoss}, []goal{switchFollowsCancel}, false},
+		{"2 members, read, withdrawals, disk loss", bounds{firstGroup: pair, retryGroups: pairGroups, attemptLimit: 2, hasRead: true, withdrawals: withdrawn, diskLoss: detectedLoss}, []goal{switchFollowsDenial}, false},
+		{"3 members, delayed send, refusal, disk loss", bounds{firstGroup: triple, attemptLimit: 2, refusalLimit: 1, refusedNumber: 1, diskLoss: detectedLoss}, []goal{switchFollowsRefusal}, false},
+		{"2 members, delayed send, 2 refusals", bounds{firstGroup: pair, attemptLimit: 2, refusalLimit: 2, refusedNumber: 1}, []goal{switchFollowsRefusal}, false},
+		{"2 members, delayed retry, refusal, disk loss", bounds{firstGroup: pair, retryGroups: []indexSet{pair}, attemptLimit: 2, refusalLimit: 1, refusedNumber: 2, diskLoss: detectedLoss}, []goal{switchFollowsRefusal}, false},
+		{"2 first groups", bounds{firstGroup: pair, otherFirstGroup: 0b110, retryGroups: tripleGroups[:4], attemptLimit: 3}, []goal{otherGroupSwitches}, false},
 
+		{"2 first groups of 3", bounds{firstGroup: triple, otherFirstGroup: 0b1110, retryGroups: []indexSet{0b0011, 0b1100}, attemptLimit: 3}, []goal{otherGroupSwitches}, true},
+		{"3 members, delayed retry, refusal, disk loss", bounds{firstGroup: triple, retryGroups: tripleGroups[:3], attemptLimit: 2, refusalLimit: 1, refusedNumber: 2, diskLoss: detectedLoss}, []goal{switchFollowsRefusal}, true},
+		{"3 members, read, refused attempts, disk loss", bounds{firstGroup: triple, attemptLimit: 2, hasRead: true, withdrawals: withdrawn, diskLoss: detectedLoss}, []goal{switchFollowsDenial}, true},
 		{"3 members, 3 attempts, disk loss", bounds{firstGroup: triple, retryGroups: tripleGroups, attemptLimit: 3, diskLoss: detectedLoss}, []goal{switchFollowsLoss}, true},
 		{"3 members, 3 attempts, no key, disk loss", bounds{firstGroup: triple, retryGroups: tripleGroups, attemptLimit: 3, diskLoss: detectedLoss, isKeyless: true}, []goal{switchFollowsLoss}, true},
 		{"3 members, 3 attempts, one group, rollback", bounds{firstGroup: triple, retryGroups: []indexSet{triple}, attemptLimit: 3, diskLoss: undetectedLoss}, []goal{switchFollowsLoss}, true},
 		{"4 members, 3 attempts, disjoint halves", bounds{firstGroup: 0b1111, retryGroups: []indexSet{0b0011, 0b1100}, attemptLimit: 3}, []goal{smallerGroupSwitches}, true},
-		{"3 members, cancellation, disk loss", bounds{firstGroup: triple, retryGroups: tripleGroups, attemptLimit: 2, cancellationLimit: 1, diskLoss: detectedLoss}, []goal{switchFollowsCancel, oneMemberCancels}, true},
+		{"3 members, cancellation, disk loss", bounds{firstGroup: triple, retryGroups: tripleGroups, attemptLimit: 2, cancellationLimit: 1, diskLoss: detectedLoss}, []goal{switchFollowsCancel}, true},
 		{"2 members, 2 cancellations", bounds{firstGroup: pair, retryGroups: pairGroups, attemptLimit: 2, cancellationLimit: 2}, []goal{switchFollowsCancel}, true},
 		{"2 members, 3 attempts, cancellation", bounds{firstGroup: pair, retryGroups: pairGroups, attemptLimit: 3, cancellationLimit: 1}, []goal{switchFollowsCancel}, true},
 		{"2 members, 3 attempts, read, withdrawals", bounds{firstGroup: pair, retryGroups: pairGroups, attemptLimit: 3, hasRead: true, withdrawals: withdrawn}, []goal{switchFollowsDenial}, true},
@@ -257,13 +277,10 @@ func TestSearchFindsNoViolation(t *testing.T) {
 		{"2 members and a substitute, cancellation", bounds{firstGroup: pair, retryGroups: []indexSet{pair, 0b101, 0b110}, attemptLimit: 2, cancellationLimit: 1}, []goal{smallerGroupSwitches, switchFollowsCancel}, true},
 		{"3 members, read, duplicates, disk loss", bounds{firstGroup: triple, retryGroups: tripleGroups, attemptLimit: 2, hasRead: true, withdrawals: action.EndedAsDuplicate, diskLoss: detectedLoss}, []goal{switchFollowsDenial}, true},
 		{"3 members, 3 attempts, read", bounds{firstGroup: triple, retryGroups: []indexSet{triple, 0b011, 0b100}, attemptLimit: 3, hasRead: true}, []goal{switchFollowsDenial}, true},
-		{"3 members, refusal, failures", bounds{firstGroup: triple, retryGroups: tripleGroups, attemptLimit: 2, hasRefusal: true, hasFailures: true}, []goal{switchFollowsRefusal}, true},
+		{"3 members, refusal, failures", bounds{firstGroup: triple, retryGroups: tripleGroups, attemptLimit: 2, refusalLimit: 1, refusedNumber: 1, hasFailures: true}, []goal{switchFollowsRefusal}, true},
 		{"3 members, 3 attempts, failures", bounds{firstGroup: triple, retryGroups: tripleGroups, attemptLimit: 3, hasFailures: true}, []goal{switchFollowsFailure}, true},
 		{"2 members, failures, cancellation, read", bounds{firstGroup: pair, retryGroups: pairGroups, attemptLimit: 2, hasFailures: true, cancellationLimit: 1, hasRead: true}, []goal{switchFollowsFailure, switchFollowsCancel}, true},
-		{"2 members, 2 cancellations, shorthand", bounds{firstGroup: pair, retryGroups: pairGroups, attemptLimit: 2, cancellationLimit: 2, hasShorthand: true}, []goal{switchFollowsCancel}, true},
-		{"3 members, no key, shorthand, disk loss", bounds{firstGroup: triple, retryGroups: []indexSet{triple, 0b011}, attemptLimit: 2, cancellationLimit: 1, hasShorthand: true, isKeyless: true, diskLoss: detectedLoss}, []goal{switchFollowsCancel}, true},
 		{"3 members, no key, cancellation, disk loss", bounds{firstGroup: triple, retryGroups: tripleGroups, attemptLimit: 2, cancellationLimit: 1, isKeyless: true, diskLoss: detectedLoss}, []goal{switchFollowsCancel}, true},
-		{"3 members, shorthand", bounds{firstGroup: triple, retryGroups: []indexSet{triple, 0b011}, attemptLimit: 2, cancellationLimit: 1, hasShorthand: true}, []goal{switchFollowsCancel}, true},
 	} {
 		if test.isLarge && !*isLarge {
 			continue
@@ -290,37 +307,37 @@ func TestSearchFindsTheViolationOfEachWeakenedRule(t *testing.T) {
 		expected violation
 		limit    string
 	}{
-		{bounds{weakened: voteIgnoresClosed, firstGroup: pair, attemptLimit: 2, hasRead: true}, switchedAfterDenial, ""},
-		{bounds{weakened: voteIgnoresCancellations, firstGroup: pair, attemptLimit: 2, cancellationLimit: 1}, switchedAfterCancel, ""},
+		{bounds{weakened: voteIgnoresClosed, firstGroup: triple, attemptLimit: 2, hasRead: true}, switchedAfterDenial, ""},
+		{bounds{weakened: voteIgnoresCancellations, firstGroup: triple, attemptLimit: 2, cancellationLimit: 1}, switchedAfterCancel, ""},
 		{bounds{weakened: voteIgnoresOtherAttempts, firstGroup: pair, attemptLimit: 2}, switchedTwice, ""},
 		{bounds{weakened: rulesIgnoreEvidence, firstGroup: pair, retryGroups: first, attemptLimit: 2, hasFailures: true}, switchedAfterEvidence, ""},
 		{bounds{weakened: retryTakesNextFreeNumber, firstGroup: pair, retryGroups: first, attemptLimit: 3, hasRead: true}, switchedAfterDenial, ""},
 		{bounds{weakened: retryListsWhatItsInitiatorHolds, firstGroup: pair, retryGroups: first, attemptLimit: 2, cancellationLimit: 1}, switchedAfterCancel, ""},
 		{bounds{weakened: retryRunsNoRound, firstGroup: pair, retryGroups: pairGroups, attemptLimit: 3}, switchedTwice, ""},
-		{bounds{weakened: roundIgnoresReplies, firstGroup: pair, retryGroups: pairGroups[1:], attemptLimit: 3}, switchedTwice, ""},
-		{bounds{weakened: replyPrecedesSync, firstGroup: pair, retryGroups: pairGroups[1:], attemptLimit: 3}, switchedTwice, ""},
+		{bounds{weakened: roundIgnoresReplies, firstGroup: triple, retryGroups: slices.Concat(first, last), isKeyless: true, attemptLimit: 3}, switchedTwice, ""},
+		{bounds{weakened: replyPrecedesSync, firstGroup: triple, retryGroups: slices.Concat(first, last), isKeyless: true, attemptLimit: 3}, switchedTwice, ""},
 		{bounds{weakened: replyPrecedesSync, firstGroup: pair, attemptLimit: 2, cancellationLimit: 1}, switchedAfterCancel, ""},
 		{bounds{weakened: readSavesNoNumber, firstGroup: pair, attemptLimit: 2, hasRead: true}, switchedAfterDenial, ""},
 		{bounds{weakened: oneMemberIsAQuorum, firstGroup: triple, retryGroups: slices.Concat(first, last), attemptLimit: 3, isKeyless: true}, switchedTwice, ""},
 		{bounds{weakened: oneMemberIsAQuorum, firstGroup: triple, retryGroups: last, attemptLimit: 2, hasRead: true}, switchedAfterDenial, ""},
 		{bounds{weakened: anyHalfIsAQuorum, firstGroup: pair, retryGroups: pairGroups[1:], attemptLimit: 3}, switchedTwice, ""},
-		{bounds{weakened: quorumStandsForAllMembers, firstGroup: triple, attemptLimit: 1, hasRefusal: true}, switchedAfterRefusal, ""},
 		{bounds{weakened: quorumStandsForAllMembers, firstGroup: triple, retryGroups: first, attemptLimit: 2, hasFailures: true}, switchedAfterEvidence, ""},
-		{bounds{weakened: quorumStandsForAllMembers, firstGroup: triple, retryGroups: first, attemptLimit: 2, cancellationLimit: 1, hasShorthand: true, isKeyless: true}, switchedAfterCancel, ""},
 		{bounds{weakened: replacedDiskCounts, firstGroup: triple, retryGroups: slices.Concat(first, last), attemptLimit: 3, diskLoss: detectedLoss, isKeyless: true}, switchedTwice, ""},
 		{bounds{weakened: replacedDiskVetoes, firstGroup: triple, attemptLimit: 2, diskLoss: detectedLoss}, switchedTwice, ""},
 		{bounds{weakened: answerIgnoresAttempts, firstGroup: pair, attemptLimit: 2, cancellationLimit: 1}, switchedAfterCancel, ""},
 		{bounds{weakened: answerIgnoresAttempts, firstGroup: pair, attemptLimit: 2, hasRead: true}, switchedAfterDenial, ""},
-		{bounds{weakened: answerIgnoresAttempts, firstGroup: pair, attemptLimit: 1, hasRefusal: true}, switchedAfterRefusal, ""},
+		{bounds{weakened: answerIgnoresAttempts, firstGroup: pair, attemptLimit: 1, refusalLimit: 1, refusedNumber: 1}, switchedAfterRefusal, ""},
 		{bounds{weakened: failedIsVoid, firstGroup: pair, attemptLimit: 2, hasFailures: true, hasRead: true}, switchedAfterDenial, ""},
-		{bounds{weakened: shorthandIgnoresEndings, firstGroup: pair, retryGroups: first, attemptLimit: 2, cancellationLimit: 1, hasShorthand: true, isKeyless: true}, switchedAfterCancel, ""},
-		{bounds{weakened: shorthandListsSeveral, firstGroup: pair, retryGroups: first, attemptLimit: 2, cancellationLimit: 2, hasShorthand: true, isKeyless: true}, switchedAfterCancel, ""},
 
-		{bounds{weakened: partialCancellationIsTotal, firstGroup: triple, retryGroups: last, attemptLimit: 2, cancellationLimit: 1, isKeyless: true}, switchedAfterCancel, ""},
-		{bounds{weakened: partialCancellationSurvivesLoss, firstGroup: triple, attemptLimit: 2, cancellationLimit: 1, diskLoss: detectedLoss}, switchedAfterCancel, ""},
-		{bounds{firstGroup: triple, attemptLimit: 1, hasRefusal: true, diskLoss: detectedLoss}, switchedAfterRefusal, "an initiator loses its disk during a refusal's round"},
-		{bounds{firstGroup: triple, attemptLimit: 2, hasRead: true, withdrawals: action.EndedAsRefused, diskLoss: detectedLoss}, switchedAfterDenial, "an initiator loses its disk during the read of a refused attempt"},
-		{bounds{firstGroup: pair, retryGroups: first, attemptLimit: 2, diskLoss: detectedLoss}, switchedTwice, "the quorum of a pair loses its only disk"},
+		{bounds{weakened: intactLowerIDIsAQuorum, firstGroup: pair, retryGroups: first, attemptLimit: 3, diskLoss: detectedLoss}, switchedTwice, ""},
+		{bounds{weakened: incompleteCancellationSucceeds, firstGroup: triple, retryGroups: last, attemptLimit: 2, cancellationLimit: 1, isKeyless: true}, switchedAfterCancel, ""},
+		{bounds{weakened: refusalIsNotSaved, firstGroup: pair, attemptLimit: 1, refusalLimit: 1, refusedNumber: 1}, switchedAfterRefusal, ""},
+		{bounds{weakened: refusalReusesItsID, firstGroup: pair, attemptLimit: 1, refusalLimit: 2, refusedNumber: 1}, switchedAfterRefusal, ""},
+		{bounds{weakened: requestNamesWhatItsInitiatorHolds, firstGroup: pair, attemptLimit: 1, refusalLimit: 1, refusedNumber: 1}, switchedAfterRefusal, ""},
+		{bounds{weakened: voteIgnoresRefusals, firstGroup: pair, attemptLimit: 1, refusalLimit: 1, refusedNumber: 1, diskLoss: detectedLoss}, switchedAfterRefusal, ""},
+
+		{bounds{weakened: disjointGroupsExcludeEachOther, firstGroup: 0b0011, otherFirstGroup: 0b1100, attemptLimit: 2}, switchedTwice, " (disjoint groups)"},
+		{bounds{weakened: disjointGroupsExcludeEachOther, firstGroup: triple, otherFirstGroup: 0b1100, retryGroups: []indexSet{pair}, attemptLimit: 3}, switchedTwice, " (a retry without it)"},
 		{bounds{firstGroup: triple, retryGroups: slices.Concat(first, last), attemptLimit: 3, diskLoss: undetectedLoss, isKeyless: true}, switchedTwice, "an undetected rollback with a changed group"},
 	} {
 		t.Run(string(test.weakened)+test.limit, func(t *testing.T) {

@@ -1,7 +1,10 @@
 package action_test
 
 import (
+	"errors"
 	"fmt"
+	"math/bits"
+	"slices"
 	"time"
 
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
@@ -16,6 +19,7 @@ const (
 	maxStations      = 4
 	maxAttempts      = 3
 	maxCancellations = 2
+	maxRefusals      = 2
 )
 
 // indexSet holds indexes of stations, attempts or cancellations.
@@ -45,14 +49,17 @@ type knowledge struct {
 	// evidence is the attempts with late evidence of a switch.
 	evidence indexSet
 	closed   uint8
-	// hasOtherEnding means that a member has ended attempt 0 without a cancellation.
-	hasOtherEnding bool
+	// refusal is the ID for the key of the requests with bounds.refusedNumber.
+	refusal uint8
+	// firstGroups has indexes of search.listFirstGroups.
+	firstGroups indexSet
 }
 
 // attemptFacts is the global view of an attempt. Its group is empty until it is opened.
 type attemptFacts struct {
 	group, listed, failedBy indexSet
-	number                  uint8
+	number, refusal         uint8
+	firstGroups             indexSet
 	status                  action.Status
 	endings                 action.Endings
 }
@@ -63,8 +70,11 @@ type allFacts [maxAttempts]attemptFacts
 type request struct {
 	number        uint8
 	group, listed indexSet
-	// known is the cancellations that the caller knew of.
-	known indexSet
+	// known is the cancellations that the caller knew of, and refusal the refusal that it names.
+	known   indexSet
+	refusal uint8
+	// firstGroups has the group of the first request that this one repeats or retries.
+	firstGroups indexSet
 }
 
 // roundState is an action.Round. Of a reply it keeps what a verdict can depend on.
@@ -73,8 +83,8 @@ type roundState struct {
 	initial, merged knowledge
 	// subject is the index of the attempt that the call names.
 	subject uint8
-	// named is the members of a refused request, and listed the cancellations that a retry names.
-	named, listed indexSet
+	// named is the members of a refused request.
+	named indexSet
 	// replaced is those of replied whose disk was a known replacement.
 	replied, replaced indexSet
 	repliedClosed     [maxStations]uint8
@@ -97,9 +107,12 @@ type attemptProgress struct {
 type callState struct {
 	roundState
 	hasSucceeded bool
-	// covered is attempts, closedNumber their numbers, and confirmedBy the groups' members for which the answer holds.
-	covered, confirmedBy indexSet
-	closedNumber         uint8
+	// covered is attempts, and closedNumber their numbers.
+	covered      indexSet
+	closedNumber uint8
+	// refusedGroup is that of a refused request. A send from before its answer names at most earlierRefusal.
+	refusedGroup   indexSet
+	earlierRefusal uint8
 }
 
 type world struct {
@@ -107,12 +120,11 @@ type world struct {
 	progress [maxAttempts]attemptProgress
 	stations [maxStations]knowledge
 
-	cancellations            [maxCancellations]callState
-	read, refusal, shorthand callState
-	// shorthandRequest retries attempt 0.
-	shorthandRequest request
-	// endedBy is 0 until a member saves its NO-GO of attempt 0, 1 for another reason, and 2+i for cancellation i.
-	endedBy [maxStations]uint8
+	cancellations [maxCancellations]callState
+	read          callState
+	refusals      [maxRefusals]callState
+	// highestRefusal is the highest ID that a station has saved, and so that a caller can know.
+	highestRefusal uint8
 
 	attemptCount uint8
 	// lostDisk has at most one station, which lost the first lostAttemptCount attempts.
@@ -133,23 +145,35 @@ func (s *search) makeID(index int) decision.ID {
 	return decision.NewID(searchEpoch.Add(time.Duration(index+1)*time.Second), 1, suffix)
 }
 
+func (s *search) listFirstGroups() []indexSet {
+	return slices.DeleteFunc([]indexSet{s.firstGroup, s.otherFirstGroup}, func(group indexSet) bool { return group == 0 })
+}
+
 func (s *search) buildAttempt(facts *allFacts, index int) action.Attempt {
 	fact := &facts[index]
 	return action.Attempt{
-		ID: s.ids[index], Number: int(fact.number), Listed: fact.listed.listCancellations(), Members: fact.group.listStations(), Rounds: 10,
+		ID: s.ids[index], Number: int(fact.number), Listed: decision.ListRefusal(fact.listed.listCancellations(), decision.RefusalID(fact.refusal)), Members: fact.group.listStations(), Rounds: 10,
 		Status: fact.status, Endings: fact.endings, FailedBy: protocol.MemberSet(fact.failedBy),
 	}
 }
 
 func (s *search) buildState(facts *allFacts, known knowledge) action.State {
-	state := action.State{FirstGroups: []decision.FirstGroup{{Members: s.firstGroup.listStations()}}, Closed: int(known.closed)}
+	state := action.State{Closed: int(known.closed)}
+	for index, group := range s.listFirstGroups() {
+		if known.firstGroups.hasIndex(index) || s.otherFirstGroup == 0 {
+			state.Merge(action.State{FirstGroups: []decision.FirstGroup{{Members: group.listStations()}}})
+		}
+	}
+	// Each attempt has its own key here, so one refusal stands for those of all attempts of the request.
+	for index := -1; index < maxAttempts && known.refusal > 0; index++ {
+		if index < 0 || facts[index].number == s.refusedNumber {
+			state.Merge(action.State{Refusals: []action.Refusal{{Key: s.makeID(index).GetKeyDigest(), ID: decision.RefusalID(known.refusal)}}})
+		}
+	}
 	for index := range protocol.MemberSet(known.attempts | known.evidence).Indexes() {
 		attempt := s.buildAttempt(facts, index)
 		if known.evidence.hasIndex(index) {
 			attempt.Status = action.StatusSwitched
-		}
-		if known.hasOtherEnding && index == 0 {
-			attempt.Endings |= action.EndedOtherwise
 		}
 		state.Attempts = append(state.Attempts, attempt)
 	}
@@ -160,7 +184,12 @@ func (s *search) buildState(facts *allFacts, known knowledge) action.State {
 }
 
 func (s *search) summarizeState(state *action.State) knowledge {
-	known := knowledge{closed: uint8(state.Closed)}
+	known := knowledge{closed: uint8(state.Closed), refusal: uint8(state.FindRefusal(s.makeID(-1).GetKeyDigest()))}
+	for index, group := range s.listFirstGroups() {
+		if s.otherFirstGroup != 0 && slices.ContainsFunc(state.FirstGroups, func(held decision.FirstGroup) bool { return slices.Equal(held.Members, group.listStations()) }) {
+			known.firstGroups |= onlyIndex(index)
+		}
+	}
 	for index, id := range s.ids {
 		attempt, isFound := state.FindAttempt(id)
 		if isFound {
@@ -169,7 +198,6 @@ func (s *search) summarizeState(state *action.State) knowledge {
 		if attempt.Status == action.StatusSwitched {
 			known.evidence |= onlyIndex(index)
 		}
-		known.hasOtherEnding = known.hasOtherEnding || s.hasShorthand && attempt.Endings&action.EndedOtherwise != 0
 	}
 	for _, cancellation := range state.Cancellations {
 		known.cancellations |= onlyIndex(int(cancellation.ID[0]))
@@ -203,6 +231,14 @@ func (s *search) mergeKnowledge(w *world, held, received knowledge) knowledge {
 	})
 }
 
+// summarizeKnowledge returns the reply of a station with held to the request sent.
+func (s *search) summarizeKnowledge(w *world, held, sent knowledge) knowledge {
+	return getCached(&s.summaries, mergeKey{w.facts, held, sent}, func() knowledge {
+		state, request := s.buildState(&w.facts, held), s.buildState(&w.facts, sent)
+		return s.summarizeState(new(state.Summarize(&request)))
+	})
+}
+
 type predicateKey struct {
 	facts     allFacts
 	known     knowledge
@@ -214,7 +250,7 @@ func (s *search) isRunnable(w *world, known knowledge, index int, isOpening bool
 	return getCached(&s.predicates, predicateKey{w.facts, known, uint8(index), isOpening}, func() bool {
 		state, attempt := s.buildState(&w.facts, known), s.buildAttempt(&w.facts, index)
 		if isOpening {
-			return state.FindOpeningObstacle(&decision.Lineage{Number: attempt.Number, Listed: attempt.Listed}).Cause == action.CauseNone
+			return state.FindOpeningObstacle(attempt.ID.GetKeyDigest(), &decision.Lineage{Number: attempt.Number, Listed: attempt.Listed}).Cause == action.CauseNone
 		}
 		// The member need not have heard how the attempt itself has ended.
 		for stateIndex := range state.Attempts {
@@ -233,7 +269,6 @@ const (
 	cancellationRound
 	readRound
 	refusalRound
-	shorthandRound
 )
 
 type verdictKey struct {
@@ -247,8 +282,8 @@ type verdict struct {
 	isSuccess bool
 	// closed is that of the round after the verdict.
 	closed uint8
-	// confirmedBy has every station after a complete cancellation.
-	confirmedBy, listed indexSet
+	// nextRefusal is the ID that a refusal would get.
+	nextRefusal uint8
 }
 
 func (s *search) buildRound(w *world, state *roundState) *action.Round {
@@ -282,24 +317,15 @@ func (s *search) judgeRound(w *world, kind roundKind, state roundState) verdict 
 		case retryRound:
 			err = round.JudgeRetry(subject, action.RoundTimeout)
 		case cancellationRound:
-			var cancelled decision.CancelResult
-			cancelled, err = round.JudgeCancellation(decision.CancellationID{}, action.RoundTimeout)
-			for _, station := range cancelled.ConfirmedBy {
-				result.confirmedBy |= onlyIndex(int(station - 1))
-			}
-			if cancelled.IsComplete {
-				result.confirmedBy = everyStation
+			_, err = round.JudgeCancellation(decision.CancellationID{byte(bits.TrailingZeros8(uint8(state.initial.cancellations)))}, subject, action.RoundTimeout)
+			if refusal, isRefusal := errors.AsType[*decision.Error](err); isRefusal && len(refusal.ConfirmedBy) > 0 && s.weakened == incompleteCancellationSucceeds {
+				err = nil
 			}
 		case readRound:
 			maySwitch, err = round.JudgeRead(subject, action.RoundTimeout)
 		case refusalRound:
 			maySwitch, err = round.JudgeRefusal(action.RoundTimeout)
-		case shorthandRound:
-			var listed []decision.CancellationID
-			listed, err = round.JudgePreparation(subject, decision.Lineage{Number: 2, Listed: state.listed.listCancellations()}, true, action.RoundTimeout)
-			for _, id := range listed {
-				result.listed |= onlyIndex(int(id[0]))
-			}
+			result.nextRefusal = uint8(round.State.NewRefusal(decision.KeyDigest{}, 1).ID)
 		}
 		result.isSuccess, result.closed = err == nil && maySwitch.IsZero(), uint8(round.State.Closed)
 		return result
@@ -316,18 +342,14 @@ func (w *world) normalize() {
 			void |= onlyIndex(index)
 		}
 	}
-	forget := func(known *knowledge) {
-		if known.attempts &^= void; known.hasOtherEnding {
-			known.attempts |= onlyIndex(0)
-		}
-	}
+	forget := func(known *knowledge) { known.attempts &^= void }
 	for index := range w.stations {
 		forget(&w.stations[index])
 	}
 	for index := range w.progress {
 		forget(&w.progress[index].opening.merged)
 	}
-	for _, call := range [...]*callState{&w.cancellations[0], &w.cancellations[1], &w.read, &w.refusal, &w.shorthand} {
+	for _, call := range [...]*callState{&w.cancellations[0], &w.cancellations[1], &w.read, &w.refusals[0], &w.refusals[1]} {
 		forget(&call.merged)
 	}
 }

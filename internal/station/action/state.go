@@ -28,12 +28,15 @@ type State struct {
 	Closed int
 	// Cancellations is in order of ID. It keeps the lowest decision.MaxActionCancellations, which forbid every attempt.
 	Cancellations []decision.ActionCancellation
+	// Refusals is in decreasing order of ID.
+	Refusals []Refusal
 }
 
 // Merge adds what other knows. It is commutative, associative and idempotent.
 func (s *State) Merge(other State) (isChanged bool) {
 	isChanged = other.Closed > s.Closed
 	s.Closed = max(s.Closed, other.Closed)
+	isChanged = s.mergeRefusals(other.Refusals) || isChanged
 	isChanged = mergeSorted(&s.FirstGroups, other.FirstGroups, math.MaxInt, compareFirstGroups, mergeFirstGroup) || isChanged
 	isChanged = mergeSorted(&s.Attempts, other.Attempts, math.MaxInt, compareAttemptIDs, (*Attempt).merge) || isChanged
 	return mergeSorted(&s.Cancellations, other.Cancellations, decision.MaxActionCancellations, compareCancellationIDs, mergeCancellation) || isChanged
@@ -82,7 +85,7 @@ func compareCancellationIDs(a, b decision.ActionCancellation) int {
 	return decision.CompareCancellationIDs(a.ID, b.ID)
 }
 
-// mergeCancellation chooses between the descriptions that different stations have of the zero ID.
+// mergeCancellation prefers any description to none, and chooses between those that different stations have of the zero ID.
 func mergeCancellation(held, received *decision.ActionCancellation) (isChanged bool) {
 	isChanged = cmp.Or(cmp.Compare(received.Caller, held.Caller), cmp.Compare(received.Note, held.Note), received.At.Compare(held.At)) > 0
 	if isChanged {
@@ -107,6 +110,13 @@ func (s *State) Veto(id decision.ID, reason decision.Reason) (isChanged bool) {
 	if reason == decision.ReasonRefused {
 		attempt.Endings = EndedAsDraft // Only a record shows that an opening call has failed.
 	}
+	return isFound && s.Merge(State{Attempts: []Attempt{attempt}})
+}
+
+// Abandon makes the draft with id void, for its initiator, which will never propose it.
+func (s *State) Abandon(id decision.ID) (isChanged bool) {
+	attempt, isFound := s.FindAttempt(id)
+	attempt.Status, attempt.Endings = StatusNoGo, EndedAsDraft|EndedAsRefused
 	return isFound && s.Merge(State{Attempts: []Attempt{attempt}})
 }
 

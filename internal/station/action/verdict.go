@@ -20,34 +20,21 @@ func failAtTimeout(elapsed time.Duration, err error) error {
 	return err
 }
 
-// JudgePreparation judges the round that precedes the opening of a retry of previous, if State.FindOpeningObstacle has
-// found an obstacle that a round may remove. It returns the cancellations that the retry lists, or a conflict.
-//
-// With allowsShorthand it adds the only cancellation that previous does not list, if every member of previous replies from an
-// intact disk and none ended that attempt for another reason. A caller that saw the attempt end has then seen that
-// cancellation. An automatic retry gets no shorthand.
-func (r *Round) JudgePreparation(previous decision.ID, lineage decision.Lineage, allowsShorthand bool, elapsed time.Duration) (listed []decision.CancellationID, err error) {
-	obstacle := r.State.FindOpeningObstacle(&lineage)
-	attempt, isFound := r.State.FindAttempt(previous)
-	// A further cancellation that the caller names counts even if the round has not found it.
-	isOnlyCancellation := len(r.State.listUnlisted(attempt.Listed)) == 1 && len(lineage.Listed) <= len(attempt.Listed)
-	if allowsShorthand && isFound && len(obstacle.Cancellations) > 0 && isOnlyCancellation && attempt.Endings&^EndedAsCancelled == 0 {
-		if !holdsForAll(attempt.Members, r.hasReplied) {
-			return nil, failAtTimeout(elapsed, obstacle.NewConflict())
-		}
-		if holdsForAll(attempt.Members, func(station fleet.StationID) bool { return r.isIntactSince(station, previous) }) {
-			lineage.Listed = append(slices.Clone(lineage.Listed), obstacle.Cancellations[0].ID)
-			slices.SortFunc(lineage.Listed, decision.CompareCancellationIDs)
-			obstacle = r.State.FindOpeningObstacle(&lineage)
-		}
+// JudgePreparation judges the round that precedes the opening of a retry with key and lineage, if State.FindOpeningObstacle has
+// found an obstacle that a round may remove. The errors are CodeConflict and CodeUnavailable.
+func (r *Round) JudgePreparation(key decision.KeyDigest, lineage *decision.Lineage, elapsed time.Duration) error {
+	obstacle := r.State.FindOpeningObstacle(key, lineage)
+	switch other, _ := r.State.FindAttempt(obstacle.Attempt); {
+	case (obstacle.Cause == CauseAwaited || obstacle.Cause == CauseGo) && !r.isConfirmedBy(&other, elapsed):
+		return decision.ErrPending
+	case obstacle.Cause == CauseNone && !r.IsComplete(State{}):
+		return failAtTimeout(elapsed, newNoQuorumError())
 	}
-	if other, _ := r.State.FindAttempt(obstacle.Attempt); (obstacle.Cause == CauseAwaited || obstacle.Cause == CauseGo) && !r.isConfirmedBy(&other, elapsed) {
-		return nil, decision.ErrPending
-	}
-	if obstacle.Cause == CauseNone && len(lineage.Listed) > decision.MaxActionCancellations {
-		return nil, decision.NewError(decision.CodeInvalid, "after_cancellations", "the retry names more than %d cancellations", decision.MaxActionCancellations)
-	}
-	return lineage.Listed, obstacle.NewConflict()
+	return obstacle.NewConflict()
+}
+
+func newNoQuorumError() error {
+	return decision.NewRetryError(decision.CodeUnavailable, "too few members of the action's first group answer from intact disks to rule out another retry")
 }
 
 // JudgeRetry judges the round of the retry with id, which is in the initial state. After nil its initiator may vote yes and
@@ -71,7 +58,7 @@ func (r *Round) JudgeRetry(id decision.ID, elapsed time.Duration) error {
 	case obstacle.RequiresNo():
 		return obstacle.NewConflict()
 	case !r.IsComplete(State{Attempts: []Attempt{retry}}):
-		return failAtTimeout(elapsed, decision.NewRetryError(decision.CodeUnavailable, "too few members of the action's first group answer to rule out another retry"))
+		return failAtTimeout(elapsed, newNoQuorumError())
 	case obstacle.Cause == CauseAwaited:
 		return failAtTimeout(elapsed, obstacle.NewConflict())
 	case silentFailed != nil:
@@ -88,9 +75,9 @@ func (a *Attempt) listMembers(set protocol.MemberSet) []fleet.StationID {
 	return (&decision.Spec{Members: a.Members}).ListMembers(set)
 }
 
-// JudgeCancellation judges the round of the cancellation with id, which has been merged into the initial state. The errors are CodeTooLate and CodeTimeout.
-// After either the cancellation stays in force wherever it has been saved.
-func (r *Round) JudgeCancellation(id decision.CancellationID, elapsed time.Duration) (decision.CancelResult, error) {
+// JudgeCancellation judges the round of the cancellation with id, which names the attempt subject and has been merged into the initial
+// state. The errors are CodeTooLate and CodeTimeout. After either the cancellation stays in force wherever it has been saved.
+func (r *Round) JudgeCancellation(id decision.CancellationID, subject decision.ID, elapsed time.Duration) (decision.CancelResult, error) {
 	if remaining := r.State.findMostAdvanced(func(status Status) bool { return !status.PermitsOthers() }); remaining != nil {
 		if !r.isConfirmedBy(remaining, elapsed) {
 			return decision.CancelResult{}, decision.ErrPending
@@ -102,28 +89,28 @@ func (r *Round) JudgeCancellation(id decision.CancellationID, elapsed time.Durat
 		err.Attempt = remaining.ID
 		return decision.CancelResult{}, err
 	}
-	required := State{Cancellations: r.initial.Cancellations}
-	result := decision.CancelResult{ID: id, IsComplete: r.IsComplete(required)}
-	for _, station := range r.listStations() {
-		if r.hasReplied(station) && r.replies[station].State.Covers(required) && (result.IsComplete || r.hasEndedAttemptAt(station)) {
-			result.ConfirmedBy = append(result.ConfirmedBy, station)
-		}
-	}
+	own := slices.DeleteFunc(slices.Clone(r.initial.Cancellations), func(cancellation decision.ActionCancellation) bool { return cancellation.ID != id })
+	required := State{Cancellations: own}
+	confirmedBy := slices.DeleteFunc(r.listStations(), func(station fleet.StationID) bool {
+		return !r.hasReplied(station) || !r.replies[station].State.Covers(required)
+	})
+	named, _ := r.State.FindAttempt(subject)
+	// A failure before the subject is one that its caller has chosen to retry.
+	failed := r.State.findGreatest(func(attempt *Attempt) bool { return attempt.Status == StatusFailed && attempt.Number >= named.Number })
 	switch {
-	case len(result.ConfirmedBy) == 0:
-		return decision.CancelResult{}, failAtTimeout(elapsed, decision.NewError(decision.CodeTimeout, "", "too few members answer to rule out a retry among the others; the cancellation is still being sent"))
+	case !r.IsComplete(required):
+		err := decision.NewError(decision.CodeTimeout, "", "cancellation %s is incomplete: the known attempts have ended, but too few members have saved it (%d) "+
+			"to rule out a retry among the others; it is still being sent", id, len(confirmedBy))
+		err.Cancellations, err.ConfirmedBy = own, confirmedBy
+		return decision.CancelResult{}, failAtTimeout(elapsed, err)
 	case !r.hasOptionalReplies(elapsed):
 		return decision.CancelResult{}, decision.ErrPending
+	case failed != nil:
+		err := decision.NewError(decision.CodeTooLate, "", "attempt %s of this action was executed and has failed, so some devices may have moved; cancellation %s stops its retries", failed.ID, id)
+		err.Attempt = failed.ID
+		return decision.CancelResult{}, err
 	}
-	return result, nil
-}
-
-// hasEndedAttemptAt reports whether station, with an intact disk, is a member of an attempt that this round has cancelled.
-func (r *Round) hasEndedAttemptAt(station fleet.StationID) bool {
-	return slices.ContainsFunc(r.initial.Attempts, func(before Attempt) bool {
-		after, _ := r.State.FindAttempt(before.ID)
-		return before.Status == StatusOpen && after.Endings&EndedAsCancelled != 0 && before.HasMember(station) && r.isIntact(station)
-	})
+	return decision.CancelResult{ID: id, ConfirmedBy: confirmedBy}, nil
 }
 
 // findMostAdvanced returns the latest of the attempts with the highest status for which isSelected holds.
@@ -137,27 +124,41 @@ func (s *State) findMostAdvanced(isSelected func(Status) bool) *Attempt {
 }
 
 // JudgeRead answers whether the action of the attempt with id may switch: with the attempt that may, or with the zero ID for no.
-// The error is CodeTimeout. It can raise State.Closed, so the driver calls ListTargets after it.
+// A refused attempt whose request can be repeated counts as one that may. The error is CodeTimeout. It can raise State.Closed, so the driver calls ListTargets after it.
 func (r *Round) JudgeRead(id decision.ID, elapsed time.Duration) (maySwitch decision.ID, err error) {
 	named, _ := r.State.FindAttempt(id)
-	required, hasMembers := State{Closed: named.Number}, true
-	if named.Endings&EndedAsRefused != 0 && named.Number > r.State.Closed {
-		// The key stays free, so of this number the answer covers only the attempts that exist, as a refusal does.
-		required.Closed, hasMembers = named.Number-1, holdsForAll(named.Members, r.hasReplied)
+	if r.State.isRequestRepeatable(&named) {
+		if maySwitch, err = r.judgeAllVoid(true, elapsed); err == nil && maySwitch.IsZero() {
+			maySwitch = id
+		}
+		return maySwitch, err
 	}
+	required := State{Closed: named.Number}
 	// A withdrawn attempt may have yielded to one of the same number, which a read must not end.
 	if named.Status.IsVoid() && (!named.Endings.IsWithdrawn() || r.IsComplete(State{}) && r.State.findNonVoid() == nil && r.hasOptionalReplies(elapsed)) {
 		r.State.Merge(required)
 	}
-	return r.judgeAllVoid(named.Number > 0 && hasMembers && r.IsComplete(required), elapsed)
+	return r.judgeAllVoid(named.Number > 0 && r.IsComplete(required), elapsed)
 }
 
-// JudgeRefusal says whether a node may refuse a request whose key may have been sent before. It returns the zero ID if so,
-// and otherwise an attempt that may switch, or CodeTimeout. The node checks State.FindRepeat first.
-// Every named member must reply, since a first attempt may be held by its initiator alone. A retry with a new key names none.
+// isRequestRepeatable reports whether attempt was refused, and its request can still open another. A read does not change that.
+func (s *State) isRequestRepeatable(attempt *Attempt) bool {
+	return attempt.Endings&EndedAsRefused != 0 && attempt.Number > s.Closed && len(s.listUnlisted(attempt.Listed)) == 0 && (attempt.ID.HasKey() || attempt.Number > 1)
+}
+
+// JudgeRefusal says whether a node may refuse a request. It returns the zero ID if so, and otherwise an attempt that may switch,
+// or CodeTimeout. The node checks State.FindRepeat first.
+//
+// A key that may have been sent before takes two rounds, to which every named member must reply. The first finds the attempts, and
+// the ID for State.NewRefusal. The second saves that refusal. An attempt of the request needs each of those members, so one with an
+// intact disk has either shown it, or will vote no. A retry with a new key takes one round, and names no member.
 func (r *Round) JudgeRefusal(elapsed time.Duration) (maySwitch decision.ID, err error) {
 	isUnknown := len(r.State.Attempts) == 0 && len(r.State.FirstGroups) == 0
-	return r.judgeAllVoid(holdsForAll(r.named, r.hasReplied) && (isUnknown || r.IsComplete(State{})), elapsed)
+	maySwitch, err = r.judgeAllVoid(holdsForAll(r.named, r.hasReplied) && (isUnknown || r.IsComplete(State{})), elapsed)
+	if err == nil && maySwitch.IsZero() && len(r.named) > 0 && !slices.ContainsFunc(r.named, r.isIntact) {
+		err = decision.NewError(decision.CodeTimeout, "", "every member has a new disk, so none can rule out an earlier attempt")
+	}
+	return maySwitch, err
 }
 
 func (s *State) findNonVoid() *Attempt {

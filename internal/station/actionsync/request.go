@@ -49,7 +49,7 @@ type heldRequest struct {
 // HandleEvent takes an event of rpc.KindActionState. A malformed body changes nothing.
 func (t *Table) HandleEvent(now clock.Now, event *rpc.Event) {
 	if round, isOwn := event.Owner.(*Round); isOwn {
-		t.handleRoundEvent(round, event)
+		t.handleRoundEvent(now, round, event)
 		return
 	}
 	var body requestBody
@@ -60,7 +60,7 @@ func (t *Table) HandleEvent(now clock.Now, event *rpc.Event) {
 	a := t.Acquire(body.id)
 	defer t.Release(a)
 	if sender.CanBeMember() || sender.CanOperate {
-		t.Merge(a, body.state)
+		t.mergeMessage(now, a, body.state)
 		if body.needsForwarding && !t.fleet.FindByID(t.self).IsCentre {
 			t.Spread(now, a, Question{Change: body.state, Priority: rpc.PriorityBulk}, SpreadTime)
 		}
@@ -87,8 +87,8 @@ func (t *Table) answerRequests(now clock.Now, a *Action, loss decision.DiskLoss)
 		return
 	}
 	for _, request := range a.requests {
-		reply := replyBody{isEqual: request.state.Covers(a.state) && a.state.Covers(request.state), Reply: a.buildReply(loss)}
-		if reply.isEqual {
+		reply := replyBody{Reply: a.buildReply(&request.state, loss)}
+		if reply.isEqual = request.state.Covers(reply.State) && reply.State.Covers(request.state); reply.isEqual {
 			reply.State = action.State{}
 		}
 		t.endpoint.Reply(now, request.Request, codec.Encode(reply.code))
@@ -97,9 +97,9 @@ func (t *Table) answerRequests(now clock.Now, a *Action, loss decision.DiskLoss)
 }
 
 // buildReply counts a first boot as a loss if the action is older than it.
-func (a *Action) buildReply(loss decision.DiskLoss) action.Reply {
+func (a *Action) buildReply(request *action.State, loss decision.DiskLoss) action.Reply {
 	if attempts := a.state.Attempts; !loss.IsReplacement && (len(attempts) == 0 || attempts[0].ID.CreatedAt().After(loss.Until)) {
 		loss.Until = time.Time{}
 	}
-	return action.Reply{State: a.state, LostBefore: loss.Until}
+	return action.Reply{State: a.state.Summarize(request), LostBefore: loss.Until}
 }

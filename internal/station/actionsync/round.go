@@ -34,6 +34,8 @@ type Question struct {
 	// Named must be asked although the state may not name them. Optional are asked like the centres, and never count.
 	Named, Optional []fleet.StationID
 	Priority        rpc.Priority
+	// MaxTimeout, unless zero, replaces action.RoundTimeout for as long as a silent node is replying to other rounds.
+	MaxTimeout time.Duration
 }
 
 // Round is an action.Round in progress. Its user judges it after each Table.Advance with progress, and ends it with
@@ -43,6 +45,8 @@ type Round struct {
 	action    *Action
 	priority  rpc.Priority
 	startedAt time.Duration
+	// maxTimeout is at least action.RoundTimeout.
+	maxTimeout time.Duration
 	// endAt is clock.Never while a caller waits.
 	endAt, pollAt time.Duration
 	// required, unless nil, is what the receivers forward until a quorum has saved it.
@@ -63,22 +67,34 @@ type peerState struct {
 // GetElapsed returns the argument for the Judge methods.
 func (r *Round) GetElapsed(now clock.Now) time.Duration { return now.Mono - r.startedAt }
 
-// StartRound sends the saved state of a, with the question's change, to the nodes that the rules name.
+// GetExtendedElapsed is Round.GetElapsed for a question with a MaxTimeout. It stays below action.RoundTimeout while a request
+// of round only waits behind those of other rounds.
+func (t *Table) GetExtendedElapsed(now clock.Now, round *Round) time.Duration {
+	elapsed := round.GetElapsed(now)
+	if elapsed >= action.RoundTimeout && elapsed < round.maxTimeout && slices.ContainsFunc(round.ListTargets(false), func(peer fleet.StationID) bool {
+		repliedAt, hasReplied := t.repliedAt[peer]
+		return hasReplied && now.Mono-repliedAt < action.RoundTimeout/2
+	}) {
+		return action.RoundTimeout - 1
+	}
+	return elapsed
+}
+
+// StartRound sends a summary of the saved state of a, with the question's change, to the nodes that the rules name.
 func (t *Table) StartRound(now clock.Now, a *Action, question Question) *Round {
-	initial, optional := a.saved, slices.Clone(question.Optional)
-	initial.Merge(question.Change)
+	initial, optional := a.saved.BuildRequest(question.Change), slices.Clone(question.Optional)
 	for _, centre := range t.fleet.ListCentres() {
 		if centre.CanOperate || centre.ID == t.self {
 			optional = append(optional, centre.ID)
 		}
 	}
 	round := &Round{
-		Round: action.NewRound(initial, question.Named, optional), action: t.hold(a.id), priority: question.Priority,
+		Round: action.NewRound(initial, question.Named, optional), action: t.hold(a.id), priority: question.Priority, maxTimeout: max(question.MaxTimeout, action.RoundTimeout),
 		startedAt: now.Mono, endAt: clock.Never, pollAt: now.Mono + pollInterval, peers: map[fleet.StationID]*peerState{}, isIntact: map[fleet.StationID]bool{},
 	}
 	round.timer.Fire = func(clock.Now) { t.touched = append(t.touched, a) }
 	a.rounds = append(a.rounds, round)
-	t.Merge(a, question.Change)
+	t.mergeMessage(now, a, question.Change)
 	t.RequestReview(a) // An attempt may have become overdue.
 	return round
 }
@@ -142,7 +158,7 @@ func (r *Round) addReply(from fleet.StationID, reply action.Reply) {
 	r.isIntact[from] = reply.LostBefore.IsZero()
 }
 
-func (t *Table) handleRoundEvent(round *Round, event *rpc.Event) {
+func (t *Table) handleRoundEvent(now clock.Now, round *Round, event *rpc.Event) {
 	t.touched = append(t.touched, round.action)
 	if event.Type == rpc.EventDone {
 		round.calls = slices.DeleteFunc(round.calls, func(id rpc.CallID) bool { return id == event.Call })
@@ -152,14 +168,14 @@ func (t *Table) handleRoundEvent(round *Round, event *rpc.Event) {
 		return
 	}
 	peer := round.peers[event.Peer]
-	peer.call = 0
+	peer.call, t.repliedAt[event.Peer] = 0, now.Mono
 	var reply replyBody
 	if event.Status == rpc.StatusOK && codec.DecodePrefix(event.Body, reply.code) == nil {
 		if reply.isEqual {
 			reply.State = *peer.sent
 		}
 		round.addReply(event.Peer, reply.Reply)
-		t.Merge(round.action, reply.State)
+		t.mergeMessage(now, round.action, reply.State)
 	}
 }
 
@@ -167,7 +183,7 @@ func (t *Table) handleRoundEvent(round *Round, event *rpc.Event) {
 func (t *Table) advanceRound(now clock.Now, round *Round, loss decision.DiskLoss) {
 	a, elapsed := round.action, round.GetElapsed(now)
 	if a.isSettled() {
-		round.addReply(t.self, a.buildReply(loss))
+		round.addReply(t.self, a.buildReply(&round.State, loss))
 	} else if len(round.peers) == 0 && elapsed < OwnDiskTimeout {
 		// The first requests then carry this member's no.
 		t.timers.Set(&round.timer, round.startedAt+OwnDiskTimeout)
@@ -207,9 +223,9 @@ func (t *Table) selectPeers(round *Round, isPoll bool) (peers []fleet.StationID)
 	return peers
 }
 
-// sendRequests uses the round's priority until action.RoundTimeout, and then that of background work.
+// sendRequests uses the round's priority until its longest timeout, and then that of background work.
 func (t *Table) sendRequests(now clock.Now, round *Round, peers []fleet.StationID) {
-	call := rpc.Call{Kind: rpc.KindActionState, Peers: peers, Priority: round.priority, Timeout: action.RoundTimeout - round.GetElapsed(now), Owner: round}
+	call := rpc.Call{Kind: rpc.KindActionState, Peers: peers, Priority: round.priority, Timeout: round.maxTimeout - round.GetElapsed(now), Owner: round}
 	body := requestBody{id: round.action.id, state: round.State}
 	if call.Timeout <= 0 {
 		call.Priority, call.Timeout = rpc.PriorityBulk, round.endAt-now.Mono

@@ -88,6 +88,9 @@ type Table struct {
 	background []*Round
 	lastLoadID uint64
 	recent     recentWrites
+	refusals   refusalTimes
+	// repliedAt has the time of each node's latest reply to any round.
+	repliedAt map[fleet.StationID]time.Duration
 }
 
 type actionWrite struct {
@@ -97,7 +100,7 @@ type actionWrite struct {
 
 // NewTable returns the table of the node self. Its user passes the events of rpc.KindActionState to HandleEvent.
 func NewTable(self fleet.StationID, stations *fleet.Fleet, endpoint *rpc.Endpoint) *Table {
-	return &Table{self: self, fleet: stations, endpoint: endpoint, actions: map[decision.ActionID]*Action{}}
+	return &Table{self: self, fleet: stations, endpoint: endpoint, actions: map[decision.ActionID]*Action{}, repliedAt: map[fleet.StationID]time.Duration{}}
 }
 
 // SetFleet replaces the fleet.
@@ -190,6 +193,13 @@ func (t *Table) Veto(a *Action, id decision.ID, reason decision.Reason) {
 	}
 }
 
+// Abandon saves that the station will never propose its draft id.
+func (t *Table) Abandon(a *Action, id decision.ID) {
+	if abandoned := a.state; abandoned.Abandon(id) {
+		t.Merge(a, abandoned)
+	}
+}
+
 // RequestReview makes TakeUnreviewed return the action.
 func (t *Table) RequestReview(a *Action) {
 	if !a.needsReview {
@@ -230,7 +240,7 @@ func (t *Table) AppendWrites(batch *decision.Batch) {
 		if a.CheckLoaded() != nil || len(t.writing) == maxBatchActions {
 			return false
 		}
-		if a.isDirty = false; a.saved.Covers(a.state) || len(a.state.Attempts) == 0 {
+		if a.isDirty = false; a.saved.Covers(a.state) || len(a.state.Attempts)+len(a.state.Refusals) == 0 {
 			t.touched = append(t.touched, a)
 			return true
 		}

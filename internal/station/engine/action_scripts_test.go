@@ -52,6 +52,7 @@ type actionScript struct {
 	decisions     map[string]decision.ID
 	cancellations map[string]decision.CancellationID
 	lastError     error
+	lastRefusal   decision.RefusalID
 	// lastDuration is that of the last open, cancel or read.
 	lastDuration time.Duration
 }
@@ -167,11 +168,17 @@ func (s *actionScript) describeError(err error) string {
 		return ""
 	}
 	var names []string
+	if s.lastRefusal = cmp.Or(refusal.Refusal, s.lastRefusal); refusal.Refusal != 0 && refusal.Code == decision.CodeConflict {
+		names = append(names, map[bool]string{true: "older-refusal", false: "refusal"}[refusal.RefusalAge > s.lastDuration])
+	}
 	if !refusal.Attempt.IsZero() {
 		names = append(names, s.findName(refusal.Attempt))
 	}
 	for _, cancellation := range refusal.Cancellations {
 		names, s.cancellations[cancellation.Caller] = append(names, cancellation.Caller), cancellation.ID
+	}
+	if len(refusal.ConfirmedBy) > 0 {
+		return "partial"
 	}
 	slices.Sort(names)
 	return strings.Join(append([]string{string(refusal.Code)}, names...), " ")
@@ -190,7 +197,7 @@ func (s *actionScript) runSubjectCall(station int, subject engine.Subject, argum
 		return s.describeError(call.Err)
 	case len(arguments) > 0:
 		s.cancellations[arguments[0]] = call.Cancellation.ID
-		return map[bool]string{true: "complete", false: "partial"}[call.Cancellation.IsComplete]
+		return "complete"
 	case call.Action.MaySwitch:
 		return "may_switch " + s.findName(call.Action.Attempt)
 	}
@@ -236,6 +243,10 @@ func (s *actionScript) parseRequest(members []int, options []string) decision.Re
 			request.IdempotencyKey = decision.FormatAutomaticRetryKey(request.RetryOf.String())
 		case "after":
 			request.AfterCancellations = append(request.AfterCancellations, s.cancellations[value])
+		case "after-refusal":
+			request.AfterRefusal = s.lastRefusal
+		case "omit":
+			request.Members = request.Members[1:]
 		case "text":
 			request.Action = value
 		case "test":

@@ -22,7 +22,9 @@ func TestExecuteAtIsExactAndRepeatable(t *testing.T) {
 	request.ExecuteAt, request.IdempotencyKey = sim.Epoch.Add(time.Minute), "key"
 	_, err := f.tryOpen(0, request)
 	requireCode(t, "both a deadline and execute_at", err, decision.CodeInvalid)
-	request.Deadline = 0
+	var refusal *decision.Error
+	require.ErrorAs(t, err, &refusal)
+	request.Deadline, request.AfterRefusal = 0, refusal.Refusal
 	id := f.open(0, request)
 	f.advanceToDeadline(id, 5*time.Second)
 	f.requireExecuted(id, 0, 1, 2)
@@ -56,7 +58,11 @@ func TestRetrySumsBoundsAndWaitsForProof(t *testing.T) {
 			t.Errorf("attempt %d states a summed bound of %v, expected %v", attempt, spec.TotalSplitBound(), expected)
 		}
 		if attempt < 3 {
-			require.NoError(t, f.cancel(1, id, ""))
+			call := f.runCall(1, func(now clock.Now, e *engine.Engine) *engine.Call {
+				return e.Cancel(now, engine.Subject{ID: id}, "", "dispatcher")
+			})
+			require.NoError(t, call.Err)
+			request.AfterCancellations = []decision.CancellationID{call.Cancellation.ID}
 			f.advance(time.Second)
 		}
 	}

@@ -59,7 +59,7 @@ func TestCancellationReplacesYesUntilCommit(t *testing.T) {
 		t.Errorf("before the sync: vote %q, status %s and IsDone %t; expected yes, pending and false", view.Vote, view.Status, call.IsDone)
 	}
 	f.advance(time.Second)
-	require.Equal(t, []any{true, nil, true}, []any{call.IsDone, call.Err, call.Cancellation.IsComplete}, "IsDone, Err and IsComplete")
+	require.Equal(t, []any{true, nil}, []any{call.IsDone, call.Err}, "IsDone and Err")
 	require.True(t, f.getView(1, id).VotedAt.After(votedAt), "whether the NO has a later time than the YES")
 	for member := range 3 {
 		require.NoError(t, f.cancel(member, id, "again"))

@@ -86,6 +86,10 @@ func (call *Call) codeFields(c *codec.Coder) {
 		decision.CodeCancellationIDs(c, &call.Request.AfterCancellations)
 		codec.Signed(c, &call.Request.MaxSkew)
 		codec.Unsigned(c, &call.ActionVersion, math.MaxUint64)
+		// A call of release 0.5.0 ends here.
+		if !c.IsDecoding() || c.HasInput() {
+			codec.Unsigned(c, &call.Request.AfterRefusal, math.MaxUint32)
+		}
 	}
 }
 
@@ -187,6 +191,11 @@ func (r *Reply) codeFields(c *codec.Coder) {
 		codec.Slice(c, &table.Alternatives, maxPlans, codePlan)
 	})
 	codec.Optional(c, &r.ActionState, func(state *ActionState) { c.Delimited(state.codeFields) })
+	// A reply of release 0.5.0 ends here.
+	if r.Refusal != nil && (!c.IsDecoding() || c.HasInput()) {
+		codec.Unsigned(c, &r.Refusal.Refusal, math.MaxUint32)
+		c.Milliseconds(&r.Refusal.RefusalAge, math.MaxInt64)
+	}
 }
 
 func codePlanFields(c *codec.Coder, plan *decision.Plan) {

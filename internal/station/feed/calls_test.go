@@ -27,7 +27,7 @@ func setNonZero(t *testing.T, field reflect.Value) {
 		field.Set(reflect.New(field.Type().Elem()))
 		return
 	}
-	for _, sample := range []any{time.Second, testTime, testID, []fleet.StationID{2, 7}, []decision.Plan{{Rounds: 1}},
+	for _, sample := range []any{time.Second, decision.RefusalID(3), testTime, testID, []fleet.StationID{2, 7}, []decision.Plan{{Rounds: 1}},
 		[]decision.CancellationID{{1}}, []decision.ActionCancellation{{ID: decision.CancellationID{1}, Caller: "a", Note: "b", At: testTime}},
 	} {
 		if reflect.TypeOf(sample) == field.Type() {
@@ -61,7 +61,8 @@ func TestCallsCarryEveryField(t *testing.T) {
 	// resolveRequest sets the exempt fields.
 	requireFieldsCarried(t, DecodeCall, func(request decision.Request) *Call { return &Call{Operation: OperationOpen, Request: request} }, "Members", "KeyScope", "HasMismatchedNames")
 	requireFieldsCarried(t, DecodeReply, func(plan decision.Plan) *Reply { return &Reply{Plans: &decision.PlanTable{Chosen: plan}} })
-	requireFieldsCarried(t, DecodeReply, func(refusal decision.Error) *Reply { return &Reply{Refusal: &refusal} })
+	// A centre runs its cancellations itself.
+	requireFieldsCarried(t, DecodeReply, func(refusal decision.Error) *Reply { return &Reply{Refusal: &refusal} }, "ConfirmedBy")
 	requireFieldsCarried(t, DecodeReply, func(progress Progress) *Reply { return &Reply{Progress: progress} })
 	requireFieldsCarried(t, DecodeReply, func(reply Reply) *Reply { return &reply }, "Refusal", "Entry", "Progress", "Plans")
 }

@@ -89,7 +89,10 @@ func (c *subjectCall) judgeRead(now clock.Now) (step, error) {
 	if c.round.State.Closed != closed {
 		c.service.Actions.ResumeRound(c.round)
 	}
-	c.Action = decision.ActionStatus{MaySwitch: !attempt.IsZero(), Attempt: attempt, Cancellations: c.round.State.Cancellations}
+	// The round has only a summary of the cancellations.
+	known := action.State{Cancellations: c.round.State.Cancellations}
+	known.Merge(action.State{Cancellations: c.action.State().Cancellations})
+	c.Action = decision.ActionStatus{MaySwitch: !attempt.IsZero(), Attempt: attempt, Cancellations: known.Cancellations}
 	return nil, err
 }
 
@@ -126,6 +129,9 @@ func (c *cancelCall) validate(clock.Now) (step, error) {
 // criticalCancelTime before commit_at leaves a caller the time to repeat a cancellation that has timed out, also with a wrong clock.
 const criticalCancelTime = time.Minute
 
+// maxCancelTimeout is for a cancellation that waits behind many others. It leaves 1 s of the 10 s that the API gives a call.
+const maxCancelTimeout = 2 * action.RoundTimeout
+
 func (c *cancelCall) addCancellation(now clock.Now) (step, error) {
 	s, attempts := c.service, c.action.State().Attempts
 	if index := slices.IndexFunc(attempts, func(attempt action.Attempt) bool { return attempt.Status == action.StatusSwitched }); index >= 0 {
@@ -140,7 +146,7 @@ func (c *cancelCall) addCancellation(now clock.Now) (step, error) {
 	if c.spec.ID.CreatedAt().Add(c.spec.CommitAt).Sub(now.Wall) > criticalCancelTime {
 		priority = rpc.PriorityPaced
 	}
-	c.round = s.Actions.StartRound(now, c.action, actionsync.Question{Change: change, Priority: priority})
+	c.round = s.Actions.StartRound(now, c.action, actionsync.Question{Change: change, Priority: priority, MaxTimeout: maxCancelTimeout})
 	// A member that the proposal has yet to reach saves a record, so that it can show the decision.
 	record := decision.Record{Spec: *c.spec, Reason: decision.ReasonCancelled, VotedAt: c.cancellation.At}
 	record.MarkCancelled(&c.cancellation)
@@ -151,7 +157,7 @@ func (c *cancelCall) addCancellation(now clock.Now) (step, error) {
 }
 
 func (c *cancelCall) judge(now clock.Now) (next step, err error) {
-	c.Cancellation, err = c.round.JudgeCancellation(c.cancellation.ID, c.round.GetElapsed(now))
+	c.Cancellation, err = c.round.JudgeCancellation(c.cancellation.ID, c.ID, c.service.Actions.GetExtendedElapsed(now, c.round))
 	// A test with GO is void, since it switches nothing. Success would still claim that it is NO-GO.
 	if subject, _ := c.round.State.FindAttempt(c.ID); err == nil && subject.Endings == action.EndedAsTest {
 		tooLate := decision.NewError(decision.CodeTooLate, "", "test %s has started its levels, and has GO or may", c.ID)

@@ -31,7 +31,14 @@ func (s *Service) reviewAction(now clock.Now, a *actionsync.Action) (pending err
 		if stored, err := s.Records.Reader.LoadAction(a.ID(), loadID, s.loadActionState); errors.Is(err, decision.ErrPending) {
 			pending = err
 		} else {
-			for _, record := range stored.Records {
+			refusedCount := 0
+			for _, record := range slices.Backward(stored.Records) {
+				// vetoUninvited finds an older refused record, if some node has its attempt as open.
+				if record.Reason == decision.ReasonRefused && record.Group == protocol.GroupAllNoGo && !record.HasSwitchEvidence() {
+					if refusedCount++; refusedCount > action.MaxStoredRefusedAttempts {
+						continue
+					}
+				}
 				// The table gets the record of a live attempt after each sync.
 				if m := s.live.Get(record.Spec.ID); m == nil || m.GetAction() != a {
 					stored.State.Merge(action.FromRecord(record, s.Self.ID))

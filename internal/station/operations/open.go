@@ -23,7 +23,7 @@ func (s *Service) admit(now clock.Now, request *decision.Request, createdAt cloc
 		return plan, newInvalidError("members", "the caller's fleet file gives these stations other names")
 	}
 	parameters, err := s.validateTerms(request)
-	if err = cmp.Or(err, validateProposal(request)); err != nil {
+	if err = cmp.Or(err, validateProposal(request), s.validateInitiator(request)); err != nil {
 		return plan, err
 	}
 	if reason := s.FindNotReadyReason(now); reason != "" {
@@ -74,6 +74,10 @@ func (c *openCall) startDecision(now clock.Now, id decision.ID, plan *planner.Pl
 	spec := &record.Spec
 	spec.ID, spec.Action, spec.Test, spec.KeyScope = id, request.Action, request.Test, request.KeyScope
 	spec.SetMaxSkew(request.MaxSkew)
+	if c.previous == nil && len(c.lineage.Listed) > 0 {
+		spec.Lineage = spec.GetLineage()
+		spec.Lineage.Listed = c.lineage.Listed
+	}
 	if request.IdempotencyKey != "" {
 		record.RequestDigest = addKeyToDigest(DigestRequest(request, spec.Members), request.IdempotencyKey)
 	}

@@ -38,6 +38,8 @@ type openCall struct {
 	draftedAt clock.Now
 	startedAt time.Duration
 	refusal   error
+	// savedRefusal, unless zero, is the ID under which the call's round saves refusal.
+	savedRefusal decision.RefusalID
 }
 
 // Open validates, plans and admits a decision, or finds the one that its idempotency key has opened. The call ends once
@@ -61,7 +63,8 @@ func (s *Service) ConfirmRefusal(now clock.Now, request decision.Request, previo
 }
 
 func (s *Service) newOpenCall(now clock.Now, request decision.Request) *openCall {
-	c := &openCall{Call: &Call{}, service: s, request: request, lineage: decision.Lineage{Number: 1}, startedAt: now.Mono}
+	c := &openCall{Call: &Call{}, service: s, request: request, startedAt: now.Mono}
+	c.lineage = decision.Lineage{Number: 1, Listed: decision.ListRefusal(nil, request.AfterRefusal)}
 	for _, name := range append(slices.Clip(request.Members), s.Self.Name) {
 		if station := s.Fleet.FindByName(name); station != nil && station.CanBeMember() {
 			c.members = append(c.members, station.ID)
@@ -75,14 +78,28 @@ func (s *Service) newOpenCall(now clock.Now, request decision.Request) *openCall
 	c.cleanUp = func(now clock.Now) {
 		c.endDraft(now)
 		c.leaveKeyQueue()
-		if conflict, isRefusal := errors.AsType[*decision.Error](c.Err); isRefusal && conflict.Code == decision.CodeConflict && conflict.Field == "" {
-			conflict.Field = "retry_of"
-			if request.RetryOf.IsZero() {
-				conflict.Field = "idempotency_key"
-			}
+		if conflict, isRefusal := errors.AsType[*decision.Error](c.Err); isRefusal && conflict.Code == decision.CodeConflict {
+			c.completeConflict(now, conflict)
 		}
 	}
 	return c
+}
+
+// completeConflict adds what the rules do not know: the request's field, and the age of a refusal.
+func (c *openCall) completeConflict(now clock.Now, conflict *decision.Error) {
+	switch s := c.service; {
+	case conflict.Refusal != 0 && c.action != nil:
+		conflict.RefusalAge = max(conflict.RefusalAge, s.Actions.GetRefusalAge(now, c.action, conflict.Refusal, s.Origin.StartedAt))
+	case conflict.Field != "":
+	case c.request.RetryOf.IsZero():
+		conflict.Field = "idempotency_key"
+	default:
+		conflict.Field = "retry_of"
+	}
+}
+
+func (c *openCall) getKeyDigest() decision.KeyDigest {
+	return decision.NewKeyDigest(c.request.IdempotencyKey)
 }
 
 // findLineage ties a retry to its action.
@@ -112,7 +129,7 @@ func (c *openCall) findLineage(now clock.Now) (next step, err error) {
 	}
 	c.action, c.lineage.Number = s.Actions.Acquire(c.previous.GetActionID()), c.previous.GetLineage().Number+1
 	s.recoverRecord(now, c.Call, c.previous)
-	lineage, err := decision.NewRetryLineage(c.previous, request.Test, request.AfterCancellations)
+	lineage, err := decision.NewRetryLineage(c.previous, request)
 	if !s.IsMemberOf(c.previous) {
 		err = notMember
 	}
@@ -134,10 +151,11 @@ func (c *openCall) checkAction(now clock.Now) (step, error) {
 		if next := c.findRepeat(); next != nil {
 			return next, nil
 		}
-		obstacle = c.action.State().FindOpeningObstacle(&c.lineage)
+		obstacle = c.action.State().FindOpeningObstacle(c.getKeyDigest(), &c.lineage)
 	}
 	needsRound := !c.hasAskedMembers && c.needsFirstRound(now, obstacle)
-	if obstacle.Cause != action.CauseNone && !needsRound {
+	// A request that is still invalid or infeasible gets that answer again.
+	if obstacle.Cause != action.CauseNone && obstacle.Cause != action.CauseRefused && !needsRound {
 		return nil, obstacle.NewConflict()
 	}
 	plan, err := c.service.admit(now, &c.request, now)
@@ -146,6 +164,8 @@ func (c *openCall) checkAction(now clock.Now) (step, error) {
 		return nil, obstacle.NewConflict()
 	case err != nil:
 		return c.refuse(err), nil
+	case obstacle.Cause == action.CauseRefused:
+		return nil, obstacle.NewConflict()
 	case needsRound && c.previous == nil:
 		return c.startLookup(now), nil
 	case needsRound:
@@ -173,8 +193,6 @@ func (c *openCall) needsFirstRound(now clock.Now, obstacle action.Obstacle) bool
 	switch {
 	case c.previous == nil:
 		return obstacle.Cause == action.CauseNone && c.mayLackKey(now)
-	case obstacle.Cause == action.CauseCancelled:
-		return len(obstacle.Cancellations) == 1 && c.allowsShorthand()
 	case obstacle.Cause == action.CauseNone:
 		// Each refused draft stays in the state, so after one the station waits for a quorum before it adds another.
 		return slices.ContainsFunc(c.action.State().Attempts, func(attempt action.Attempt) bool {
@@ -185,32 +203,21 @@ func (c *openCall) needsFirstRound(now clock.Now, obstacle action.Obstacle) bool
 	}
 }
 
-func (c *openCall) allowsShorthand() bool {
-	return c.request.IdempotencyKey != decision.FormatAutomaticRetryKey(c.request.RetryOf.String())
-}
-
 func (c *openCall) startRound(now clock.Now, question actionsync.Question) {
 	question.Priority = c.service.chooseRoundPriority()
 	c.service.setRound(c.Call, c.service.Actions.StartRound(now, c.action, question))
 }
 
-// judgePreparation brings the state up to date before a retry, and applies the shorthand for one cancellation.
+// judgePreparation brings the state up to date before a retry.
 func (c *openCall) judgePreparation(now clock.Now) (next step, err error) {
 	if next := c.findRepeat(); next != nil {
 		return next, nil
 	}
-	elapsed := c.round.GetElapsed(now)
-	listed, err := c.round.JudgePreparation(c.previous.ID, c.lineage, c.allowsShorthand(), elapsed)
-	switch {
-	case err != nil:
+	if err := c.round.JudgePreparation(c.getKeyDigest(), &c.lineage, c.round.GetElapsed(now)); err != nil {
 		return nil, err
-	case c.round.IsComplete(action.State{}):
-		c.lineage.Listed, c.hasAskedMembers = listed, true
-		return c.checkAction, nil
-	case elapsed < action.RoundTimeout:
-		return nil, decision.ErrPending
 	}
-	return nil, decision.NewRetryError(decision.CodeUnavailable, "too few members of the action's first group answer to rule out another retry")
+	c.hasAskedMembers = true
+	return c.checkAction, nil
 }
 
 // judgeRetry opens the draft once a quorum has saved it. The plan allows for the time that this has taken.
@@ -246,7 +253,7 @@ func (c *openCall) endDraft(now clock.Now) {
 		return
 	}
 	if delete(s.calls.drafts, id); s.live.Get(id) == nil {
-		s.Actions.Veto(c.action, id, decision.ReasonRefused)
+		s.Actions.Abandon(c.action, id)
 	}
 	s.Actions.ContinueRound(now, c.round, draftSpreadTime, nil)
 	c.draftID, c.round = decision.ID{}, nil
@@ -284,17 +291,21 @@ func (c *openCall) refuse(refusal error) step {
 		case code != decision.CodeInvalid && code != decision.CodeInfeasible, c.action == nil, c.previous == nil && !request.MayBeRepeat():
 			return nil, refusal
 		}
-		var question actionsync.Question
-		if c.previous != nil {
-			question.Change = action.FromSpec(c.previous)
-		}
-		if request.MayBeRepeat() {
-			question.Named, question.Optional = c.members, c.listRenamingCandidates()
-		}
 		c.refusal = refusal
-		c.startRound(now, question)
+		c.startRefusalRound(now, action.State{})
 		return c.judgeRefusal, nil
 	}
+}
+
+func (c *openCall) startRefusalRound(now clock.Now, change action.State) {
+	question := actionsync.Question{Change: change}
+	if c.previous != nil {
+		question.Change.Merge(action.FromSpec(c.previous))
+	}
+	if c.request.MayBeRepeat() {
+		question.Named, question.Optional = c.members, c.listRenamingCandidates()
+	}
+	c.startRound(now, question)
 }
 
 func (c *openCall) judgeRefusal(now clock.Now) (step, error) {
@@ -310,12 +321,33 @@ func (c *openCall) judgeRefusal(now clock.Now) (step, error) {
 		return nil, decision.NewError(decision.CodeTimeout, "",
 			"this request has opened nothing (%v), but a silent station may be a renamed member with an earlier decision of its key", c.refusal)
 	case other.IsZero():
-		return nil, c.refusal
+		return c.closeKey(now)
 	default:
 		conflict := decision.NewError(decision.CodeConflict, "", "this request has opened nothing (%v), but attempt %s of its action may switch or have switched equipment", c.refusal, other)
 		conflict.Attempt = other
 		return nil, conflict
 	}
+}
+
+// closeKey follows a round that has found no attempt that may switch. An earlier send may still be on its way, so the call
+// ends with its refusal only after a second round has saved that at the members.
+func (c *openCall) closeKey(now clock.Now) (step, error) {
+	refusal, _ := errors.AsType[*decision.Error](c.refusal)
+	switch {
+	case !c.request.MayBeRepeat() || len(c.members) == 0:
+		return nil, c.refusal
+	case c.savedRefusal == 0:
+		saved := c.round.State.NewRefusal(c.getKeyDigest(), decision.GetLowestRefusalID(now.Wall))
+		c.savedRefusal = saved.ID
+		c.startRefusalRound(now, action.State{Refusals: []action.Refusal{saved}})
+		return c.judgeRefusal, nil
+	case c.round.GetElapsed(now) > actionsync.MaxRefusalTime:
+		return nil, decision.NewError(decision.CodeTimeout, "", "this request has opened nothing (%v), but the node has paused while it saved that refusal", c.refusal)
+	}
+	c.service.Actions.MarkRefusalAnswered(now, c.action, c.savedRefusal)
+	answer := *refusal
+	answer.Refusal = c.savedRefusal
+	return nil, &answer
 }
 
 func (s *Service) countRefusal(err error) {

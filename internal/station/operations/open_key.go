@@ -304,7 +304,7 @@ func (c *openCall) fetchRepeat(attempt action.Attempt) step {
 // hasSpecOfRequest compares what every member knows of a request.
 func (c *openCall) hasSpecOfRequest(spec *decision.Spec) bool {
 	s, names := c.service, c.request.Members
-	return spec.IsOpenedBy(&c.request) && (spec.MayHaveMembers(s.Fleet, names) || spec.MayHaveMembers(s.Fleet, append(slices.Clip(names), s.Self.Name)))
+	return spec.IsOpenedBy(&c.request) && (spec.MayHaveRequestedMembers(s.Fleet, names) || spec.MayHaveMembers(s.Fleet, append(slices.Clip(names), s.Self.Name)))
 }
 
 // compareRepeat returns the step that answers with the decision of spec, which has the request's key, if it has its terms too.

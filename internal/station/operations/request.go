@@ -149,6 +149,16 @@ func validateProposal(request *decision.Request) error {
 	)
 }
 
+// validateInitiator refuses a request that can be repeated, and that would have a smaller group at another member. No member can
+// tell that repeat from a request for the smaller group. The other member of a pair finds no group in it.
+func (s *Service) validateInitiator(request *decision.Request) error {
+	if request.MayBeRepeat() && !request.Test && len(request.Members) >= protocol.MinMembers &&
+		!slices.ContainsFunc(request.Members, func(name string) bool { return s.Fleet.FindByName(name) == s.Self }) {
+		return newInvalidError("members", "add %q to members: a request with an idempotency_key must name the station that takes it, or its repeat at another member would leave that out", s.Self.Name)
+	}
+	return nil
+}
+
 func isVisible(r rune) bool { return !unicode.IsSpace(r) && !unicode.In(r, unicode.Cc, unicode.Cf) }
 
 // validateVote accepts protocol.VoteNone.

@@ -80,13 +80,13 @@ func requireActionEffects(t *testing.T, store *Store, format int, stage string, 
 	}
 	findRepeatObstacle := func(key, text string) action.Obstacle {
 		state := loadActionState(t, store, decision.NewKeyActionID(stage+"-"+key, stage+" "+text, false))
-		return state.FindOpeningObstacle(&decision.Lineage{Number: 1})
+		return state.FindOpeningObstacle(decision.KeyDigest{}, &decision.Lineage{Number: 1})
 	}
 	findRetryObstacle := func(name string, afterCancellations ...decision.CancellationID) action.Obstacle {
-		lineage, err := decision.NewRetryLineage(getSpec(name), false, afterCancellations)
+		lineage, err := decision.NewRetryLineage(getSpec(name), &decision.Request{AfterCancellations: afterCancellations})
 		require.NoError(t, err)
 		state := loadActionState(t, store, lineage.ActionID)
-		return state.FindOpeningObstacle(&lineage)
+		return state.FindOpeningObstacle(decision.KeyDigest{}, &lineage)
 	}
 
 	requireKey(t, store, stage+"-own", getID("own_key"))

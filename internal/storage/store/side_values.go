@@ -107,7 +107,7 @@ func (a *archive) addSideValue(batch *pebble.Batch, value *sideValue, archivedAt
 		if err := errors.Join(mergeEncodedState(&state, archived.payload), mergeEncodedState(&state, value.payload)); err != nil {
 			return err
 		}
-		value = &sideValue{value.key, slices.MaxFunc([]decision.ID{archived.expiresWith, value.expiresWith}, decision.CompareIDs), state.Encode()}
+		value = &sideValue{value.key, slices.MaxFunc([]decision.ID{archived.expiresWith, value.expiresWith}, decision.CompareIDs), state.EncodeForStorage()}
 	}
 	return batch.Set([]byte(value.key), value.appendValue(appendUptime(nil, archivedAt)), nil)
 }

@@ -30,9 +30,9 @@ const statusByCode = {
 
 // A RequestError has a message for an operator. Unless isRefusal, the request may have taken effect.
 class RequestError extends Error {
-  constructor(code, message, { field, cancellations = [] } = {}) {
+  constructor(code, message, { field, cancellations = [], confirmed_by, refusal_id } = {}) {
     super(message);
-    Object.assign(this, { code, field, cancellations, isRefusal: !["timeout", "internal", "no_answer"].includes(code) });
+    Object.assign(this, { code, field, cancellations, confirmedBy: confirmed_by, refusalId: refusal_id, isRefusal: !["timeout", "internal", "no_answer"].includes(code) });
   }
 }
 

@@ -42,12 +42,13 @@ function cancelDecision(decision) {
     ],
     confirmLabel: "Cancel the decision",
     async action() {
-      const { complete, confirmed_by } = await changeDecision(decision.id, "cancel", { note: getElement("note").value.trim() || undefined }).catch((error) => {
-        error.message += " The action may still switch, or have switched.";
+      await changeDecision(decision.id, "cancel", { note: getElement("note").value.trim() || undefined }).catch((error) => {
+        error.message += error.confirmedBy
+          ? ` Only ${formatNames(error.confirmedBy, Infinity)} confirmed; until the others do, a retry that leaves out all of these can switch.`
+          : " The action may still switch, or have switched.";
         throw error;
       });
-      const warning = complete ? "" : ` Only ${formatNames(confirmed_by, Infinity)} confirmed; until the others do, a retry that leaves out all of these can switch.`;
-      showMessage(`“${decision.action}” will not execute.${warning}`, !complete);
+      showMessage(`“${decision.action}” will not execute.`);
       return () => getElement("detail").focus();
     },
   });

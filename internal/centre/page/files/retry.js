@@ -29,7 +29,7 @@ export function renderRetry() {
   ]);
 }
 
-// fetchCancellations must precede a retry, because the centre lets one override the cancellation that ended its predecessor.
+// fetchCancellations returns those that a retry must name.
 export const fetchCancellations = async (id) => (await sendRequest(`v1/decisions/${id}/action`, undefined, "may_switch")).cancellations ?? [];
 
 export const describeCancellations = (cancellations) => cancellations.map(({ id, cancelled_by, cancelled_at, note }) =>

@@ -13,11 +13,13 @@ const normalizeAction = (action) => action.trim().replace(/\s+/g, " ").toLowerCa
 
 const listSameAction = ({ action, test }) => listSavedRequests().filter(({ body }) => normalizeAction(body.action) === normalizeAction(action) && body.test === test);
 
-// createRequest takes over the key of a refused request for the same action, unless key is given.
-export const createRequest = (body, form, key) => ({
-  key: key ?? listSameAction(form).findLast(isOnlyRefused)?.key ?? crypto.getRandomValues(new Uint32Array(4)).join("-"),
-  body, form, sentAt: getNow(), sentBy: state.token.name,
-});
+// createRequest takes over the key of a refused request for the same action, unless key is given. It names the refusal of that key
+// which this browser has shown.
+export function createRequest(body, form, key) {
+  key ??= listSameAction(form).findLast(isOnlyRefused)?.key ?? crypto.getRandomValues(new Uint32Array(4)).join("-");
+  const refusalId = listSavedRequests().find((saved) => saved.key === key)?.refusalId;
+  return { key, body: { ...body, after_refusal: refusalId }, refusalId, form, sentAt: getNow(), sentBy: state.token.name };
+}
 
 // findUnanswered ignores the group, which an operator may have changed because the first request seemed to fail.
 export const findUnanswered = (form) => listSameAction(form).find(({ key, isRefused }) => !isRefused && !state.followed.has(key));
@@ -50,7 +52,7 @@ export async function sendOpening(request, isRepetition) {
       error.isRefusal = false;
     } else {
       // A browser resends a request whose connection has closed, so the refusal may be that of a second copy.
-      saveRequest({ ...request, isRefused: true });
+      saveRequest({ ...request, isRefused: true, refusalId: error.refusalId ?? request.refusalId });
     }
     renderPage();
     throw error;

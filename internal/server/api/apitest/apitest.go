@@ -221,9 +221,12 @@ func (s *Station) Cancel(ctx context.Context, id decision.ID, note, caller strin
 		view.Note, view.CancelledBy = note, caller
 	})
 	s.Update(func(script *Script) {
-		result = decision.CancelResult{ID: CancellationID, IsComplete: true, ConfirmedBy: view.Spec.Members}
-		if script.IsCutOff {
-			result.IsComplete, result.ConfirmedBy = false, []fleet.StationID{1}
+		result = decision.CancelResult{ID: CancellationID, ConfirmedBy: view.Spec.Members}
+		if script.IsCutOff && err == nil {
+			err = &decision.Error{
+				Code: decision.CodeTimeout, Message: "the cancellation is incomplete",
+				Cancellations: []decision.ActionCancellation{{ID: CancellationID, Caller: caller, Note: note}}, ConfirmedBy: []fleet.StationID{1},
+			}
 		}
 	})
 	return view, result, err

@@ -106,14 +106,6 @@ func FormatOpening(d client.Decision) string {
 	return Escape(line) + "\n"
 }
 
-// FormatCancellationWarning returns one line if d is the answer to a cancellation that no quorum has saved.
-func FormatCancellationWarning(d client.Decision) string {
-	if d.Complete == nil || *d.Complete {
-		return ""
-	}
-	return Escape(fmt.Sprintf("only %s confirmed the cancellation; until it reaches the others, a retry that leaves out all of these can switch", formatNames(d.ConfirmedBy))) + "\n"
-}
-
 // FormatList returns one decision per row.
 func FormatList(decisions []client.Decision) string {
 	rows := table{{"ID", "CREATED", "OUTCOME", "REASON", "GROUP", "EXECUTION", "CONFIRMATION", "BOUND", "MEMBERS", "ACTION"}}
@@ -266,6 +258,12 @@ func FormatError(err error) string {
 		}
 		if plan := refusal.Nearest; plan != nil {
 			message += fmt.Sprintf("; nearest possible: --deadline %s --rounds %d (predicted GO %s)", plan.Deadline, plan.Rounds, FormatPercent(plan.PredictedGo))
+		}
+		if len(refusal.ConfirmedBy) > 0 {
+			message += "; confirmed only by " + formatNames(refusal.ConfirmedBy)
+		}
+		if refusal.RefusalID != "" && refusal.Code == client.CodeConflict {
+			advice = Escape(fmt.Sprintf("  --after-refusal %s overrides it, which may have followed the start of this command", refusal.RefusalID)) + "\n"
 		}
 		for _, cancellation := range refusal.Cancellations {
 			advice += Escape(fmt.Sprintf("  --after-cancellation %s overrides the one by %s: %q", cancellation.ID, cmp.Or(cancellation.CancelledBy, "an unnamed caller"), cancellation.Note)) + "\n"
