@@ -267,6 +267,9 @@ func (l *Interlocks) acquireEquipment(ctx context.Context, proposal Decision, eq
 			holder, err = l.cancelHolder(ctx, proposal, holder, check)
 		}
 		switch {
+		case GetErrorCode(err) == CodeNotFound:
+			// No resolution reaches a station that has come back under a new ID.
+			err = fmt.Errorf("needs a release by hand, since the station does not know it: %w", conflict)
 		case err != nil:
 		case holder.IsSettled():
 			err = l.Update(holder)
