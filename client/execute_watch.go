@@ -21,6 +21,9 @@ const (
 	maxWatchInterval = 5 * time.Second
 	// receiptLifetime outlasts the window of an execute, in which alone a watch would reconnect.
 	receiptLifetime = 10 * time.Second
+	// maxWatchRequests bounds the concurrent requests of all watches. If many decisions execute together, a request for each
+	// would delay the others beyond hedgeDelay, and each hedge opens a connection.
+	maxWatchRequests = 8
 )
 
 var errExecuteOverdue = errors.New("the station has an execute that this connection has not delivered")
@@ -29,6 +32,8 @@ var errExecuteOverdue = errors.New("the station has an execute that this connect
 type executeWatches struct {
 	// watchedIDs and receivedIDs have decision IDs as their keys.
 	watchedIDs, receivedIDs sync.Map
+	// requestSlots has an element for each watch that is making requests.
+	requestSlots chan struct{}
 
 	mutex sync.Mutex
 	// interruptRead is nil unless Next has been waiting for a message since readStartedAt.
@@ -77,7 +82,7 @@ func (s *Stream) WatchExecute(decision Decision) {
 	}
 	go func() {
 		defer s.watches.watchedIDs.Delete(decision.ID)
-		for !s.watches.hasReceived(decision.ID) {
+		for {
 			delay, isOpen := s.checkDelivery(decision.ID)
 			if !isOpen || sleep(s.ctx, min(max(delay, minWatchInterval), maxWatchInterval)) != nil {
 				return
@@ -88,6 +93,15 @@ func (s *Stream) WatchExecute(decision Decision) {
 
 // checkDelivery returns the time until the decision's execute can be overdue, unless none can arrive any more.
 func (s *Stream) checkDelivery(decisionID string) (delay time.Duration, isOpen bool) {
+	select {
+	case s.watches.requestSlots <- struct{}{}:
+		defer func() { <-s.watches.requestSlots }()
+	case <-s.ctx.Done():
+		return 0, false
+	}
+	if s.watches.hasReceived(decisionID) {
+		return 0, false
+	}
 	ctx, cancel := context.WithTimeout(s.ctx, HeartbeatTimeout)
 	defer cancel()
 	decision, _, err := fetchHedged[Decision](ctx, s.client, newGetCall(decisionID))

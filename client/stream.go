@@ -87,6 +87,7 @@ func (c *Client) NewStream(ctx context.Context, options StreamOptions) *Stream {
 	}
 	stream := &Stream{client: c, options: options, cursor: options.State.Cursor}
 	stream.ctx, stream.cancel = context.WithCancel(ctx)
+	stream.watches.requestSlots = make(chan struct{}, maxWatchRequests)
 	stream.executes.notAfter = map[string]time.Time{}
 	maps.Copy(stream.executes.notAfter, options.State.HandledExecutes)
 	return stream

@@ -19,6 +19,10 @@ import (
 // and the rest is a margin for jitter.
 const commandBudget = 1600 * time.Millisecond
 
+// maxCoincidingOperations bounds the controller's own work in a window, which no device's time includes. It is under half of what
+// a loaded host has managed (journal/bugs/controller/many-simultaneous-actions-lose-commands.md).
+const maxCoincidingOperations = 256
+
 // connectionLoad is what one operation needs of one connection.
 type connectionLoad struct {
 	// busyTime is that of all its requests. At least tailTime of it follows the sending of its last command.
@@ -151,7 +155,10 @@ func (s *operationSchedule) admitOperation(planned plannedOperation, budget time
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.deleteReleased(listHolders())
-	previous := s.operations[planned.decisionID]
+	previous, isAdmitted := s.operations[planned.decisionID]
+	if !isAdmitted && s.countCoinciding(planned) >= maxCoincidingOperations {
+		return fmt.Errorf("the controller has %d other actions in that window, which is its limit", maxCoincidingOperations)
+	}
 	if !previous.isFinished {
 		delete(s.operations, planned.decisionID)
 	}
@@ -166,6 +173,16 @@ func (s *operationSchedule) admitOperation(planned plannedOperation, budget time
 	}
 	s.storeOperation(planned)
 	return nil
+}
+
+// countCoinciding returns the number of unfinished operations that can start within commandBudget of planned. It requires the mutex.
+func (s *operationSchedule) countCoinciding(planned plannedOperation) (count int) {
+	for _, other := range s.operations {
+		if !other.isFinished && other.earliestStart.Sub(planned.latestStart) < commandBudget && planned.earliestStart.Sub(other.latestStart) < commandBudget {
+			count++
+		}
+	}
+	return count
 }
 
 func newCapacityError(address string, delay, budget time.Duration) error {

@@ -63,6 +63,26 @@ func (d *deviceStates) getState(name string) (state client.DeviceState, pollAt t
 	return state, d.pollTimes[name]
 }
 
+// importFaults takes state.DeviceFaults. Each fault lasts until its device has been read.
+func (s *switchgear) importFaults(faults map[string]string) {
+	for name := range s.devices {
+		s.states.updateState(name, 0, func(state *client.DeviceState) { state.Fault = faults[name] })
+	}
+}
+
+// storeFaults puts the faults into the state, if they have changed.
+func (c *controller) storeFaults() {
+	faults := map[string]string{}
+	for name := range c.switchgear.devices {
+		if state, _ := c.switchgear.states.getState(name); state.Fault != "" {
+			faults[name] = state.Fault
+		}
+	}
+	if !maps.Equal(faults, c.file.getSnapshot().DeviceFaults) {
+		c.file.update(func(s *state) { s.DeviceFaults = faults })
+	}
+}
+
 // isInPosition reports whether no device that action sets was last read in another position.
 func (d *deviceStates) isInPosition(action config.Action) bool {
 	d.mutex.Lock()
@@ -244,18 +264,24 @@ func (c *controller) publishCatalogue(ctx context.Context) {
 
 // lastReport is what the station has of the equipment.
 type lastReport struct {
-	// mutex keeps an older report from following a newer one.
-	mutex  sync.Mutex
-	report client.EquipmentReport
-	sentAt time.Time
+	// turn keeps an older report from following a newer one. Unlike a wait for a mutex, one for turn ends with its context.
+	turn       chan struct{}
+	createTurn sync.Once
+	report     client.EquipmentReport
+	sentAt     time.Time
 }
 
 // sendReport returns nil once the station has the present state of the equipment.
 func (c *controller) sendReport(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, superviseTimeout)
 	defer cancel()
-	c.sent.mutex.Lock()
-	defer c.sent.mutex.Unlock()
+	c.sent.createTurn.Do(func() { c.sent.turn = make(chan struct{}, 1) })
+	select {
+	case c.sent.turn <- struct{}{}:
+		defer func() { <-c.sent.turn }()
+	case <-ctx.Done():
+		return ctx.Err()
+	}
 	report, startedAt := c.switchgear.buildEquipmentReport(c.file.getSnapshot().Failures), time.Now()
 	// A station that has restarted has lost the report.
 	if reflect.DeepEqual(report, c.sent.report) && time.Since(c.sent.sentAt) < catalogueRepeatInterval && !c.times.hasDisconnectedSince(c.sent.sentAt) {

@@ -85,6 +85,7 @@ func Run(ctx context.Context, station *client.Client, settings *config.Config, l
 	}
 	saved := c.file.state
 	c.switchgear.importCommandHistory(&saved)
+	c.switchgear.importFaults(saved.DeviceFaults)
 	c.restoration.loadSavedHolders(saved)
 	c.needsAdoption.Store(true)
 	// Interlocks saves one change at a time. The write is left to checkExecutable, which precedes every YES and shares it.
@@ -115,6 +116,7 @@ func Run(ctx context.Context, station *client.Client, settings *config.Config, l
 	err = c.tasks.Wait()
 	c.restoration.storeReadTimes()
 	c.storeCommandHistory()
+	c.storeFaults()
 	c.saveState(context.WithoutCancel(ctx))
 	return err
 }

@@ -2,11 +2,14 @@ package control
 
 import (
 	"encoding/binary"
+	"errors"
+	"fmt"
 	"io"
 	"math"
 	"net"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 
 	"github.com/grid-x/modbus"
@@ -54,43 +57,76 @@ func encodeFloat(value float32, quality byte) []byte {
 	return append(binary.LittleEndian.AppendUint32(nil, math.Float32bits(value)), quality)
 }
 
-func (s *modbusServer) serveIEC104(t *testing.T, connection net.Conn) {
-	defer connection.Close()
-	s.updateState(func(state *serverState) { state.lastConnection = connection })
-	const startByte, uFormat = 0x68, 3
-	var sendNumber, receiveNumber uint16
+const startByte = 0x68
+
+var errSequenceNumber = errors.New("wrong N(S)")
+
+// outstationLink is the framing of one connection. sendMessages is safe for concurrent use.
+type outstationLink struct {
+	connection                net.Conn
+	mutex                     sync.Mutex
+	sendNumber, receiveNumber uint16
+}
+
+// readRequest confirms the U frames that precede the next request.
+func (l *outstationLink) readRequest() (rawASDU, error) {
+	const uFormat = 3
 	for header := make([]byte, 2); ; {
-		if _, err := io.ReadFull(connection, header); err != nil {
-			return
+		if _, err := io.ReadFull(l.connection, header); err != nil {
+			return rawASDU{}, err
 		}
 		frame := make([]byte, header[1])
-		if _, err := io.ReadFull(connection, frame); err != nil {
-			return
+		if _, err := io.ReadFull(l.connection, frame); err != nil {
+			return rawASDU{}, err
 		}
 		if frame[0]&uFormat == uFormat {
 			// The bit of a confirmation is the next one to that of its activation.
-			_, _ = connection.Write([]byte{startByte, 4, frame[0]&^uFormat<<1 | uFormat, 0, 0, 0})
+			_, _ = l.connection.Write([]byte{startByte, 4, frame[0]&^uFormat<<1 | uFormat, 0, 0, 0})
 		}
-		if frame[0]&1 != 0 {
-			continue
+		if frame[0]&1 == 0 {
+			return rawASDU{frame[4], frame[6], frame[8], frame[10], frame[13:]}, l.countRequest(binary.LittleEndian.Uint16(frame))
 		}
-		if actual := binary.LittleEndian.Uint16(frame); actual != receiveNumber {
-			t.Errorf("N(S) is %d, expected %d", actual/2, receiveNumber/2)
+	}
+}
+
+func (l *outstationLink) countRequest(number uint16) error {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if number != l.receiveNumber {
+		return fmt.Errorf("%w: %d, expected %d", errSequenceNumber, number/2, l.receiveNumber/2)
+	}
+	l.receiveNumber += 2
+	return nil
+}
+
+func (l *outstationLink) sendMessages(messages ...rawASDU) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	for _, message := range messages {
+		control := binary.LittleEndian.AppendUint16(binary.LittleEndian.AppendUint16(nil, l.sendNumber), l.receiveNumber)
+		frame := slices.Concat(control, []byte{message.typeID, 1, message.cause, 0, message.unit, 0, message.address, 0, 0}, message.element)
+		_, _ = l.connection.Write(append([]byte{startByte, byte(len(frame))}, frame...))
+		l.sendNumber += 2
+	}
+}
+
+func (s *modbusServer) serveIEC104(t *testing.T, connection net.Conn) {
+	defer connection.Close()
+	s.updateState(func(state *serverState) { state.lastConnection = connection })
+	for link := (&outstationLink{connection: connection}); ; {
+		request, err := link.readRequest()
+		if errors.Is(err, errSequenceNumber) {
+			t.Error(err)
+		} else if err != nil {
+			return
 		}
-		receiveNumber += 2
-		request := rawASDU{frame[4], frame[6], frame[8], frame[10], frame[13:]}
 		var responses []rawASDU
 		s.updateState(func(state *serverState) {
 			if responses = state.serveASDU(request); state.editMessages != nil {
 				responses = state.editMessages(request, responses)
 			}
 		})
-		for _, response := range responses {
-			control := binary.LittleEndian.AppendUint16(binary.LittleEndian.AppendUint16(nil, sendNumber), receiveNumber)
-			frame := slices.Concat(control, []byte{response.typeID, 1, response.cause, 0, response.unit, 0, response.address, 0, 0}, response.element)
-			_, _ = connection.Write(append([]byte{startByte, byte(len(frame))}, frame...))
-			sendNumber += 2
-		}
+		link.sendMessages(responses...)
 	}
 }
 

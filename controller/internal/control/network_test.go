@@ -7,6 +7,7 @@ import (
 	"io"
 	"net"
 	"os"
+	"slices"
 	"sync"
 	"syscall"
 	"testing"
@@ -18,12 +19,31 @@ import (
 // memoryDelay is the one-way delay of a memoryNetwork. It is that of a loopback interface, so that no response time is zero.
 const memoryDelay = 50 * time.Microsecond
 
-// memoryNetwork is lossless TCP for a bubble of testing/synctest.
+// memoryNetwork is TCP for a bubble of testing/synctest.
 type memoryNetwork struct {
 	// changed.L guards the network, its listeners and its sockets.
 	changed   *sync.Cond
 	listeners []*memoryListener
 	sockets   []*memorySocket
+	// Every packet for the listener at lossAddress is lost until lossEndsAt.
+	lossAddress string
+	lossEndsAt  time.Time
+}
+
+// The first retransmission timeouts of Linux, which double with each further loss.
+const retransmissionTimeout, synRetransmissionTimeout = 204 * time.Millisecond, time.Second
+
+func (n *memoryNetwork) losePackets(address string, duration time.Duration) {
+	n.update(func() { n.lossAddress, n.lossEndsAt = address, time.Now().Add(duration) })
+}
+
+// getArrivalTime returns when a packet for the listener at address arrives, if it is sent now. It requires the lock.
+func (n *memoryNetwork) getArrivalTime(address string, timeout time.Duration) time.Time {
+	sentAt := time.Now()
+	for ; address == n.lossAddress && sentAt.Before(n.lossEndsAt); timeout *= 2 {
+		sentAt = sentAt.Add(timeout)
+	}
+	return sentAt.Add(memoryDelay)
 }
 
 func newMemoryNetwork(t *testing.T) *memoryNetwork {
@@ -71,14 +91,16 @@ func (n *memoryNetwork) listen(t *testing.T) net.Listener {
 }
 
 func (n *memoryNetwork) DialContext(ctx context.Context, _, address string) (dialled net.Conn, err error) {
-	if err := sleep(ctx, 2*memoryDelay); err != nil {
+	var arrivesAt time.Time
+	n.update(func() { arrivesAt = n.getArrivalTime(address, synRetransmissionTimeout) })
+	if err := sleep(ctx, time.Until(arrivesAt)+memoryDelay); err != nil {
 		return nil, err
 	}
 	err = syscall.ECONNREFUSED
 	n.update(func() {
 		for _, listener := range n.listeners {
 			if listener.address.String() == address && !listener.isClosed {
-				clientEnd, serverEnd := &memorySocket{network: n, address: listener.address}, &memorySocket{network: n, address: listener.address}
+				clientEnd, serverEnd := &memorySocket{network: n, address: listener.address, isClient: true}, &memorySocket{network: n, address: listener.address}
 				clientEnd.peer, serverEnd.peer = serverEnd, clientEnd
 				n.sockets, listener.backlog = append(n.sockets, clientEnd, serverEnd), append(listener.backlog, serverEnd)
 				dialled, err = clientEnd, nil
@@ -120,6 +142,8 @@ type segment struct {
 	arrivesAt time.Time
 }
 
+func (s segment) isRetransmitting() bool { return time.Until(s.arrivesAt) > memoryDelay }
+
 // memorySocket is an equipment.Socket.
 type memorySocket struct {
 	network *memoryNetwork
@@ -128,7 +152,7 @@ type memorySocket struct {
 	address                          net.Addr
 	input                            []segment
 	readDeadline, writeDeadline      time.Time
-	isClosed                         bool
+	isClosed, isClient               bool
 	isDroppingInput, hasDroppedInput bool
 }
 
@@ -143,6 +167,11 @@ func (s *memorySocket) sendSegment(data *bytes.Reader, delay time.Duration) {
 		return
 	}
 	arrivesAt := time.Now().Add(delay)
+	if retransmittedAt := s.network.getArrivalTime(s.address.String(), retransmissionTimeout); s.isClient && time.Until(retransmittedAt) > memoryDelay {
+		if arrivesAt = retransmittedAt; data == nil {
+			return // A reset is not retransmitted.
+		}
+	}
 	s.peer.input = append(s.peer.input, segment{data, arrivesAt})
 	s.network.wakeWaitersAt(arrivesAt)
 }
@@ -198,7 +227,11 @@ func (s *memorySocket) Write(data []byte) (byteCount int, err error) {
 
 func (s *memorySocket) Close() error {
 	s.network.update(func() {
+		if s.isClosed {
+			return
+		}
 		s.isClosed = true
+		s.peer.input = slices.DeleteFunc(s.peer.input, segment.isRetransmitting)
 		s.sendSegment(nil, 0) // As on a loopback interface, the peer can see the closing once Close has returned.
 	})
 	return nil
@@ -210,7 +243,9 @@ func (s *memorySocket) PeekInput() (state equipment.InputState) {
 }
 
 func (s *memorySocket) HasUnacknowledgedData() (hasData bool) {
-	s.network.update(func() { hasData = s.peer.hasDroppedInput && !s.isClosed })
+	s.network.update(func() {
+		hasData = (s.peer.hasDroppedInput || slices.ContainsFunc(s.peer.input, segment.isRetransmitting)) && !s.isClosed
+	})
 	return hasData
 }
 

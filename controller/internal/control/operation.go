@@ -43,8 +43,10 @@ func (c *controller) startOperation(ctx context.Context, event client.Event, rec
 			return
 		}
 		for id, earlier := range s.Operations {
-			earlier.SupersededNames = c.switchgear.listSupersededNames(earlier, started)
-			s.Operations[id] = earlier
+			if !started.IsReadOnly && (len(earlier.Targets.Set)+len(earlier.Targets.Require) == 0 || movesEquipmentOf(started.Targets, earlier.Targets)) {
+				earlier.SupersededNames = c.switchgear.listSupersededNames(earlier, started)
+				s.Operations[id] = earlier
+			}
 		}
 		s.Operations[decision.ID] = started
 	})

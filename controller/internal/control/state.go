@@ -39,6 +39,8 @@ type state struct {
 	CommandFailures map[string]commandFailure `json:"command_failures,omitempty"`
 	// Failures has the last failed result of each action, by its normalized text. The map is replaced, and never edited.
 	Failures map[string]client.Failure `json:"failures,omitempty"`
+	// DeviceFaults has the fault of each unreadable device, by name, so that a restart ends no alarm. The map is replaced, and never edited.
+	DeviceFaults map[string]string `json:"device_faults,omitempty"`
 	// ReadTimes has timing.Device.GetReadTime by the name of each reserved device, since a vote after a restart may precede its next read.
 	ReadTimes map[string]time.Duration `json:"read_times_ns,omitempty"`
 }
@@ -126,7 +128,7 @@ func (f *stateFile) findOperation(decisionID string) (operation, bool) {
 func (f *stateFile) getSnapshot() state {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	return state{RebuiltAt: f.state.RebuiltAt, KnownIDs: f.state.KnownIDs, Failures: f.state.Failures, ReadTimes: f.state.ReadTimes}
+	return state{RebuiltAt: f.state.RebuiltAt, KnownIDs: f.state.KnownIDs, Failures: f.state.Failures, ReadTimes: f.state.ReadTimes, DeviceFaults: f.state.DeviceFaults}
 }
 
 func (f *stateFile) hasOperation(decisionID string) bool {

@@ -5,9 +5,10 @@ import (
 	"context"
 	"os"
 	"slices"
-	"sync"
 	"sync/atomic"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/pelham-grid/gonogo/client"
 	"github.com/pelham-grid/gonogo/controller/internal/equipment"
@@ -26,6 +27,8 @@ const (
 	// On a saturated connection a check yields to others for 1/checkDeferralDivisor of its time to commit_at, up to maxCheckDeferral.
 	checkDeferralDivisor = 4
 	maxCheckDeferral     = 10 * time.Second
+	// maxConcurrentReviews leaves most of client.MaxStreamCalls to other calls. Each call beyond those needs a connection of its own.
+	maxConcurrentReviews = client.MaxStreamCalls / 4
 	// replanLead is the time before commit_at from which each check plans the window again. A plan can take time quadratic in the number of holders.
 	replanLead = 10 * time.Second
 )
@@ -49,6 +52,7 @@ func (c *controller) superviseHolders(ctx context.Context) error {
 		}
 		c.resetHistoryOnRequest()
 		c.restoration.storeReadTimes()
+		c.storeFaults()
 		isComplete := c.reviewHolders(ctx, releaseRequestedAt)
 		if isSaved := c.saveState(ctx); isComplete && isSaved && !releaseRequestedAt.IsZero() && os.Remove(c.releasePath) == nil {
 			releaseRequestedAt, releaseAbsentAt = time.Time{}, startedAt
@@ -97,10 +101,11 @@ func (c *controller) reviewHolders(ctx context.Context, releaseRequestedAt time.
 	if !releaseRequestedAt.IsZero() {
 		releasedBefore = stationClock.Time.Add(releaseRequestedAt.Sub(requestedAt))
 	}
-	var reviews sync.WaitGroup
+	var reviews errgroup.Group
+	reviews.SetLimit(maxConcurrentReviews)
 	var hasUnknownHolder atomic.Bool
 	for index, id := range c.interlocks.ListHolders() {
-		reviews.Go(func() {
+		reviews.Go(func() error {
 			wasOperating := c.file.hasOperation(id)
 			callCtx, cancel := context.WithTimeout(ctx, superviseTimeout)
 			defer cancel()
@@ -121,7 +126,7 @@ func (c *controller) reviewHolders(ctx context.Context, releaseRequestedAt time.
 			case client.GetErrorCode(err) != client.CodeNotFound || releasedBefore.IsZero():
 				c.logger.Warn("cannot read a decision that holds equipment", "decision", id, "outcome", holder.Outcome, "error", err)
 				hasUnknownHolder.Store(true)
-				return
+				return nil
 			}
 			// The operator cannot have checked what executes after the request, here or at another member.
 			if !releasedBefore.IsZero() && !holder.IsAwaitingConfirmation() && holder.ExecuteAt.Before(releasedBefore) {
@@ -129,9 +134,10 @@ func (c *controller) reviewHolders(ctx context.Context, releaseRequestedAt time.
 			} else if holder.IsAwaitingConfirmation() && holder.ExecuteNotAfter.Before(releasedBefore) && holder.Outcome != client.OutcomeGo {
 				hasUnknownHolder.Store(true) // A restarted station has yet to close it.
 			}
+			return nil
 		})
 	}
-	reviews.Wait()
+	_ = reviews.Wait() // No review returns an error.
 	c.restoration.needsFirstReview.Store(false)
 	holderIDs := c.interlocks.ListHolders()
 	c.checkTimes.retainHolders(holderIDs)

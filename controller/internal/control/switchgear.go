@@ -116,6 +116,16 @@ func (s *switchgear) listDecisionEquipment(decision client.Decision) []string {
 	return listEquipment(action)
 }
 
+// movesEquipmentOf reports whether later sets a device of earlier. It allocates nothing, since each execute calls it for every running operation.
+func movesEquipmentOf(later, earlier config.Action) bool {
+	for name := range later.Set {
+		if earlier.Set[name] != "" || earlier.Require[name] != "" {
+			return true
+		}
+	}
+	return false
+}
+
 // listSupersededNames returns earlier.SupersededNames, with the devices of earlier that later may move.
 func (s *switchgear) listSupersededNames(earlier, later operation) []string {
 	// An unknown action has no equipment.

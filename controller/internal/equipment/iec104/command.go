@@ -137,7 +137,7 @@ func (d *driver) selectPoint(ctx context.Context, link *link, command *config.Ob
 	timeout := max(d.settings.RequestTimeout, plannedTime+plannedTime/2)
 	earlier, isFound := selections[commonAddress]
 	if isFound && earlier.command == command && earlier.deadline.Equal(deadline) {
-		if earlier.exchange.link == link && earlier.exchange.answered.Err() != nil && !isRefusal(earlier.exchange.response) {
+		if earlier.exchange.link == link && earlier.exchange.isAnswered() && !isRefusal(earlier.exchange.response) {
 			return nil
 		}
 		timeout = config.MaxRequestTimeout // The window has no time for a third attempt.
@@ -149,7 +149,7 @@ func (d *driver) selectPoint(ctx context.Context, link *link, command *config.Ob
 	}
 	selections[commonAddress] = selection{command, started, deadline}
 	if err := started.waitForConfirmation(ctx, timeout); err != nil {
-		if started.answered.Err() != nil {
+		if started.isAnswered() {
 			delete(selections, commonAddress)
 		}
 		return err
@@ -199,10 +199,10 @@ func (d *driver) executeCommand(ctx context.Context, link *link, position string
 	}
 	link.mutex.Lock() // It keeps the confirmation from preceding StartCommand.
 	defer link.mutex.Unlock()
-	if heldTime := time.Since(startedAt); started.answered.Err() == nil {
+	if heldTime := time.Since(startedAt); !started.isAnswered() {
 		d.times.StartCommand(position, d.operateTimeout, false)
 		time.AfterFunc(equipment.MaxCommandDelay-heldTime, func() {
-			if started.answered.Err() == nil && errors.Is(err, context.DeadlineExceeded) {
+			if !started.isAnswered() && errors.Is(err, context.DeadlineExceeded) {
 				d.times.RecordCommand(d.DescribeCheck(true), min(heldTime, d.settings.RequestTimeout))
 			}
 		})

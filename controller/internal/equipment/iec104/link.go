@@ -166,11 +166,13 @@ func (e *exchange) wait(ctx context.Context) (err error) {
 		e.link.close()
 		err = context.Cause(e.link.ctx)
 	}
-	if e.answered.Err() != nil {
+	if e.isAnswered() {
 		return nil
 	}
 	return err
 }
+
+func (e *exchange) isAnswered() bool { return e.answered.Err() != nil }
 
 // waitForSilence returns once no response has arrived for silenceTime, or after timeout.
 func (l *link) waitForSilence(silenceTime, timeout time.Duration) {
