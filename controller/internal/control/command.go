@@ -49,7 +49,7 @@ type deviceOperation struct {
 	commandEnded chan struct{}
 	// mayArriveUntil is set for a command with no response, which the end of its pulse or a later command may overtake.
 	mayArriveUntil time.Time
-	// proofs takes no reading after windowEnd, which is zero if only the station knows it.
+	// proofs takes no reading after windowEnd, which is the last time for a command, or zero after a restart.
 	proofs    *proofCollector
 	windowEnd time.Time
 	// observedUntil is the time until which a reading shows the operation's effect, even after the release of the interlock.

@@ -20,6 +20,7 @@ const (
 	baySwitchCount = 4
 	earthingSwitch = 4
 	meterUnit      = 5
+	selectTimeout  = 20 * time.Second
 )
 
 // bayTraits are constant.
@@ -48,6 +49,9 @@ func drawBayTraits(random *rand.Rand) bayTraits {
 		isSerial: drawOne(random, false, false, true), hasPulse: drawOne(random, false, true), busyShare: drawOne(random, 0, 0, 0.03),
 		isDirect: drawOne(random, false, true), terminates: drawOne(random, false, true, true), acceptsOneConnection: drawOne(random, false, true),
 		repeatsUnacknowledged: drawOne(random, false, true), confirmationDelay: drawOne(random, 0, 0, 0, 200*millisecond, 700*millisecond),
+	}
+	if !traits.usesIEC104 {
+		traits.confirmationDelay = 0
 	}
 	for index := range traits.travelTimes {
 		traits.travelTimes[index] = drawOne(random, 50*millisecond, 50*millisecond, 300*millisecond, 3*time.Second)
@@ -88,6 +92,7 @@ type bay struct {
 	outageEndsAt    time.Time
 	unacknowledged  []rawASDU
 	selectedUnit    int
+	selectedAt      time.Time
 	connectionCount int
 }
 
@@ -208,6 +213,9 @@ func (b *bay) answerCommand(request rawASDU, send func(...rawASDU)) {
 	sendAfter := func(delay time.Duration, cause byte) {
 		time.AfterFunc(delay, func() { send(request.withCause(cause)) })
 	}
+	if time.Since(b.selectedAt) > selectTimeout {
+		b.selectedUnit = 0
+	}
 	switch {
 	case request.cause == causeDeactivation:
 		b.selectedUnit = 0
@@ -216,7 +224,7 @@ func (b *bay) answerCommand(request rawASDU, send func(...rawASDU)) {
 		sendAfter(0, causeConfirmation|negativeBit)
 	case request.isSelect():
 		sendAfter(b.selectDelay, causeConfirmation)
-		b.selectedUnit, b.selectDelay = unit, 0
+		b.selectedUnit, b.selectedAt, b.selectDelay = unit, time.Now(), 0
 	default:
 		if b.selectedUnit = 0; !b.executeCommand(unit, request.element[0]&3 == 2) {
 			return

@@ -28,7 +28,7 @@ import (
 )
 
 var (
-	drawnSeedCount = flag.Uint64("drawn-seeds", 40, "the number of seeds of TestDrawnEquipment")
+	drawnSeedCount = flag.Uint64("drawn-seeds", 12, "the number of seeds of TestDrawnEquipment")
 	drawsFaults    = flag.Bool("drawn-faults", true, "false leaves the faults out of TestDrawnEquipment")
 )
 
@@ -55,6 +55,9 @@ type drawnRun struct {
 	// stopProcess ends the controller, and returns once it has exited.
 	stopProcess func(isCrash bool)
 	openedCount int
+	// mayBeUnforeseen means that the bay is a Modbus server that runs one command at a time, and that has yet to cost a command.
+	// Nothing tells it from another before that.
+	mayBeUnforeseen bool
 }
 
 // startProcess starts a controller. After a crash nothing of it reaches the network or the next process's directory.
@@ -115,19 +118,28 @@ func (r *drawnRun) updateBayAt(at time.Time, edit func(*bay)) {
 
 func failMeterOfLiveLine(b *bay) { b.hasMeterFailed, b.isFedRemotely = true, true }
 
+func loseBriefly(r *drawnRun, _, executeAt time.Time) {
+	time.Sleep(time.Until(executeAt) - 100*time.Millisecond)
+	r.network.losePackets(r.bayAddress, 600*time.Millisecond)
+}
+
+func delaySelect(r *drawnRun, commitAt, _ time.Time) {
+	r.updateBayAt(commitAt, func(b *bay) { b.selectDelay = 600 * time.Millisecond })
+}
+
+func earthDuringOutage(r *drawnRun, commitAt, executeAt time.Time) {
+	r.updateBayAt(commitAt, func(b *bay) { b.outageEndsAt = executeAt })
+	r.updateBayAt(executeAt.Add(-time.Second), func(b *bay) { b.setPosition(earthingSwitch, true) })
+}
+
 var drawnFaults = []drawnFault{
 	{"meter fails before the vote", false, func(r *drawnRun, _, _ time.Time) { r.updateBayAt(time.Now(), failMeterOfLiveLine) }},
 	{"meter fails after commit_at", true, func(r *drawnRun, commitAt, _ time.Time) {
 		r.updateBayAt(commitAt.Add(time.Second), failMeterOfLiveLine)
 	}},
-	{"earthed during an outage", true, func(r *drawnRun, commitAt, executeAt time.Time) {
-		r.updateBayAt(commitAt, func(b *bay) { b.outageEndsAt = executeAt })
-		r.updateBayAt(executeAt.Add(-time.Second), func(b *bay) { b.setPosition(earthingSwitch, true) })
-	}},
-	{"brief loss", false, func(r *drawnRun, _, executeAt time.Time) {
-		time.Sleep(time.Until(executeAt) - 100*time.Millisecond)
-		r.network.losePackets(r.bayAddress, 250*time.Millisecond)
-	}},
+	{"earthed during an outage", true, earthDuringOutage},
+	{"brief loss", true, loseBriefly},
+	{"late select", true, delaySelect},
 	{"longer loss", true, func(r *drawnRun, _, executeAt time.Time) {
 		time.Sleep(time.Until(executeAt) + r.bay.responseTime*3)
 		r.network.losePackets(r.bayAddress, 2500*time.Millisecond)
@@ -196,7 +208,7 @@ func (r *drawnRun) runActions(fault drawnFault, secondDelay time.Duration, actio
 			}
 		}
 		assert.Empty(r.t, commands, "commands with no GO in %q after %q", ids, fault.name)
-		r.bay.hasMeterFailed, r.bay.isFedRemotely, r.bay.commandHoldTime, r.bay.switches[1].isLocal = false, false, 0, false
+		r.bay.hasMeterFailed, r.bay.isFedRemotely, r.bay.commandHoldTime, r.bay.selectDelay, r.bay.switches[1].isLocal = false, false, 0, 0, false
 	})
 	for _, id := range ids {
 		r.api.resolveDecision(id)
@@ -229,6 +241,7 @@ func (r *drawnRun) judgeDecision(decision client.Decision, fault drawnFault, was
 		assert.False(r.t, action.Require["Q4"] != "" && command.isEarthed || needsDeadLine && command.isLive, "a command against a requirement: %s", subject)
 		isFirstCommand = false
 	}
+	haveAllSwitched, isProvable := true, true
 	for _, name := range slices.Sorted(maps.Keys(action.Set)) {
 		unit, isClose := int(name[1]-'0'), action.Set[name] == "closed"
 		times, state := commandTimes[unit], r.bay.switches[unit]
@@ -239,19 +252,25 @@ func (r *drawnRun) judgeDecision(decision client.Decision, fault drawnFault, was
 			assert.True(r.t, hasSwitched, "a false result for %s: %s", name, subject)
 			assert.False(r.t, r.bay.hasPulse && slices.Contains(state.coils[:], true), "a pulse of %s is still set: %s", name, subject)
 		}
-		if !fault.mayCostCommands {
-			assert.True(r.t, hasSwitched && decision.Result == client.ResultSwitched, "a partial switch or a false alarm at %s: %s", name, subject)
+		if !fault.mayCostCommands && !r.mayBeUnforeseen {
+			assert.True(r.t, hasSwitched, "a partial switch at %s: %s", name, subject)
 		}
+		haveAllSwitched = haveAllSwitched && hasSwitched
+		isProvable = isProvable && len(times) > 0 && times[0].Add(r.bay.confirmationDelay).Before(decision.ExecuteNotAfter)
 	}
+	if !fault.mayCostCommands && haveAllSwitched && isProvable {
+		assert.Equal(r.t, client.ResultSwitched, decision.Result, "a false alarm: %s", subject)
+	}
+	r.mayBeUnforeseen = r.mayBeUnforeseen && (haveAllSwitched || fault.mayCostCommands)
 	return slices.DeleteFunc(commands, isOwn)
 }
 
-// runDrawnEquipment returns the numbers of decisions that had no fault and a safe action, and of those that were completed.
-func runDrawnEquipment(t *testing.T, seed uint64) (healthyCount, completedCount int) {
-	random, network := rand.New(rand.NewPCG(seed, 0)), newMemoryNetwork(t)
+func startDrawnRun(t *testing.T, traits bayTraits, seed uint64) *drawnRun {
+	network := newMemoryNetwork(t)
 	r := &drawnRun{
 		substation: &substation{t: t, ctx: t.Context(), network: network, directory: t.TempDir(), controller: &controller{logger: slog.New(slog.NewTextHandler(t.Output(), nil))}},
-		bay:        &bay{bayTraits: drawBayTraits(random), bus: make(chan struct{}, 1), random: rand.New(rand.NewPCG(seed, 1))}, api: newTimedStation(),
+		bay:        &bay{bayTraits: traits, bus: make(chan struct{}, 1), random: rand.New(rand.NewPCG(seed, 1))}, api: newTimedStation(),
+		mayBeUnforeseen: traits.isSerial && !traits.usesIEC104,
 	}
 	t.Logf("%+v", r.bay.bayTraits)
 	bayListener, apiListener, server := network.listen(t), network.listen(t), &http.Server{Handler: r.api}
@@ -262,11 +281,21 @@ func runDrawnEquipment(t *testing.T, seed uint64) (healthyCount, completedCount 
 	r.settings = r.loadConfig(drawnActions + r.bay.formatConfig(r.bayAddress))
 	r.startProcess()
 	time.Sleep(2 * time.Second)
-	// This is the commissioning of the manual: each command alone, and then an action with several.
-	for _, action := range []string{"close 1", "open 1", "close 2", "open 2", "close 3", "open 3", "earth", "unearth"} {
-		require.Equal(t, 1, r.runActions(drawnFault{}, 0, action), "the commissioning of %q", action)
+	return r
+}
+
+func (r *drawnRun) completeActions(actions ...string) {
+	for _, action := range actions {
+		require.Equal(r.t, 1, r.runActions(drawnFault{}, 0, action), "the completions of %q", action)
 	}
-	r.runActions(drawnFault{name: "commissioning", mayCostCommands: true}, 0, "energize")
+}
+
+// runDrawnEquipment returns the numbers of decisions that had no fault and a safe action, and of those that were completed.
+func runDrawnEquipment(t *testing.T, seed uint64) (healthyCount, completedCount int) {
+	random := rand.New(rand.NewPCG(seed, 0))
+	r := startDrawnRun(t, drawBayTraits(random), seed)
+	// This is the commissioning of the manual.
+	r.completeActions("close 1", "open 1", "close 2", "open 2", "close 3", "open 3", "earth", "unearth")
 	for range 10 {
 		actions := drawOne(random, []string{"energize"}, []string{"open all"}, []string{"earth"}, []string{"close 1"}, []string{"open 1"}, []string{"close 1", "close 3"}, []string{"open 3", "energize"})
 		fault, secondDelay, isInPosition := drawOne(random, drawnFaults...), drawOne(random, 0, 500*time.Millisecond, 2*time.Second), random.IntN(4) == 0

@@ -143,12 +143,6 @@ func (c *controller) deferUntilSlack(priority equipment.Priority) equipment.Prio
 	return priority
 }
 
-func (d *deviceOperation) recordProof(provenAt time.Time) {
-	if d.windowEnd.IsZero() || provenAt.Before(d.windowEnd) {
-		d.proofs.recordProof(d.name, provenAt)
-	}
-}
-
 func (d *deviceOperation) isPulsing() bool { return d.isOutputSet && d.GetPulse(d.target) > 0 }
 
 // readDevice first ends a pulse that is still in progress. It also ends the command of an overdue device, which would
@@ -187,10 +181,12 @@ func (c *controller) readDevice(ctx context.Context, device *deviceOperation, is
 	c.switchgear.states.recordReading(device.name, state, false)
 	if !device.commandedAt.IsZero() && state.AcknowledgedAt.After(device.commandedAt) && !device.mayArriveUntil.IsZero() {
 		device.mayArriveUntil = time.Time{}
-		device.recordProof(state.AcknowledgedAt)
+		device.proofs.recordProof(device.name, state.AcknowledgedAt)
 	}
 	if device.isInPosition = state.Position == device.target; device.isInPosition {
-		device.recordProof(time.Now())
+		if readAt := time.Now(); device.windowEnd.IsZero() || readAt.Before(device.windowEnd) {
+			device.proofs.recordProof(device.name, readAt)
+		}
 		return deviceReading{}
 	}
 	reading := deviceReading{mismatch: fmt.Errorf("%s: %w", device.name, &positionError{state.Position, device.target}), isOverdue: !now.Before(device.timeoutAt)}

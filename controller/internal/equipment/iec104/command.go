@@ -78,6 +78,17 @@ type selection struct {
 	command  *config.ObjectCommand
 	exchange *exchange
 	deadline time.Time
+	// execute is nil unless one has followed.
+	execute *exchange
+}
+
+// findSelection returns the selection of the common address that may still hold. It spares that of a command which may be running.
+func (d *driver) findSelection() (found selection, isFound bool) {
+	found, isFound = d.interrogation.connection.selections[d.interrogation.commonAddress]
+	if execute := found.execute; execute != nil {
+		isFound = execute.isAnswered() && isRefusal(execute.response) || !execute.isAnswered() && time.Since(execute.sentAt) > equipment.MaxCommandDelay
+	}
+	return found, isFound
 }
 
 func (d *driver) getPoint(command *config.ObjectCommand) commandPoint {
@@ -105,7 +116,8 @@ func (d *driver) SendCommand(ctx context.Context, position string, checkPermitte
 	server.times.Stalls.StartRequest(d.settings.RequestTimeout)
 	defer func() { server.times.Stalls.EndRequest(queued.IsUnanswered) }()
 	mayBeBusy := server.times.Running.MayBeBusy()
-	_, maySelectionHold := server.selections[d.interrogation.commonAddress]
+	_, maySelectionHold := d.findSelection()
+	maySelectionHold = maySelectionHold && !command.IsDirect
 	isExecuteSent, err := false, checkPermitted()
 	if err == nil && !command.IsDirect {
 		err = d.selectPoint(ctx, link, command, checkPermitted)
@@ -135,8 +147,7 @@ func (d *driver) selectPoint(ctx context.Context, link *link, command *config.Ob
 	deadline, _ := ctx.Deadline()
 	plannedTime := d.times.EstimateLoad(timing.Operation{Check: d.DescribeCheck(true), HasCommand: true}).CommandTime
 	timeout := max(d.settings.RequestTimeout, plannedTime+plannedTime/2)
-	earlier, isFound := selections[commonAddress]
-	if isFound && earlier.command == command && earlier.deadline.Equal(deadline) {
+	if earlier, isFound := d.findSelection(); isFound && earlier.execute == nil && earlier.command == command && earlier.deadline.Equal(deadline) {
 		if earlier.exchange.link == link && earlier.exchange.isAnswered() && !isRefusal(earlier.exchange.response) {
 			return nil
 		}
@@ -147,7 +158,7 @@ func (d *driver) selectPoint(ctx context.Context, link *link, command *config.Ob
 	if err != nil {
 		return err
 	}
-	selections[commonAddress] = selection{command, started, deadline}
+	selections[commonAddress] = selection{command: command, exchange: started, deadline: deadline}
 	if err := started.waitForConfirmation(ctx, timeout); err != nil {
 		if started.isAnswered() {
 			delete(selections, commonAddress)
@@ -165,10 +176,9 @@ func (d *driver) selectPoint(ctx context.Context, link *link, command *config.Ob
 func (d *driver) deselectPoint(ctx context.Context, link *link) {
 	ctx, cancel := context.WithTimeout(ctx, d.settings.RequestTimeout)
 	defer cancel()
-	selections := d.interrogation.connection.selections
-	if earlier, isFound := selections[d.interrogation.commonAddress]; isFound {
+	if earlier, isFound := d.findSelection(); isFound {
 		if started, err := d.startCommand(ctx, link, asdu.CauseDeactivation, earlier.command, true, func() {}); err == nil {
-			delete(selections, d.interrogation.commonAddress)
+			delete(d.interrogation.connection.selections, d.interrogation.commonAddress)
 			_ = started.wait(ctx) // The next select shows the effect.
 		}
 	}
@@ -176,8 +186,8 @@ func (d *driver) deselectPoint(ctx context.Context, link *link) {
 
 // executeCommand records the time of the confirmation, also if that follows its return.
 func (d *driver) executeCommand(ctx context.Context, link *link, position string) error {
-	startedAt := d.firstAttempt.startedAt
-	started, err := d.startCommand(ctx, link, asdu.CauseActivation, d.settings.Positions[position].Command, false, func() {
+	startedAt, command, selections := d.firstAttempt.startedAt, d.settings.Positions[position].Command, d.interrogation.connection.selections
+	started, err := d.startCommand(ctx, link, asdu.CauseActivation, command, false, func() {
 		d.acknowledgedAt.Store(new(time.Now()))
 		d.times.StartCommand(position, d.operateTimeout, true)
 		if time.Since(startedAt) < equipment.MaxCommandDelay {
@@ -187,7 +197,9 @@ func (d *driver) executeCommand(ctx context.Context, link *link, position string
 	if err != nil {
 		return err
 	}
-	delete(d.interrogation.connection.selections, d.interrogation.commonAddress)
+	if !command.IsDirect {
+		selections[d.interrogation.commonAddress] = selection{command: command, execute: started}
+	}
 	err = started.waitForConfirmation(ctx, d.settings.RequestTimeout)
 	// TCP may retransmit the execute only until the end of the window. No other request could pass it meanwhile.
 	for errors.Is(err, context.DeadlineExceeded) && link.socket.HasUnacknowledgedData() {

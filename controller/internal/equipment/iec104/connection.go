@@ -24,7 +24,7 @@ type connection struct {
 	dialer *equipment.Dialer
 	// link may be nil or closed.
 	link *link
-	// selections has the select of each common address that may hold, and that no execute has followed.
+	// selections has the last select of each common address, unless it was refused or deactivated.
 	selections map[asdu.CommonAddr]selection
 }
 

@@ -92,6 +92,8 @@ type connection struct {
 	setupTimes latency.Window
 	// requestLimit is that of closings, for readers that do not hold the queue.
 	requestLimit atomic.Int64
+	// busyReadCount is the number of reads that the server has refused as busy.
+	busyReadCount atomic.Int64
 
 	// The active request of queue owns the remaining fields.
 	dialer         *equipment.Dialer
@@ -271,7 +273,9 @@ func (c *connection) sendInTurn(ctx context.Context, request request, queued *eq
 		}
 	}
 	if isBusy := getException(err) == exceptionBusy; err == nil || isBusy {
-		c.times.Busy.RecordResponse(isBusy)
+		if c.times.Busy.RecordResponse(isBusy); isBusy && !request.isWrite() {
+			c.busyReadCount.Add(1)
+		}
 	}
 	if isReused && (isAnswered || ctx.Err() == nil) {
 		c.wasReusable, c.isReusable = isAnswered || c.isReusable, isAnswered || c.isReusable && c.keepsReuseAfterClosing()

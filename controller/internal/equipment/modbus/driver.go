@@ -21,8 +21,8 @@ import (
 // its own timeout, which is often 500 ms too.
 const writeGraceDivisor = 2
 
-// serialRefusalCount is the number of attempts in half a second, which random refusals of a third of all requests reach once in 50,000 commands.
-const serialRefusalCount = 10
+// serialRefusalCount is how many refusals of a command as busy, with no refused read between them, show a server that runs one command at a time.
+const serialRefusalCount = 3
 
 type driver struct {
 	settings   *config.Modbus
@@ -36,9 +36,9 @@ type driver struct {
 	// isPulseSet has the config.Location of each command that the device has not refused to read as an illegal address.
 	// Its value is true from a read that has shown a pulse until a read or a reset ends that.
 	isPulseSet sync.Map
-	// busyCount is the number of consecutive refusals of a command as busy while another one may have been running.
-	busyCount      atomic.Int64
-	operateTimeout time.Duration
+	// busyCount is the number of such refusals so far, and busyReadCount that of the connection at the first.
+	busyCount, busyReadCount atomic.Int64
+	operateTimeout           time.Duration
 	// isGapMeasured means that no request has timed out since the device answered one after the request gap in times.
 	isGapMeasured atomic.Bool
 	// wasResetUnanswered means that the last request was a write of ResetOutput with no response.
@@ -209,12 +209,14 @@ func (d *driver) SendCommand(ctx context.Context, position string, checkPermitte
 	return fmt.Errorf("write %d to %v: %w", *command.Value, command.GetLocation(), err)
 }
 
-// recordCommand takes the result of one attempt. Only a lasting refusal shows a server that runs one command at a time.
+// recordCommand takes the result of one attempt.
 func (d *driver) recordCommand(position string, err error, isSent bool) {
 	running := &d.connection.times.Running
-	if getException(err) != exceptionBusy || !running.MayBeBusy() {
+	isRefused := getException(err) == exceptionBusy && running.MayBeBusy()
+	if readCount := d.connection.busyReadCount.Load(); d.busyReadCount.Swap(readCount) != readCount || !isRefused {
 		d.busyCount.Store(0)
-	} else if d.busyCount.Add(1) == serialRefusalCount {
+	}
+	if isRefused && d.busyCount.Add(1) == serialRefusalCount {
 		running.RecordBusyRefusal()
 	}
 	if err == nil || isSent && isUnanswered(err) {

@@ -32,6 +32,7 @@ type runningCommand struct {
 	overlappedAt time.Time
 	// hasArrived means that the device has been read in position. wasInPosition means that it was there before.
 	hasArrived, wasInPosition bool
+	isAccepted                bool
 }
 
 // RunningCommands holds those of one server. It is safe for concurrent use.
@@ -56,12 +57,12 @@ func (d *Device) StartCommand(position string, operateTimeout time.Duration, isA
 		r.commands = map[*Device]*runningCommand{}
 	}
 	for _, earlier := range r.commands {
-		if isAccepted && earlier.overlappedAt.IsZero() {
+		if isAccepted && earlier.isAccepted && earlier.overlappedAt.IsZero() {
 			earlier.overlappedAt = now
 		}
 	}
 	isInPosition := r.lastPositions[d] == position
-	r.commands[d] = &runningCommand{position: position, startedAt: now, timeoutAt: now.Add(operateTimeout), hasArrived: isInPosition, wasInPosition: isInPosition}
+	r.commands[d] = &runningCommand{position: position, startedAt: now, timeoutAt: now.Add(operateTimeout), hasArrived: isInPosition, wasInPosition: isInPosition, isAccepted: isAccepted}
 }
 
 // TerminateCommand takes the server's statement that the device's command has ended.
