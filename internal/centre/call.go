@@ -32,10 +32,13 @@ type caller struct {
 	readClock func() time.Time
 	contacts  *contactLog
 	writer    *writer
+	slots     slotTable
 }
 
 type receivedReply struct {
 	from fleet.StationID
+	// backoffUntil is the end of rpc.Event.Backoff.
+	backoffUntil time.Time
 	*feed.Reply
 }
 
@@ -51,7 +54,7 @@ func (q replyQueue) addEvent(event *rpc.Event) {
 	if err != nil {
 		reply = &feed.Reply{}
 	}
-	q <- receivedReply{event.Peer, reply}
+	q <- receivedReply{event.Peer, time.Now().Add(event.Backoff), reply}
 }
 
 // startCall sends call with the peers, timeout and options of parameters. The caller must end ctx, which ends the call and leaves the queue open.
@@ -90,7 +93,7 @@ func (c *caller) exchangeCall(ctx context.Context, call feed.Call, parameters rp
 		case <-ctx.Done():
 			return receivedReply{}, errNoAnswer
 		case reply, isOpen := <-replies:
-			switch {
+			switch c.slots.recordBackoff(reply); {
 			case !isOpen && len(refusals) > 0 && len(refusals) == len(parameters.Peers):
 				return receivedReply{}, refusals[0]
 			case !isOpen:

@@ -71,7 +71,10 @@ func (c *Centre) Plan(ctx context.Context, request decision.Request) (decision.P
 	if err != nil {
 		return decision.PlanTable{}, err
 	}
-	pings := c.caller.startPingRound(ctx, stations, &call)
+	pings, err := c.caller.admitCall(ctx, stations, &call)
+	if err != nil {
+		return decision.PlanTable{}, err
+	}
 	initiator, err := pings.waitForInitiator()
 	if err != nil {
 		return decision.PlanTable{}, err
@@ -236,7 +239,10 @@ func (o *opening) checkSwitchEvidence() error {
 func (o *opening) sendOpenCall(ctx context.Context) (*feed.Reply, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	pings := o.caller.startPingRound(ctx, o.stations, &o.call)
+	pings, err := o.caller.admitCall(ctx, o.stations, &o.call)
+	if err != nil {
+		return nil, err
+	}
 	initiator, err := pings.waitForInitiator()
 	if err != nil {
 		return nil, err

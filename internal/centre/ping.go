@@ -32,10 +32,26 @@ type pingRound struct {
 	// replies is nil once the call has ended.
 	replies replyQueue
 	answers map[fleet.StationID]*feed.Reply
+	// slots is nil unless the round is that of admitCall.
+	slots *callSlots
+}
+
+// admitCall is startPingRound for new work. It returns decision.CodeBusy, and sends nothing, if the members' links have no room.
+func (c *caller) admitCall(ctx context.Context, stations *fleet.Fleet, call *feed.Call) (*pingRound, error) {
+	members, slots, err := c.slots.acquireSlots(stations, c.rankInitiators(call), call)
+	if err != nil {
+		return nil, err
+	}
+	context.AfterFunc(ctx, slots.releaseAll)
+	return c.pingMembers(ctx, stations, call, members, slots), nil
 }
 
 // startPingRound pings the members of a plan or open call until ctx ends, and asks them for the decision of its key.
 func (c *caller) startPingRound(ctx context.Context, stations *fleet.Fleet, call *feed.Call) *pingRound {
+	return c.pingMembers(ctx, stations, call, c.rankInitiators(call), nil)
+}
+
+func (c *caller) pingMembers(ctx context.Context, stations *fleet.Fleet, call *feed.Call, members []fleet.StationID, slots *callSlots) *pingRound {
 	ping := feed.Call{Operation: feed.OperationPing}
 	if call.Request.IdempotencyKey != "" && call.Request.KeyUse != decision.KeyUseFirst {
 		ping.KeyTags = listKeyTags(&call.Request)
@@ -44,8 +60,8 @@ func (c *caller) startPingRound(ctx context.Context, stations *fleet.Fleet, call
 	if call.Operation.IsWrite() {
 		priority = rpc.PriorityUrgent
 	}
-	round := c.sendPing(ctx, stations, c.rankInitiators(call), ping, priority)
-	if ping.KeyTags != nil {
+	round := c.sendPing(ctx, stations, members, ping, priority)
+	if round.slots = slots; ping.KeyTags != nil {
 		// The preferred member may have been down when the key opened its decision. If only the other half holds that,
 		// their votes end the new decision as a duplicate.
 		round.collectAnswers(preferenceTimeout, func() bool {
@@ -114,6 +130,7 @@ func (r *pingRound) collectAnswers(timeout time.Duration, isEnough func() bool) 
 				r.replies = nil
 			} else if reply.IsAvailable || reply.Refusal != nil {
 				r.answers[reply.from] = reply.Reply
+				r.slots.releasePing(reply)
 			}
 		case <-expiry:
 			isExpired = true
@@ -163,6 +180,7 @@ func (r *pingRound) waitForInitiator() (*fleet.Station, error) {
 
 // addUnreachable returns the members in reported and those that have not answered in time, in order of ID.
 func (r *pingRound) addUnreachable(reported []fleet.StationID) []fleet.StationID {
+	r.slots.releaseCall() // The wait for a dead member must not keep other requests out.
 	isAccounted := func(member fleet.StationID) bool { return r.hasAnswered(member) || slices.Contains(reported, member) }
 	listSilent := func() []fleet.StationID { return slices.DeleteFunc(slices.Clone(r.members), isAccounted) }
 	r.collectAnswers(unreachableTimeout, func() bool { return len(listSilent()) == 0 })

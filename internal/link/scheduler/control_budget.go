@@ -38,6 +38,14 @@ func (b *ControlBudget) Spend(now clock.Now, messageBytes int) bool {
 	return true
 }
 
+// GetBalance returns the bytes that may be sent without a wait. It is negative after a long message.
+func (b *ControlBudget) GetBalance(now clock.Now) float64 { return b.limiter.TokensAt(toTime(now)) }
+
+// GetSendTime returns the time until byteCount bytes have been allowed.
+func (b *ControlBudget) GetSendTime(now clock.Now, byteCount int) time.Duration {
+	return clock.FromSeconds(max(float64(byteCount)-b.GetBalance(now), 0) / float64(b.limiter.Limit()))
+}
+
 // GetDelay returns the time until Spend allows a message.
 func (b *ControlBudget) GetDelay(now clock.Now) time.Duration {
 	if missingBytes := -b.limiter.TokensAt(toTime(now)); missingBytes > 0 {

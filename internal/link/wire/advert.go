@@ -15,11 +15,11 @@ const (
 	MaxClasses     = 8
 	MaxSampleCount = 255
 	// MaxAnomalies and MaxLostRelays keep an advert within half of a frame.
-	MaxLostRelays = 8
-	MaxAnomalies  = 12
+	MaxLostRelays, MaxSaturatedRelays = 8, 4
+	MaxAnomalies                      = 12
 	// MaxDownLinks is several times the number of dark towers that one area has in a hurricane.
 	MaxDownLinks   = 12
-	MaxAdvertBytes = 25 + 4*MaxClasses + 4*MaxLostRelays + 13*MaxAnomalies + 4*MaxDownLinks
+	MaxAdvertBytes = 27 + 4*MaxClasses + 4*MaxLostRelays + 7*MaxSaturatedRelays + 13*MaxAnomalies + 4*MaxDownLinks
 )
 
 // ClassDelay is what has been measured of the stations of one link class, outliers excluded.
@@ -116,7 +116,9 @@ type Advert struct {
 	Classes  []ClassDelay
 	// LostRelays is the wired relays that the sender takes for lost.
 	LostRelays []fleet.StationID
-	Anomalies  []Anomaly
+	// SaturatedRelays is the relays whose budget for urgent control messages is running out: the sender, and for members its peers too.
+	SaturatedRelays []fleet.StationID
+	Anomalies       []Anomaly
 	// DownLinks says which stations with a backup link have only one that works.
 	DownLinks []DownLink
 	// ReservedShare is the part of its tower share that the relay's guaranteed decisions need. It is zero unless the tower carries

@@ -14,6 +14,7 @@ const (
 	tagDownLinks
 	tagReservedShare
 	tagImpairment
+	tagSaturatedRelays
 )
 
 func (a *Advert) encodeFields() codec.Fields {
@@ -23,42 +24,53 @@ func (a *Advert) encodeFields() codec.Fields {
 			fields = fields.With(tag, value)
 		}
 	}
-	var lostRelays, downLinks []byte
-	for _, relay := range a.LostRelays[:min(len(a.LostRelays), MaxLostRelays)] {
-		lostRelays = binary.AppendUvarint(lostRelays, uint64(relay))
-	}
+	var downLinks []byte
 	for _, link := range a.DownLinks[:min(len(a.DownLinks), MaxDownLinks)] {
 		downLinks = binary.AppendUvarint(downLinks, uint64(link.Station)<<2|packFlags(link.Uplink == fleet.Backup, link.IsTowerWide))
 	}
 	add(tagRelayFlags, byte(packFlags(a.IsDroppingControl, a.ReportsLiveness, a.IsIdle, a.WasHostBusy, a.HasResigned)))
-	add(tagLostRelays, lostRelays...)
+	add(tagLostRelays, encodeRelays(a.LostRelays, MaxLostRelays)...)
 	add(tagDownLinks, downLinks...)
 	add(tagReservedShare, compressShare(a.ReservedShare))
 	add(tagImpairment, compressShare(a.Impairment))
+	add(tagSaturatedRelays, encodeRelays(a.SaturatedRelays, MaxSaturatedRelays)...)
 	return fields
+}
+
+func encodeRelays(relays []fleet.StationID, maxCount int) (encoded []byte) {
+	for _, relay := range relays[:min(len(relays), maxCount)] {
+		encoded = binary.AppendUvarint(encoded, uint64(relay))
+	}
+	return encoded
 }
 
 // decodeField ignores what a later version appends to value.
 func (a *Advert) decodeField(tag codec.FieldTag, value []byte) error {
 	reader := codec.NewReader(value)
-	readStationKey := func(flagCount int) uint64 {
-		key := reader.ReadUvarint((uint64(fleet.MaxStationID)+1)<<flagCount - 1)
+	readStationKey := func(maxID fleet.StationID, flagCount int) uint64 {
+		key := reader.ReadUvarint((uint64(maxID)+1)<<flagCount - 1)
 		if key>>flagCount == 0 {
 			reader.Fail(codec.ErrOutOfRange)
 		}
 		return key
+	}
+	readRelays := func(maxID fleet.StationID, maxCount int) (relays []fleet.StationID) {
+		for reader.Len() > 0 && len(relays) < maxCount {
+			relays = append(relays, fleet.StationID(readStationKey(maxID, 0)))
+		}
+		return relays
 	}
 	switch tag {
 	case tagRelayFlags:
 		flags := reader.ReadUint8()
 		a.IsDroppingControl, a.ReportsLiveness, a.IsIdle, a.WasHostBusy, a.HasResigned = flags&1 != 0, flags&2 != 0, flags&4 != 0, flags&8 != 0, flags&16 != 0
 	case tagLostRelays:
-		for reader.Len() > 0 && len(a.LostRelays) < MaxLostRelays {
-			a.LostRelays = append(a.LostRelays, fleet.StationID(readStationKey(0)))
-		}
+		a.LostRelays = readRelays(fleet.MaxStationID, MaxLostRelays)
+	case tagSaturatedRelays:
+		a.SaturatedRelays = readRelays(fleet.MaxNodeID, MaxSaturatedRelays)
 	case tagDownLinks:
 		for reader.Len() > 0 && len(a.DownLinks) < MaxDownLinks {
-			key := readStationKey(2)
+			key := readStationKey(fleet.MaxStationID, 2)
 			a.DownLinks = append(a.DownLinks, DownLink{Station: fleet.StationID(key >> 2), Uplink: fleet.UplinkID(key & 1), IsTowerWide: key&2 != 0})
 		}
 	case tagReservedShare:

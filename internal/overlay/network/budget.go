@@ -33,6 +33,8 @@ type controlBudgets struct {
 	normalCount int
 	// droppingUntil is controlBurst after a relay last dropped a message for want of budget.
 	droppingUntil time.Duration
+	// saturatedUntil is until when the relay lists itself in wire.Advert.SaturatedRelays.
+	saturatedUntil time.Duration
 	// relayDroppedAt is when a member last found its relay to drop messages, or zero.
 	relayDroppedAt time.Duration
 	// loadRequestAt is the earliest time at which the relay is next asked for its load.
@@ -98,8 +100,17 @@ func (r *controlRouter) requestLoad(now clock.Now) {
 
 // getStationRate returns the bytes per second of a station's link, or towerShare of its part of the tower if that is less.
 func (r *controlRouter) getStationRate(station *fleet.Station, towerShare float64) float64 {
+	return computeStationRate(r.placement, station, towerShare)
+}
+
+// GetUrgentCallRate returns the bytes per second of urgent requests that a centre sends to a station of f at most.
+func GetUrgentCallRate(f *fleet.Fleet, station *fleet.Station) float64 {
+	return controlShare * computeStationRate(placement.Get(f), station, 1)
+}
+
+func computeStationRate(p *placement.Placement, station *fleet.Station, towerShare float64) float64 {
 	rate := scheduler.GetUsableRate(station.Link.Rate)
-	if cell := r.placement.FindAreaCell(station.ID); cell != nil && cell.Capacity.TowerShare > 0 {
+	if cell := p.FindAreaCell(station.ID); cell != nil && cell.Capacity.TowerShare > 0 {
 		return min(rate, towerShare*cell.Capacity.TowerShare/float64(len(cell.Members)))
 	}
 	return rate
@@ -202,20 +213,40 @@ func (b *controlBudgets) chargePacket(now clock.Now, packet *rpc.Packet) {
 func (r *controlRouter) paceCentreRequests(now clock.Now, destination *fleet.Station, packet *rpc.Packet) {
 	path := r.ensureControlPath(destination.ID)
 	budget, share := &path.otherRequests, admission.ControlShare
-	if getClass(packet.Priority) != wire.ClassNormal {
+	switch getClass(packet.Priority) {
+	case wire.ClassUrgent:
 		budget, share = &path.urgentRequests, controlShare
+	case wire.ClassCritical:
+		budget, share = &path.criticalRequests, pacedShare
 	}
 	budget.SetRate(now, share*r.getStationRate(destination, 1), urgentBurstBytes/2)
 	if budget.Spend(now, len(packet.Payload)); budget.GetDelay(now) > 0 {
 		r.rpc.DelayRequests(now, packet, now.Mono+budget.GetDelay(now))
 	}
+	if packet.Priority == rpc.PriorityUrgent {
+		r.rpc.SetBackoff(destination.ID, now.Mono+budget.GetSendTime(now, backoffBalanceBytes/2))
+	}
 }
 
-// chargeRelayLink reports whether the link of a field relay has room for a message that no budget of its members covers, and charges it.
-func (r *controlRouter) chargeRelayLink(now clock.Now, relay *fleet.Station, messageBytes int) bool {
-	budget, rate := &r.ensureControlPath(relay.ID).relayedMessages, admission.ControlShare*scheduler.GetUsableRate(relay.Link.Rate)
-	budget.SetRate(now, rate, rate*controlBurst.Seconds())
-	return budget.Spend(now, messageBytes)
+// chargeRelayLink reports whether the link of relay has room for a message to or from a centre, or on a detour, and charges it.
+// A field relay's own budgets act only once the message has crossed that link. A member gets its part of the share, and the centres theirs.
+func (r *controlRouter) chargeRelayLink(now clock.Now, relay *fleet.Station, envelope *wire.Envelope) bool {
+	if relay.RelayOnly || relay.ID == envelope.Destination {
+		return true
+	}
+	rate, senderCount := admission.ControlShare*scheduler.GetUsableRate(relay.Link.Rate), 1
+	if r.hasSpareCapacity(now, relay) {
+		rate *= controlShare / admission.ControlShare
+	}
+	if r.config.Self.IsCentre {
+		senderCount = len(r.config.Fleet.ListCentres())
+	} else if envelope.Source == r.config.Self.ID && r.home != nil {
+		senderCount = len(r.home.Members)
+	}
+	rate /= float64(senderCount)
+	budget := &r.ensureControlPath(relay.ID).relayedMessages
+	budget.SetRate(now, rate, max(rate*controlBurst.Seconds(), peakBurstBytes))
+	return budget.Spend(now, len(envelope.Body)) || envelope.Class == wire.ClassCritical
 }
 
 // allowForwarding charges a relay's budgets for another station's message. Beyond the ledger's share,
@@ -234,11 +265,18 @@ func (r *controlRouter) allowForwarding(now clock.Now, envelope *wire.Envelope, 
 	// A message of a higher class uses up two budgets, so that their rates do not add.
 	isAllowed := envelope.Class == wire.ClassUrgent && b.forwardedUrgent.Spend(now, messageBytes) ||
 		envelope.Class == wire.ClassCritical && b.forwardedCritical.Spend(now, messageBytes)
-	if b.forwarded.Spend(now, messageBytes) || isAllowed {
+	isAllowed = b.forwarded.Spend(now, messageBytes) || isAllowed
+	isLow := envelope.Class == wire.ClassUrgent && b.forwardedUrgent.GetBalance(now) < saturatedBalanceBytes
+	if isAllowed && !isLow {
 		return true
 	}
-	intervalScale := max(r.scheduler.GetIntervalScale(), r.getIntervalScale(now, nextHop))
 	// The budget has the rate of the largest share, so with a lower one a message costs more.
-	spareShare := getSpareShare(intervalScale, relayRate, envelope.Class)
-	return spareShare >= minSpareShare && b.spare.Spend(now, int(spareControlShare/spareShare*float64(messageBytes+scheduler.FrameBytes))-scheduler.FrameBytes)
+	spareShare := getSpareShare(max(r.scheduler.GetIntervalScale(), r.getIntervalScale(now, nextHop)), relayRate, envelope.Class)
+	hasSpare := spareShare >= minSpareShare
+	isAllowed = isAllowed || hasSpare && b.spare.Spend(now, int(spareControlShare/spareShare*float64(messageBytes+scheduler.FrameBytes))-scheduler.FrameBytes)
+	if isLow && (!hasSpare || !isAllowed) {
+		// The rest of the burst carries the rounds that have started.
+		b.saturatedUntil = now.Mono + saturationHoldTime
+	}
+	return isAllowed
 }

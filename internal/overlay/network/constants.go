@@ -26,6 +26,13 @@ const (
 	normalPacketsPerBulk = 2
 	// urgentBurstBytes lets 16 full packets of alarms, or a cancellation to 40 members, leave without a wait.
 	urgentBurstBytes = 16 * 464
+	// A relay with less than saturatedBalanceBytes of its urgent burst, and no spare capacity, says so for saturationHoldTime, which reaches its next advert.
+	saturatedBalanceBytes, saturationHoldTime = urgentBurstBytes / 2, 300 * time.Millisecond
+	// A station with less than backoffBalanceBytes of its burst asks the centres to wait, for up to maxBackoff. Reports alone leave it half.
+	backoffBalanceBytes, maxBackoff = urgentBurstBytes / 8, 10 * time.Second
+	// A retry starts if its requests, of about roundMessageBytes with their frames, get the station's budget within maxRoundWait. That is a
+	// third of the round's timeout. A burst, which leaves the replies their budget, may take twice as long.
+	roundMessageBytes, maxRoundWait = 125, 1500 * time.Millisecond
 	// peakBurstBytes lets one alarm leave for each of two centres at once.
 	peakBurstBytes = 2 * 464
 	// Paced messages get pacedShare of a station's part of the tower. With their replies they cross it up to three times in each direction.

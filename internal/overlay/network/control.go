@@ -1,6 +1,7 @@
 package network
 
 import (
+	"slices"
 	"time"
 
 	"github.com/pelham-grid/gonogo/internal/base/clock"
@@ -38,6 +39,18 @@ func (r *controlRouter) routeEnvelope(now clock.Now, envelope *wire.Envelope, de
 	}
 }
 
+// sendRelayedCopy follows a message between this node and a centre that has gone directly. hops starts with that direct hop.
+// A station's copies leave the relay's link to the messages that have no other route.
+func (r *controlRouter) sendRelayedCopy(now clock.Now, envelope *wire.Envelope, hops []*fleet.Station) (isSent bool) {
+	relays := hops[1:]
+	index := slices.IndexFunc(relays, func(relay *fleet.Station) bool { return r.transport.EnsureLink(relay.ID).IsReachable() })
+	if !r.config.Self.IsCentre && index >= 0 && !r.chargeRelayLink(now, relays[index], envelope) {
+		return false
+	}
+	r.sendEnvelope(now, envelope, relays, false) // That charges a centre's.
+	return true
+}
+
 // sendEnvelope uses the first of hops that is reachable, or else the last. With repeatsEndToEnd, the link
 // to the destination does not repeat the message.
 func (r *controlRouter) sendEnvelope(now clock.Now, envelope *wire.Envelope, hops []*fleet.Station, repeatsEndToEnd bool) {
@@ -48,7 +61,7 @@ func (r *controlRouter) sendEnvelope(now clock.Now, envelope *wire.Envelope, hop
 			if index == 0 && envelope.Class == wire.ClassNormal && !r.node.AllowAlternatePeer(now) {
 				return
 			}
-		case index > 0 && !r.node.AllowHandshake(now, l):
+		case index > 0 && !r.node.AllowHandshake(now, l), r.config.Self.IsCentre && !r.chargeRelayLink(now, hop, envelope):
 			return
 		default:
 			r.sendOnLink(now, envelope, l, repeatsEndToEnd && hop.ID == envelope.Destination)
@@ -65,7 +78,7 @@ func (r *controlRouter) sendDetour(now clock.Now, envelope *wire.Envelope, hops 
 		switch l := r.transport.EnsureLink(hop.ID); {
 		case !r.node.AllowHandshake(now, l):
 		case l.IsReachable():
-			if hop.RelayOnly || hop.ID == envelope.Destination || r.chargeRelayLink(now, hop, len(envelope.Body)) {
+			if r.chargeRelayLink(now, hop, envelope) {
 				r.sendOnLink(now, envelope, l, false)
 			}
 			return
@@ -75,8 +88,12 @@ func (r *controlRouter) sendDetour(now clock.Now, envelope *wire.Envelope, hops 
 	}
 }
 
+func getControlInterval(l *transport.Link) time.Duration {
+	return max(controlInterval, l.GetRole().ProbeSpacing)
+}
+
 func (r *controlRouter) sendOnLink(now clock.Now, envelope *wire.Envelope, l *transport.Link, isDatagram bool) {
-	demand := scheduler.Demand{DueAt: now.Mono + controlDelay, Interval: max(controlInterval, l.GetRole().ProbeSpacing)}
+	demand := scheduler.Demand{DueAt: now.Mono + controlDelay, Interval: getControlInterval(l)}
 	switch {
 	case l.GetQueuedBytes() > maxControlBacklog:
 	case isDatagram:
@@ -127,6 +144,7 @@ func (r *controlRouter) receiveEnvelope(now clock.Now, l *transport.Link, messag
 		return false
 	case envelope.Destination == r.config.Self.ID:
 		r.recordControlArrival(now, envelope.Source, sender)
+		r.readBackoff(now, &envelope)
 		return r.rpc.Receive(now, envelope.Source, envelope.Body) == nil
 	case r.placement.CanRelay(r.config.Self.ID):
 		r.forwardEnvelope(now, &envelope, sender, len(message))

@@ -121,6 +121,9 @@ func (n *Network) SetFleet(now clock.Now, self *fleet.Station, f *fleet.Fleet, r
 func (n *Network) addLoad(now time.Duration, advert *wire.Advert) {
 	n.gate.AddLoad(now, advert)
 	advert.IsDroppingControl, advert.ReportsLiveness = now < n.control.budgets.droppingUntil, n.isLivenessAccepted(now)
+	if now < n.control.budgets.saturatedUntil {
+		advert.SaturatedRelays = []fleet.StationID{n.config.Self.ID}
+	}
 }
 
 // followLostRelays takes over the placement that the loss or the return of a wired relay has caused, if any.

@@ -56,6 +56,9 @@ func (r *controlRouter) sendPacket(now clock.Now, packet *rpc.Packet) {
 		r.paceCentreRequests(now, destination, packet)
 	}
 	envelope := &wire.Envelope{Source: self.ID, Destination: packet.Peer, Class: getClass(packet.Priority), Body: packet.Payload}
+	if destination.IsCentre && !packet.HasRequests {
+		r.addBackoff(now, envelope)
+	}
 	switch {
 	case packet.IsDirect:
 		if r.transport.EnsureLink(packet.Peer).HasSession() || r.node.AllowAlternatePeer(now) {
@@ -66,24 +69,31 @@ func (r *controlRouter) sendPacket(now clock.Now, packet *rpc.Packet) {
 		direct := r.transport.EnsureLink(packet.Peer)
 		direct.Probe(now)
 		// A cut takes several seconds to be noticed, which is too long for an alarm or an operator. After that, routeEnvelope takes the relay.
-		if r.routeEnvelope(now, envelope, destination); envelope.Class != wire.ClassNormal && direct.IsReachable() {
+		if r.routeEnvelope(now, envelope, destination); envelope.Class != wire.ClassNormal && direct.IsReachable() &&
+			r.sendRelayedCopy(now, envelope, r.listOwnHops(now, destination)) {
 			r.budgets.chargePacket(now, packet)
-			r.sendEnvelope(now, envelope, r.listOwnHops(now, destination)[1:], false)
 		}
 	default:
 		// Each hop repeats what it loses, so a copy before the reply is due would only add load, and get a reply of its own.
 		if packet.HasRequests && !self.IsCentre && !destination.IsCentre {
-			r.rpc.DelayRetransmissions(packet, now.Mono+r.estimateRoundTrip(destination))
+			r.rpc.DelayRetransmissions(packet, now.Mono+r.estimateRoundTrip(destination, packet.Priority))
 		}
 		r.routeEnvelope(now, envelope, destination)
 	}
 }
 
 // estimateRoundTrip returns the time for a reply from destination, if each hop that has a station at one end is like the own link.
-// It is zero unless that link is slow.
-func (r *controlRouter) estimateRoundTrip(destination *fleet.Station) time.Duration {
+// Urgent requests, whose retry interval is shorter than the waits for a frame on several hops, allow for those waits. For the
+// others it is zero unless that link is slow.
+func (r *controlRouter) estimateRoundTrip(destination *fleet.Station, priority rpc.Priority) time.Duration {
 	cell := r.placement.FindAreaCell(destination.ID)
-	if r.home == nil || cell == nil || r.GetRelayRoundTrip() < slowRoundTrip {
+	if r.home == nil || cell == nil {
+		return 0
+	}
+	hopTime := clock.Scale(r.GetRelayRoundTrip(), roundTripMargin)
+	if priority == rpc.PriorityUrgent {
+		hopTime += 2 * r.getFrameInterval()
+	} else if r.GetRelayRoundTrip() < slowRoundTrip {
 		return 0
 	}
 	path := slices.Compact([]fleet.StationID{r.config.Self.ID, r.home.Relay.ID, cell.Relay.ID, destination.ID})
@@ -91,5 +101,14 @@ func (r *controlRouter) estimateRoundTrip(destination *fleet.Station) time.Durat
 	if cell != r.home && cell.IsWired() && r.home.IsWired() {
 		hopCount--
 	}
-	return min(clock.Scale(r.GetRelayRoundTrip(), roundTripMargin*float64(hopCount)), maxRoundTripEstimate)
+	return min(time.Duration(hopCount)*hopTime, maxRoundTripEstimate)
+}
+
+// getFrameInterval returns how long a control message may wait for a frame on a link of the own cell. It requires home.
+func (r *controlRouter) getFrameInterval() time.Duration {
+	neighbor := r.home.Relay
+	if r.cell != nil && r.cell.SecondaryRelay != nil {
+		neighbor = r.cell.SecondaryRelay
+	}
+	return getControlInterval(r.transport.EnsureLink(neighbor.ID))
 }

@@ -173,6 +173,7 @@ func (e *Endpoint) receiveReply(now clock.Now, packet *Packet, m *message) {
 	c.statuses[peer] = m.messageType.getStatus()
 	e.events = append(e.events, Event{
 		Type: EventReply, Kind: c.Kind, Peer: peer, Body: m.body, Call: c.id, Owner: c.Owner, Status: c.statuses[peer], SentAt: sent.sentAt,
+		Backoff: max(e.backoffUntil[peer]-now.Mono, 0),
 	})
 	if c.EndsAtFirstOK && c.statuses[peer] == StatusOK {
 		e.finishCall(c)

@@ -39,6 +39,8 @@ type Endpoint struct {
 	cache replyCache
 	// probeUntil has, for a peer whose request has asked for a probe, the end of the time in which replies to it set Packet.NeedsProbe.
 	probeUntil map[fleet.StationID]time.Duration
+	// backoffUntil has the times of SetBackoff.
+	backoffUntil map[fleet.StationID]time.Duration
 }
 
 // New returns the Endpoint of station self. random must differ between its processes.
@@ -46,13 +48,18 @@ func New(self fleet.StationID, random *rand.Rand) *Endpoint {
 	return &Endpoint{
 		self: self, random: random, lastRequestID: requestID(random.Uint64()) & idMask,
 		calls: map[CallID]*call{}, transmissions: map[requestID]transmission{}, lanes: map[laneKey]*lane{},
-		cache: replyCache{replies: map[Request]*message{}}, probeUntil: map[fleet.StationID]time.Duration{},
+		cache: replyCache{replies: map[Request]*message{}}, probeUntil: map[fleet.StationID]time.Duration{}, backoffUntil: map[fleet.StationID]time.Duration{},
 	}
 }
 
 // Notify sends body once, with no reply. It drops a body that exceeds MaxBodyBytes or the queue's limit, and retains any other.
 func (e *Endpoint) Notify(now clock.Now, peer fleet.StationID, kind Kind, body []byte, priority Priority) {
 	e.sendMessage(now, laneKey{peer: peer, priority: priority}, &message{messageType: typeNotification, kind: kind, body: body}, false)
+}
+
+// SetBackoff takes in that peer should get no new work before the time until. It delays no message, and only shows in Event.Backoff.
+func (e *Endpoint) SetBackoff(peer fleet.StationID, until time.Duration) {
+	e.backoffUntil[peer] = max(e.backoffUntil[peer], until)
 }
 
 // Receive takes the payload of a packet from an authenticated peer, and does not retain it. A malformed packet has no effect.

@@ -120,6 +120,15 @@ func (e *Endpoint) dequeueExchange(x *exchange) {
 	}
 }
 
+// CountQueuedMessages returns the number of requests and replies of priority that wait for TakePacket.
+func (e *Endpoint) CountQueuedMessages(priority Priority) (count int) {
+	for element := e.readyLanes[priority].Front(); element != nil; element = element.Next() {
+		l := element.Value.(*lane)
+		count += len(l.messages) + l.exchanges.Len()
+	}
+	return count
+}
+
 // HasPacket reports whether a message of priority waits for TakePacket.
 func (e *Endpoint) HasPacket(priority Priority) bool { return e.readyLanes[priority].Len() > 0 }
 

@@ -120,6 +120,8 @@ type Event struct {
 	Status  Status
 	// SentAt is the monotonic time of the first transmission to Peer, or with Call.IsTimed of the answered one.
 	SentAt time.Duration
+	// Backoff, in a reply, is what remains of the time of Endpoint.SetBackoff.
+	Backoff time.Duration
 	// Silent lists the peers whose turn had come and that have not replied.
 	Silent []fleet.StationID
 }

@@ -106,6 +106,12 @@ func (s *Monitor) HasRelayStoppedAdvertising() bool {
 	return l.HasAckedSince(s.ensurePeer(s.home.Relay.ID).heardAt + max(l.GetRole().Keepalive, l.GetRole().IdleKeepalive))
 }
 
+// IsRelaySaturated reports whether a recent advert lists the relay of member in wire.Advert.SaturatedRelays.
+func (s *Monitor) IsRelaySaturated(now time.Duration, member *fleet.Station) bool {
+	isRecent := s.cell != nil || s.home != nil && now-s.ensurePeer(s.home.Relay.ID).heardAt < queueingLifetime
+	return isRecent && slices.Contains(s.conditions.SaturatedRelays, s.conditions.ChooseRelay(member).ID)
+}
+
 // HandleReachability takes in that the peer of l has been lost or has returned.
 func (s *Monitor) HandleReachability(now clock.Now, l *transport.Link) {
 	if s.ranking.recordReachability(l); s.cell == nil {

@@ -37,6 +37,9 @@ func (s *Monitor) poolAdverts(now time.Duration, own *wire.Advert, lossSampleCou
 		if p := s.ensurePeer(l.Peer().ID); now-p.heardAt < advertLifetime && len(p.advert.Classes) == len(own.Classes) && s.findSecondaryRelayCell(l.Peer().ID) == nil {
 			adverts = append(adverts, &p.advert)
 			pooled.IsQueueing = pooled.IsQueueing || p.advert.IsQueueing && now-p.heardAt < queueingLifetime
+			if now-p.heardAt < queueingLifetime && slices.Contains(p.advert.SaturatedRelays, l.Peer().ID) {
+				pooled.SaturatedRelays = append(slices.Clip(pooled.SaturatedRelays), l.Peer().ID)
+			}
 		}
 	}
 	pooled.Classes = poolClasses(adverts, math.MaxInt)

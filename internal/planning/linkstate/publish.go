@@ -107,7 +107,8 @@ func differs[T float64 | time.Duration](a, b, step T) bool {
 
 // hasLoadChanged reports whether two adverts differ in an estimate that a surge changes within a second.
 func hasLoadChanged(a, b *wire.Advert) bool {
-	return differs(a.MessageShare, b.MessageShare, loadStep) || a.IsQueueing != b.IsQueueing || a.IsDroppingControl != b.IsDroppingControl || !slices.Equal(a.DownLinks, b.DownLinks) ||
+	return differs(a.MessageShare, b.MessageShare, loadStep) || a.IsQueueing != b.IsQueueing || a.IsDroppingControl != b.IsDroppingControl || !slices.Equal(a.SaturatedRelays, b.SaturatedRelays) ||
+		!slices.Equal(a.DownLinks, b.DownLinks) ||
 		differs(a.ReservedShare, b.ReservedShare, loadStep) || differs(a.Impairment, b.Impairment, loadStep) ||
 		differs(a.Loss, b.Loss, lossStep) || math.Abs(a.Slowdown-b.Slowdown) > slowdownStep*b.Slowdown
 }
@@ -123,7 +124,7 @@ func listUrgentAnomalies(advert *wire.Advert) []wire.Anomaly {
 func hasChanged(a, b *wire.Advert) bool {
 	return a.IsMeasured != b.IsMeasured || a.ReportsLiveness != b.ReportsLiveness || a.IsIdle != b.IsIdle || a.WasHostBusy != b.WasHostBusy ||
 		!slices.Equal(a.LostRelays, b.LostRelays) || differs(a.Loss, b.Loss, lossStep) || differs(a.Fade, b.Fade, minQueueDelay) ||
-		!slices.Equal(a.DownLinks, b.DownLinks) ||
+		!slices.Equal(a.DownLinks, b.DownLinks) || !slices.Equal(a.SaturatedRelays, b.SaturatedRelays) ||
 		!slices.EqualFunc(a.Classes, b.Classes, func(a, b wire.ClassDelay) bool {
 			// A plan's margin falls with the root of the number of samples.
 			getPrecision := func(class wire.ClassDelay) float64 {

@@ -124,3 +124,25 @@ func startLoadFleet(t *testing.T, seed uint64, fleetKeys, linkRate string) *test
 	f.waitUntilReady(listIndexes(loadStationCount)...)
 	return f
 }
+
+// The least counts are what 0.5.0 admitted, less a tenth. It answered most of the other retries with unavailable after 4.5 s.
+func TestRetriesBeyondNarrowLinksAreBusy(t *testing.T) {
+	testutil.SkipIfShort(t)
+	t.Parallel()
+	for name, test := range map[string]struct {
+		load             retryLoad
+		minAdmittedCount int
+	}{
+		"field relays": {retryLoad{linkRate: "128kbit"}, 25},
+		"wired relays": {retryLoad{linkRate: "64kbit", fleetKeys: "wired_relays: 2, "}, 64},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			test.load.openInterval, test.load.retryInterval = time.Second, 200*time.Millisecond
+			result := test.load.run(t, 1)
+			require.Zero(t, result.noGoCount, "admitted decisions with NO-GO")
+			require.Equal(t, 75, result.counts[""]+result.counts[decision.CodeBusy], "the answers %v", result.counts)
+			require.GreaterOrEqual(t, result.counts[""], test.minAdmittedCount)
+		})
+	}
+}

@@ -35,7 +35,8 @@ type finishedWrite struct {
 
 // HandleCall takes each event of rpc.KindCentreCall. It ignores one that is not from a centre.
 func (s *Station) HandleCall(event rpc.Event) {
-	if s.findSender(event.Peer) != nil && len(s.calls.unread)+len(s.calls.held) < maxUnreadMessages {
+	// The endpoint delivers a write only once, and bounds their number. None is ever held.
+	if s.findSender(event.Peer) != nil && (event.Request.IsAtMostOnce || len(s.calls.unread)+len(s.calls.held) < maxUnreadMessages) {
 		s.calls.unread = append(s.calls.unread, event)
 	}
 }

@@ -246,3 +246,13 @@ func TestOnlyAnOperatingCentreOpens(t *testing.T) {
 	require.Equal(t, decision.CodeInvalid, c.replies[0].Refusal.Code)
 	require.Zero(t, c.openCount, "calls of Open")
 }
+
+func TestHeldReadsDoNotDropAnOpening(t *testing.T) {
+	c := newCallTest(t)
+	c.getErr = decision.ErrPending
+	for range maxUnreadMessages {
+		c.station.HandleCall(rpc.Event{Type: rpc.EventRequest, Peer: operatingCentre, Body: (&Call{Operation: OperationGet}).Encode()})
+	}
+	c.sendCall(operatingCentre, OperationOpen, 0)
+	require.Equal(t, 1, c.openCount)
+}

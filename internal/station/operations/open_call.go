@@ -159,6 +159,9 @@ func (c *openCall) checkAction(now clock.Now) (step, error) {
 		return nil, obstacle.NewConflict()
 	}
 	plan, err := c.service.admit(now, &c.request, now)
+	if err == nil && c.previous != nil && !c.hasAskedMembers {
+		err = c.service.Network.CheckRoundLoad(now, c.members)
+	}
 	switch {
 	case decision.GetErrorCode(err) == decision.CodeBusy && obstacle.Cause == action.CauseGo:
 		return nil, obstacle.NewConflict()

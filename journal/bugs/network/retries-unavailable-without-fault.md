@@ -17,7 +17,7 @@ Normal messages keep the old limit, because recovery after an outage would fill 
 
 **Wrong guess.** The retransmissions looked like the cause, since they were half to three quarters of the requests. But the first copies alone exceeded 5% of a relay.
 
-**Still open.** At 128 kbit/s the relays are 70 to 100% reserved, so no share is left. Admission would have to count a retry's round, and answer `busy` at once.
+**Fixed later** by [the admission of calls](../../decisions/call-admission.md) (`TestRetriesBeyondNarrowLinksAreBusy`). At 128 kbit/s the relays are 70 to 100% reserved, so no share is left. Admission would have to count a retry's round, and answer `busy` at once.
 In one attempt an initiator answered a retry with `busy` while its relay was dropping urgent messages. On three seeds `unavailable` fell from 134 of 225 to 10, but the admitted retries fell from 90 to 39, so it was not kept.
 
 **Floods.** Urgent requests between all stations, beside many decisions with the shortest deadline, gave no NO-GO. They first seemed to: the test ended before deadlines of 77 s.
