@@ -33,7 +33,8 @@ func (s *stationSession) runAttempts(ctx context.Context, request client.OpenReq
 		case attempt == maxAttempts:
 			return decided, err
 		case request.RetryOf != "" && client.GetErrorCode(err) == client.CodeUnavailable:
-			cause, request.IsNewKey = fmt.Sprintf("the retry of %s, was refused (%v)", request.RetryOf, err), false
+			// The refusal has opened nothing, so a generated key is still new.
+			cause = fmt.Sprintf("the retry of %s, was refused (%v)", request.RetryOf, err)
 		case err == nil && isRetryable(decided):
 			cause = fmt.Sprintf("%s, is NO-GO at every member (%s)", decided.ID, decided.Reason)
 			// With this key, a command that is repeated with firstKey follows the same attempts, and the retry overrides

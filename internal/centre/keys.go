@@ -79,7 +79,11 @@ func (c *Centre) findKeyOwner(ctx context.Context, request *decision.Request, pr
 	if previous != nil {
 		tags = append(tags, decision.Tag(previous.GetActionID()))
 	}
-	if owner, err = c.findReportedKeyOwner(request.IdempotencyKey, tags...); owner != nil {
+	// Another use of the key, such as a test, hides no decision of this action.
+	if owner, err = c.findReportedKeyOwner(request.IdempotencyKey, tags[1:]...); err == nil && (owner == nil || owner.Reason == decision.ReasonDuplicate) {
+		owner, err = c.findReportedKeyOwner(request.IdempotencyKey, tags...)
+	}
+	if owner != nil {
 		id = owner.Spec.ID
 	}
 	if err != nil || id.IsZero() {

@@ -281,13 +281,14 @@ func (o *opening) returnReply(reply *feed.Reply) (err error) {
 // centre. stored is the key's binding, or nil.
 func (o *opening) returnRepeat(ctx context.Context, owner *decision.View, stored *database.Opening) (err error) {
 	o.view, o.isRepeat = *owner, true
-	if stored != nil && stored.ID == owner.Spec.ID && o.digest != 0 && stored.Digest == o.digest {
+	if stored != nil && stored.ID == owner.Spec.ID && o.digest != 0 && stored.Digest == o.digest && len(o.request.AfterCancellations) == 0 {
 		return nil
 	}
 	if err = checkSameRequest(o.stations, &owner.Spec, &o.request); err == nil && o.digest != 0 {
 		err = o.compareAtMember(ctx)
 	}
-	if err == nil {
+	// A key that a station has taken may stand for another request here.
+	if err == nil && (stored == nil || stored.ID.IsZero() || stored.ID == owner.Spec.ID || owner.Spec.KeyScope != decision.KeyScopeInitiator) {
 		_, err = o.writer.bindKey(o.request.IdempotencyKey, o.digest, owner.Spec.ID)
 	}
 	return err

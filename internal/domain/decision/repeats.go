@@ -40,7 +40,8 @@ func FormatAutomaticRetryKey(previousID string) string { return "retry-of-" + pr
 
 // IsOpenedBy reports whether s has the fields, other than the members, that request fixes.
 func (s *Spec) IsOpenedBy(request *Request) bool {
-	return s.Action == request.Action && s.Test == request.Test && s.RetryOf == request.RetryOf
+	return s.Action == request.Action && s.Test == request.Test && s.RetryOf == request.RetryOf &&
+		!slices.ContainsFunc(request.AfterCancellations, func(id CancellationID) bool { return !slices.Contains(s.Lineage.Listed, id) })
 }
 
 // MeetsTerms reports whether s can be the plan for the times and the risk that request gives.

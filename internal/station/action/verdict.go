@@ -155,8 +155,10 @@ func (s *State) isRequestRepeatable(attempt *Attempt) bool {
 func (r *Round) JudgeRefusal(elapsed time.Duration) (maySwitch decision.ID, err error) {
 	isUnknown := len(r.State.Attempts) == 0 && len(r.State.FirstGroups) == 0
 	maySwitch, err = r.judgeAllVoid(holdsForAll(r.named, r.hasReplied) && (isUnknown || r.IsComplete(State{})), elapsed)
-	if err == nil && maySwitch.IsZero() && len(r.named) > 0 && !slices.ContainsFunc(r.named, r.isIntact) {
-		err = decision.NewError(decision.CodeTimeout, "", "every member has a new disk, so none can rule out an earlier attempt")
+	if err == nil && maySwitch.IsZero() && len(r.named) > 0 && !slices.ContainsFunc(r.named, func(station fleet.StationID) bool {
+		return r.isIntact(station) && r.replies[station].State.Covers(State{Refusals: r.initial.Refusals})
+	}) {
+		err = decision.NewError(decision.CodeTimeout, "", "no member has saved the refusal on a disk that is old enough to rule out an earlier attempt")
 	}
 	return maySwitch, err
 }

@@ -253,6 +253,8 @@ func (s *actionScript) parseRequest(members []int, options []string) decision.Re
 			request.Test = true
 		case "scheduled":
 			request.Deadline, request.CancelTime = time.Minute, new(40*time.Second)
+		case "cancellable":
+			request.Deadline, request.CancelTime = 0, new(5*time.Second)
 		case "slow":
 			request.Deadline, request.VoteTime = time.Minute, 20*time.Second
 		case "infeasible":

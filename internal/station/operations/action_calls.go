@@ -157,13 +157,27 @@ func (c *cancelCall) addCancellation(now clock.Now) (step, error) {
 }
 
 func (c *cancelCall) judge(now clock.Now) (next step, err error) {
-	c.Cancellation, err = c.round.JudgeCancellation(c.cancellation.ID, c.ID, c.service.Actions.GetExtendedElapsed(now, c.round))
+	elapsed := c.service.Actions.GetExtendedElapsed(now, c.round)
+	if c.Cancellation, err = c.round.JudgeCancellation(c.cancellation.ID, c.ID, elapsed); decision.GetErrorCode(err) == decision.CodeTooLate && c.maySilentMemberCancel(now) {
+		if elapsed < action.RoundTimeout {
+			return nil, decision.ErrPending
+		}
+		timeout := decision.NewError(decision.CodeTimeout, "", "the members that answer cannot stop attempt %s, since they have restarted or lost their disks, and the others are silent; "+
+			"the cancellation is still being sent", c.ID)
+		timeout.Attempt, err = c.ID, timeout
+	}
 	// A test with GO is void, since it switches nothing. Success would still claim that it is NO-GO.
 	if subject, _ := c.round.State.FindAttempt(c.ID); err == nil && subject.Endings == action.EndedAsTest {
 		tooLate := decision.NewError(decision.CodeTooLate, "", "test %s has started its levels, and has GO or may", c.ID)
 		c.Cancellation, tooLate.Attempt, err = decision.CancelResult{}, c.ID, tooLate
 	}
 	return c.markSubject, err
+}
+
+// maySilentMemberCancel reports whether the subject is open before its commit_at, and has a member that has not replied.
+func (c *cancelCall) maySilentMemberCancel(now clock.Now) bool {
+	subject, _ := c.round.State.FindAttempt(c.ID)
+	return subject.Status == action.StatusOpen && now.Wall.Before(c.ID.CreatedAt().Add(c.spec.CommitAt)) && slices.ContainsFunc(c.round.ListSilent(), subject.HasMember)
 }
 
 // markSubject shows the cancellation in the station's own record. The cancellation holds without that write.

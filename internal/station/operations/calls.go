@@ -67,6 +67,8 @@ type callQueue struct {
 	// drafts has the retries that are in their opening round, and have no record yet.
 	drafts     map[decision.ID]bool
 	lastLoadID uint64
+	// relatedAttempts maps each attempt that a recent conflict has named to one of its action that has a spec.
+	relatedAttempts map[decision.ID]decision.ID
 }
 
 func (s *Service) startCall(now clock.Now, call *Call, first step) *Call {

@@ -40,6 +40,12 @@ func (s *Service) admit(now clock.Now, request *decision.Request, createdAt cloc
 	}
 	roundTime := decision.TruncateTime(now.Wall).Sub(decision.TruncateTime(createdAt.Wall))
 	parameters.VoteTime += roundTime
+	if request.CancelTime != nil && *request.CancelTime > 0 {
+		// The caller learns of a retry only after its round.
+		extended := *request
+		extended.CancelTime = new(*request.CancelTime + roundTime)
+		request = &extended
+	}
 	plan, err = s.Network.Plan(now, parameters.buildPlanRequest(request))
 	if err != nil && roundTime > 0 && request.Deadline != 0 {
 		// A deadline that fits a first attempt must fit its retry, so it counts from the end of the round.

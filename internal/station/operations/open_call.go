@@ -1,6 +1,7 @@
 package operations
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 	"time"
@@ -80,6 +81,7 @@ func (s *Service) newOpenCall(now clock.Now, request decision.Request) *openCall
 		c.leaveKeyQueue()
 		if conflict, isRefusal := errors.AsType[*decision.Error](c.Err); isRefusal && conflict.Code == decision.CodeConflict {
 			c.completeConflict(now, conflict)
+			c.noteNamedAttempt(conflict.Attempt)
 		}
 	}
 	return c
@@ -111,8 +113,11 @@ func (c *openCall) findLineage(now clock.Now) (next step, err error) {
 	if c.previous, err = s.findSpec(now, c.Call, request.RetryOf, c.members); err != nil {
 		return nil, err
 	}
-	notMember := newInvalidError("retry_of", "this station is not a known member of decision %s", request.RetryOf)
 	if c.previous == nil {
+		if related := cmp.Or(s.calls.relatedAttempts[request.RetryOf], c.search.relatedID); !related.IsZero() {
+			return c.deriveLostSpec(related), nil
+		}
+		notMember := c.newNotMemberError()
 		switch view, err := s.Get(now, request.RetryOf); {
 		case err == nil:
 			return nil, decision.NewError(decision.CodeConflict, "retry_of", "decision %s may have switched equipment: its status is %q", request.RetryOf, view.Status)
@@ -127,11 +132,22 @@ func (c *openCall) findLineage(now clock.Now) (next step, err error) {
 		}
 		return nil, notMember
 	}
-	c.action, c.lineage.Number = s.Actions.Acquire(c.previous.GetActionID()), c.previous.GetLineage().Number+1
+	c.action = s.Actions.Acquire(c.previous.GetActionID())
 	s.recoverRecord(now, c.Call, c.previous)
+	return c.deriveLineage, nil
+}
+
+func (c *openCall) newNotMemberError() error {
+	return newInvalidError("retry_of", "this station is not a known member of decision %s", c.request.RetryOf)
+}
+
+// deriveLineage needs the previous attempt's spec, and its action.
+func (c *openCall) deriveLineage(clock.Now) (step, error) {
+	s, request := c.service, &c.request
+	c.lineage.Number = c.previous.GetLineage().Number + 1
 	lineage, err := decision.NewRetryLineage(c.previous, request)
 	if !s.IsMemberOf(c.previous) {
-		err = notMember
+		err = c.newNotMemberError()
 	}
 	if err != nil {
 		return c.refuse(err), nil

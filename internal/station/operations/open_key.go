@@ -99,7 +99,17 @@ func (c *openCall) findKeyOwner(now clock.Now) (step, error) {
 			c.key.format1 = append(c.key.format1, id)
 		}
 	}
-	switch owner := selectKeyOwner(owners); {
+	owner := selectKeyOwner(owners)
+	// Another use of the key, such as a test, hides no decision that it has opened elsewhere for this action.
+	isOtherAction := func(record *decision.Record) bool {
+		return record.Spec.Action != request.Action || record.Spec.Test != request.Test
+	}
+	if own := selectKeyOwner(slices.DeleteFunc(owners, isOtherAction)); own != nil && own.Reason != decision.ReasonDuplicate {
+		if owner = own; bound != nil && isOtherAction(bound) {
+			bound = own
+		}
+	}
+	switch {
 	case bound == nil && !c.key.boundID.IsZero():
 		return c.fetchRepeat(action.Attempt{ID: c.key.boundID, Members: c.members}), nil
 	case bound != nil && bound.Reason != decision.ReasonRefused && !c.hasSpecOfRequest(&bound.Spec):

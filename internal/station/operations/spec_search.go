@@ -1,6 +1,7 @@
 package operations
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"time"
@@ -37,6 +38,8 @@ type specReply struct {
 	requestDigest uint64
 	// isLost means that the station may have lost its own record with a disk.
 	isLost bool
+	// relatedID, unless zero, is another attempt of the same action.
+	relatedID decision.ID
 }
 
 func (r *specReply) code(c *codec.Coder) {
@@ -44,6 +47,10 @@ func (r *specReply) code(c *codec.Coder) {
 	c.Text(&r.spec, rpc.MaxBodyBytes)
 	codec.Unsigned(c, &r.requestDigest, math.MaxUint64)
 	c.Flags(&r.isLost)
+	// A reply of release 0.5.0 ends here.
+	if !r.relatedID.IsZero() || c.HasInput() {
+		c.Fixed(r.relatedID[:])
+	}
 }
 
 // specSearch asks other stations for the spec of a decision. Unlike recovery it gets one before the deadline.
@@ -55,6 +62,8 @@ type specSearch struct {
 	spec, reportedSpec *decision.Spec
 	source, reportedBy fleet.StationID
 	responders         []fleet.StationID
+	// relatedID is that of any reply.
+	relatedID decision.ID
 	// requestDigest is the initiator's, or zero.
 	requestDigest                                  uint64
 	hasInitiatorReply, isLostByInitiator, hasEnded bool
@@ -119,6 +128,7 @@ func (s *specSearch) addReply(peer fleet.StationID, isCentre bool, body []byte) 
 	if s.responders = append(s.responders, peer); peer == s.id.Initiator() {
 		s.hasInitiatorReply, s.requestDigest, s.isLostByInitiator = true, reply.requestDigest, reply.isLost
 	}
+	s.relatedID = cmp.Or(s.relatedID, reply.relatedID)
 	reader := codec.NewReader([]byte(reply.spec))
 	switch spec := decision.ReadSpec(&reader, reply.id); {
 	case reader.Err() != nil || !s.id.IsZero() && s.id != reply.id:
@@ -161,6 +171,9 @@ func (s *Service) answerSpecRequest(now clock.Now, request rpc.Request, body spe
 			spec.Lineage, spec.Action = spec.GetLineage(), ""
 		}
 		reply.spec = string(spec.AppendBody(nil))
+	}
+	if record == nil {
+		reply.relatedID = s.calls.relatedAttempts[id]
 	}
 	s.RPC().Reply(now, request, codec.Encode(reply.code))
 	return nil

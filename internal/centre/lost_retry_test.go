@@ -6,13 +6,12 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/pelham-grid/gonogo/internal/base/testutil"
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
 	"github.com/pelham-grid/gonogo/internal/station/action"
 )
 
-// The members know the retry only from a round. It holds its number, so the next retry must name it, which needs its spec.
-func TestKnownIssueRetryThatOnlyALostDiskHeldEndsItsAction(t *testing.T) {
+// The members know the retry only from a round. It holds its number, so the next retry must name it, although no node has its spec.
+func TestRetryThatOnlyALostDiskHeldCanBeRetried(t *testing.T) {
 	t.Parallel()
 	runVirtualFleet(t, 3, func(f *virtualFleet) {
 		first := f.runVetoedDecision(f.stations[0], buildOrder(f.stations...))
@@ -32,11 +31,13 @@ func TestKnownIssueRetryThatOnlyALostDiskHeldEndsItsAction(t *testing.T) {
 
 		retry := buildExplicitRetry(first, f.stations...)
 		_, err := f.tryOpen(f.centres[0], retry)
-		if err != nil {
-			retry.RetryOf, retry.IdempotencyKey = lost.ID, "order-7-c"
-			_, err = f.tryOpen(f.centres[0], retry)
-		}
-		testutil.RequireKnownIssue(t, err)
-		require.ErrorContains(t, err, lost.ID.String(), "the attempt that the refusal names")
+		require.ErrorContains(t, err, lost.ID.String(), "the attempt that the conflict names")
+		retry.RetryOf, retry.IdempotencyKey = lost.ID, "order-7-c"
+		id := f.openDecision(f.centres[0], retry)
+		f.requireExecutionCount(1)
+		executed := f.executed[id].spec
+		require.Equal(t, []any{3, spec.GetActionID()}, []any{executed.Lineage.Number, executed.GetActionID()})
+		require.InDelta(t, 0.3, executed.TotalSplitBound(), 1e-5)
+		require.Equal(t, id, f.openDecision(f.centres[1], retry), "the repeat")
 	})
 }
