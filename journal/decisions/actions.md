@@ -1,5 +1,7 @@
 # One state for each action
 
+> The shorthand is [deleted](../bugs/actions/delayed-retry-overrides-cancellation.md), [refusals are saved](saved-refusals.md), and rounds carry [a summary](../bugs/actions/state-outgrows-its-round.md).
+
 This replaces the rules of [once.md](once.md) and the fixes in [bugs/actions](../bugs/actions). [Actions at a centre](centre-actions.md) covers the centre.
 
 ## Problem

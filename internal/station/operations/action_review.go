@@ -100,7 +100,7 @@ func (s *Service) vetoUninvited(now clock.Now, a *actionsync.Action, attempt *ac
 	entry, err := s.Records.FindEntry(corrected, id)
 	// A rollback or a slow clock can hide a disk loss. Once the attempt has ended, the status of a GO outranks this NO.
 	mayHideLoss := !isDraft && age < decision.MaxDeadline && (s.MayPredateStart(now, id) ||
-		s.Origin.HasEarlierDisk() && s.Origin.MayLackOpenDecisions() && now.Mono < s.Origin.StartedAt+attempt.VoteBy)
+		s.Origin.HasEarlierDisk() && id.CreatedAt().Before(s.Origin.GetLossTime().Add(decision.MaxDeadline)))
 	switch {
 	case entry != nil && !entry.HasPendingWrite():
 		s.Actions.AddRecord(a, entry.GetSaved())

@@ -1,5 +1,7 @@
 # A retry overrode a cancellation beside one that it named
 
+> The shorthand has since been [deleted](delayed-retry-overrides-cancellation.md), and the lost retry [fixed](retry-of-lost-spec.md).
+
 **Found by.** Seed 91090 of `TestRandomOperatorsAndFaults`, the only failure in seeds 91000 to 91499.
 
 **Symptom.** An operator cancelled an action at a station that was cut off. A second operator then cancelled its retry, whose members lacked the first cancellation. A further retry named only the first, and switched.
