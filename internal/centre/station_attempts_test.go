@@ -44,11 +44,14 @@ func TestExactlyOneOfSimultaneousAttemptsSwitches(t *testing.T) {
 func TestRandomAttemptsAndFaultsSwitchAtMostOnce(t *testing.T) {
 	testutil.SkipIfShort(t)
 	const seedCount = 60
-	switchedCount := 0
+	switchedCount, lostQuorumCount := 0, 0
 	for seed := range uint64(seedCount) {
 		runStations(t, 5, func(t *testing.T, f *virtualFleet) {
 			random := rand.New(rand.NewPCG(seed, 18))
 			running, ids := f.stations, []decision.ID{{}}
+			// firstGroups has the members of each first attempt but running[0], which keeps its disk.
+			var firstGroups [][2]*virtualNode
+			isReplaced := map[*virtualNode]bool{}
 			for step := range 25 {
 				index := random.IntN(len(running))
 				switch station := running[index]; random.IntN(8) {
@@ -57,6 +60,7 @@ func TestRandomAttemptsAndFaultsSwitchAtMostOnce(t *testing.T) {
 				case 1:
 					if index > 0 {
 						station.restartOn(newVirtualDisk())
+						isReplaced[station] = len(ids) > 1
 					}
 				case 2:
 					station.cutLink(time.Hour)
@@ -67,16 +71,24 @@ func TestRandomAttemptsAndFaultsSwitchAtMostOnce(t *testing.T) {
 						request = decision.Request{RetryOf: previous, IdempotencyKey: []string{"", fmt.Sprint(step)}[random.IntN(2)]}
 					}
 					request.Vote = []protocol.Vote{protocol.VoteNone, protocol.VoteYes, protocol.VoteNo}[random.IntN(3)]
-					if id, err := station.tryAttempt(request, running[0], running[1+random.IntN(len(running)-1)]); err == nil {
-						ids = append(ids, id)
+					other := running[1+random.IntN(len(running)-1)]
+					if id, err := station.tryAttempt(request, running[0], other); err == nil {
+						if ids = append(ids, id); request.RetryOf.IsZero() && station != other {
+							firstGroups = append(firstGroups, [2]*virtualNode{station, other})
+						}
 					}
 				}
 				f.runFor([]time.Duration{0, virtualLinkDelay, time.Second, attemptDeadline / 2}[random.IntN(4)])
 			}
 			f.runFor(attemptDeadline + alarmTime)
-			// With the faults over, one of these retries switches unless an earlier attempt may have.
+			// With the faults over, one of these retries switches unless an earlier attempt may have. A quorum with new disks may have lost one.
+			isUnavailable := false
 			for _, id := range ids[1:] {
-				_, _ = running[0].tryAttempt(decision.Request{RetryOf: id}, running...)
+				_, err := running[0].tryAttempt(decision.Request{RetryOf: id}, running...)
+				isUnavailable = isUnavailable || decision.GetErrorCode(err) == decision.CodeUnavailable
+			}
+			if isUnavailable && len(f.hasGo) == 0 && slices.ContainsFunc(firstGroups, func(group [2]*virtualNode) bool { return isReplaced[group[0]] && isReplaced[group[1]] }) {
+				lostQuorumCount++
 			}
 			f.runFor(attemptDeadline + alarmTime)
 			if len(f.hasGo) > 1 {
@@ -85,8 +97,8 @@ func TestRandomAttemptsAndFaultsSwitchAtMostOnce(t *testing.T) {
 			switchedCount += len(f.hasGo)
 		})
 	}
-	if switchedCount < seedCount*9/10 {
-		t.Errorf("the action switched with %d of %d seeds, expected at least 90%%", switchedCount, seedCount)
+	if switchedCount+lostQuorumCount < seedCount*9/10 {
+		t.Errorf("the action switched with %d of %d seeds, and lost the disks of a quorum with %d, expected at least 90%% in all", switchedCount, seedCount, lostQuorumCount)
 	}
 }
 

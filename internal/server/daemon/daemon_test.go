@@ -215,7 +215,7 @@ func startReadyStations(t *testing.T, configs []Config) []*testStation {
 
 func (s *testStation) makeOpenRequest(t *testing.T, members ...string) client.OpenRequest {
 	t.Helper()
-	status, err := s.Client.GetStatus(t.Context())
+	status, err := s.GetStatus(t.Context())
 	require.NoError(t, err)
 	if len(members) > 1 && !slices.Contains(members, status.Station) {
 		members = append(slices.Clip(members), status.Station)

@@ -264,7 +264,7 @@ func TestSearchFindsNoViolation(t *testing.T) {
 
 		{"2 first groups of 3", bounds{firstGroup: triple, otherFirstGroup: 0b1110, retryGroups: []indexSet{0b0011, 0b1100}, attemptLimit: 3}, []goal{otherGroupSwitches}, true},
 		{"3 members, delayed retry, refusal, disk loss", bounds{firstGroup: triple, retryGroups: tripleGroups[:3], attemptLimit: 2, refusalLimit: 1, refusedNumber: 2, diskLoss: detectedLoss}, []goal{switchFollowsRefusal}, true},
-		{"3 members, read, refused attempts, disk loss", bounds{firstGroup: triple, attemptLimit: 2, hasRead: true, withdrawals: withdrawn, diskLoss: detectedLoss}, []goal{switchFollowsDenial}, true},
+		{"3 members, read, refused attempts, disk loss", bounds{firstGroup: triple, retryGroups: []indexSet{triple}, attemptLimit: 2, hasRead: true, withdrawals: withdrawn, diskLoss: detectedLoss}, []goal{switchFollowsDenial}, true},
 		{"3 members, 3 attempts, disk loss", bounds{firstGroup: triple, retryGroups: tripleGroups, attemptLimit: 3, diskLoss: detectedLoss}, []goal{switchFollowsLoss}, true},
 		{"3 members, 3 attempts, no key, disk loss", bounds{firstGroup: triple, retryGroups: tripleGroups, attemptLimit: 3, diskLoss: detectedLoss, isKeyless: true}, []goal{switchFollowsLoss}, true},
 		{"3 members, 3 attempts, one group, rollback", bounds{firstGroup: triple, retryGroups: []indexSet{triple}, attemptLimit: 3, diskLoss: undetectedLoss}, []goal{switchFollowsLoss}, true},

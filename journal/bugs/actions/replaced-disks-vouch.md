@@ -14,6 +14,7 @@ that is dated within an hour after its loss.
 **Failed attempt.** Keeping the lower ID as a quorum, and never counting a replacement. The search switches twice all the same, since a first attempt runs no round.
 
 **Cost.** While one member of a pair is down, a retry is `unavailable`, a cancellation is incomplete, and exit code 3 is 13. Until now that held only for the lower ID.
+An action whose quorum has lost its disks has no further retry: 4 of the 60 seeds of `TestRandomAttemptsAndFaultsSwitchAtMostOnce`, which now counts those apart.
 
 **What remains.** In a fleet whose slow clocks make it seconds old, an empty disk looks like a first one, and is no known replacement.
 
