@@ -15,7 +15,7 @@ import (
 // Phase says which component drives an entry.
 type Phase uint8
 
-// The phases, in order. An entry may skip any. It returns from PhaseAlarmOnly and PhaseStored to PhaseReconciling when it learns something new.
+// The phases, in order. An entry may skip any. It returns from PhaseWaiting and PhaseStored to PhaseReconciling when it learns something new.
 const (
 	// PhaseDeciding covers the votes and the levels. Views show only the spec and the vote.
 	PhaseDeciding Phase = iota
@@ -25,8 +25,8 @@ const (
 	PhaseGathering
 	// PhaseReconciling is that of a record whose outcome, group or results need requests to the members.
 	PhaseReconciling
-	// PhaseAlarmOnly has no work left but to keep an alarm open.
-	PhaseAlarmOnly
+	// PhaseWaiting only keeps an alarm open, or waits for silent members. Such an entry can give up its slot.
+	PhaseWaiting
 	// PhaseStored is that of an entry outside the table: a copy of a stored record, which is usually finished.
 	PhaseStored
 )
@@ -77,8 +77,8 @@ type Entry struct {
 	// Latest is the state to save. While the entry is live, its Durable is current only once the member has closed, and its sets
 	// count the station's own result only once that is saved.
 	Latest decision.Record
-	// alarmOnlyElement is the position in Table.alarmOnly.
-	alarmOnlyElement *list.Element
+	// waitingElement is the position in Table.waiting.
+	waitingElement *list.Element
 }
 
 // GetID returns the ID of the decision.

@@ -25,8 +25,8 @@ const (
 	MaxEntries = MaxTrackedEntries + 256
 	// maxEvidenceEntries leaves room in a full table for what must stop a retry.
 	maxEvidenceEntries = MaxEntries + 256
-	// MaxAlarmOnlyEntries leaves half of the table to the decisions that have work to do.
-	MaxAlarmOnlyEntries = MaxTrackedEntries / 2
+	// MaxWaitingEntries leaves half of the table to the decisions that have work to do.
+	MaxWaitingEntries = MaxTrackedEntries / 2
 )
 
 // Dater dates the decisions from before the start.
@@ -67,9 +67,9 @@ type Table struct {
 	entries map[decision.ID]*Entry
 	// liveCount of the entries are live.
 	liveCount int
-	// alarmOnly has the entries in PhaseAlarmOnly, oldest first.
-	alarmOnly list.List
-	config    Config
+	// waiting has the entries in PhaseWaiting, least recently used first.
+	waiting list.List
+	config  Config
 }
 
 // ChangeKind says what has happened to an entry.
@@ -187,24 +187,24 @@ func (t *Table) HasRoom(limit int) bool { return len(t.entries)-t.liveCount < li
 
 // Remove takes an entry with no pending write out of the table.
 func (t *Table) Remove(e *Entry) {
-	t.SetAlarmOnly(e, false)
+	t.SetWaiting(e, false)
 	e.phase = PhaseStored
 	delete(t.entries, e.GetID())
 }
 
-// SetAlarmOnly moves an entry between PhaseReconciling and PhaseAlarmOnly.
-func (t *Table) SetAlarmOnly(e *Entry, isAlarmOnly bool) {
-	if isAlarmOnly && e.phase == PhaseReconciling {
-		e.phase, e.alarmOnlyElement = PhaseAlarmOnly, t.alarmOnly.PushBack(e)
-	} else if !isAlarmOnly && e.phase == PhaseAlarmOnly {
+// SetWaiting moves an entry between PhaseReconciling and PhaseWaiting.
+func (t *Table) SetWaiting(e *Entry, isWaiting bool) {
+	if isWaiting && e.phase == PhaseReconciling {
+		e.phase, e.waitingElement = PhaseWaiting, t.waiting.PushBack(e)
+	} else if !isWaiting && e.phase == PhaseWaiting {
 		e.phase = PhaseReconciling
-		t.alarmOnly.Remove(e.alarmOnlyElement)
+		t.waiting.Remove(e.waitingElement)
 	}
 }
 
-// ListExcessAlarmOnly yields the entries in PhaseAlarmOnly, oldest first, for as long as there are over MaxAlarmOnlyEntries.
-func (t *Table) ListExcessAlarmOnly(yield func(*Entry) bool) {
-	for element := t.alarmOnly.Front(); element != nil && t.alarmOnly.Len() > MaxAlarmOnlyEntries; {
+// ListExcessWaiting yields the entries in PhaseWaiting, in order, for as long as there are over MaxWaitingEntries.
+func (t *Table) ListExcessWaiting(yield func(*Entry) bool) {
+	for element := t.waiting.Front(); element != nil && t.waiting.Len() > MaxWaitingEntries; {
 		e := element.Value.(*Entry)
 		if element = element.Next(); !yield(e) {
 			return

@@ -1,7 +1,7 @@
 package recovery
 
 import (
-	"slices"
+	"time"
 
 	"github.com/pelham-grid/gonogo/internal/base/clock"
 	"github.com/pelham-grid/gonogo/internal/domain/alarm"
@@ -29,7 +29,7 @@ func (e *trackedEntry) reopenRecord(now clock.Now) {
 	e.isRetired, e.askUntil = false, now.Mono+exchangeTimeout
 }
 
-// getOpenAlarms keeps unconfirmed open for as long as a missing result can still arrive.
+// getOpenAlarms keeps unconfirmed open until the results or a resolution arrive. Only a centre resolves, so without one it expires with the record.
 func (e *trackedEntry) getOpenAlarms(now clock.Now) (open alarm.Set) {
 	if e.isRetired {
 		return 0
@@ -38,9 +38,8 @@ func (e *trackedEntry) getOpenAlarms(now clock.Now) (open alarm.Set) {
 		open = e.alarms.Without(alarm.Unconfirmed)
 	}
 	// As in the store, a wrong wall clock alone expires nothing.
-	isExpired := e.origin.IsExpired(now, e.GetID()) && now.Mono-e.DueAt >= e.config.Retention
-	if record := &e.Latest; e.alarms.Has(alarm.Unconfirmed) && !isExpired &&
-		slices.ContainsFunc(record.Spec.ListMembers(record.GetUnreported()), e.config.Directory.HasStation) {
+	isExpired := len(e.config.Centres) == 0 && e.origin.IsExpired(now, e.GetID()) && now.Mono-e.DueAt >= e.config.Retention
+	if e.alarms.Has(alarm.Unconfirmed) && !isExpired {
 		open |= alarm.Unconfirmed.If(true)
 	}
 	return open
@@ -50,26 +49,29 @@ func (e *trackedEntry) getOpenAlarms(now clock.Now) (open alarm.Set) {
 // the disk cannot save it.
 func (r *Reconciler) CountAlarms(now clock.Now) (counts alarm.Counts) {
 	for _, evicted := range r.evicted {
-		counts.Add(evicted.open)
+		counts.Add(evicted.counted)
 	}
 	for _, e := range r.tracked {
-		open := e.getOpenAlarms(now).Without(alarm.Uncertain)
-		counts.Add(open | alarm.Uncertain.If(e.isLongUncertain(now)) | alarm.Unsaved.If(r.records.IsUnsaved(now, e.Entry)))
+		counts.Add(e.getCountedAlarms(now))
 	}
 	return counts
 }
 
-// isLongUncertain reports whether the group's outcome is still unknown several seconds after the results were due.
-func (e *trackedEntry) isLongUncertain(now clock.Now) bool {
+func (e *trackedEntry) getCountedAlarms(now clock.Now) alarm.Set {
+	return e.getOpenAlarms(now).Without(alarm.Uncertain) | alarm.Uncertain.If(now.Mono >= e.getUncertainAt()) | alarm.Unsaved.If(e.records.IsUnsaved(now, e.Entry))
+}
+
+// getUncertainAt returns when an unknown outcome of the group becomes an alarm, several seconds after the results were due, or clock.Never.
+func (e *trackedEntry) getUncertainAt() time.Duration {
 	record, overdueAt := &e.Latest, e.OverdueAt
 	switch {
 	case record.Resolution != nil || record.Finished:
-		return false
+		return clock.Never
 	case record.Group == protocol.GroupUncertain:
 		// A start postpones e.OverdueAt, and must not end the alarm meanwhile.
 		overdueAt = min(overdueAt, e.DeadlineAt+e.records.GetResultTime())
 	case record.Outcome != protocol.OutcomeNone || e.origin.PredatesLoss(e.GetID()):
-		return false
+		return clock.Never
 	}
-	return now.Mono >= overdueAt+lifecycle.UnknownTimeout
+	return overdueAt + lifecycle.UnknownTimeout
 }

@@ -59,7 +59,9 @@ func (r *Reconciler) listAlarmedSpecs(member fleet.StationID, from decision.ID) 
 		}
 	}
 	for id, evicted := range r.evicted {
-		addSpec(id, evicted.members)
+		if evicted.alarms != 0 && !evicted.isRetired {
+			addSpec(id, evicted.members)
+		}
 	}
 	slices.SortFunc(specs, func(a, b *decision.Spec) int { return decision.CompareIDs(a.ID, b.ID) })
 	return specs

@@ -16,7 +16,7 @@ func TestReplacedDiskGetsEveryOpenAlarmBack(t *testing.T) {
 	for _, test := range []struct {
 		age        time.Duration
 		alarmCount int
-	}{{20 * time.Minute, 1}, {20 * time.Hour, 1}, {2 * time.Hour, 2*maxListedIDs + 1}, {2 * time.Hour, lifecycle.MaxAlarmOnlyEntries + 10}} {
+	}{{20 * time.Minute, 1}, {20 * time.Hour, 1}, {2 * time.Hour, 2*maxListedIDs + 1}, {2 * time.Hour, lifecycle.MaxWaitingEntries + 10}} {
 		t.Run(fmt.Sprint(test), func(t *testing.T) {
 			t.Parallel()
 			c := newTestCluster(t, 2, 1)

@@ -288,16 +288,16 @@ func TestDecisionOfAnEarlierVersionNeedsNoResults(t *testing.T) {
 	}
 }
 
-func TestUnconfirmedClosesWhenTheMemberLeavesTheFleet(t *testing.T) {
+func TestUnconfirmedStaysOpenAfterTheMemberLeavesTheFleet(t *testing.T) {
 	c := newTestCluster(t, 2, 1)
 	s, gone := c.stations[0], c.stations[1]
-	gone.reconciler = nil
+	gone.reconciler, gone.isRemoved = nil, true
 	id := c.executeDecision(switched, noResult)
-	c.runFor(time.Hour)
+	c.runFor(2 * exchangeTimeout)
 	s.assertAlarms(alarm.Counts{alarm.Unconfirmed: 1})
-	gone.isRemoved = true
+	s.resolveDecision(id, &decision.Resolution{By: "operator", Switched: 0b10})
 	s.assertAlarms(alarm.Counts{})
-	if c.runFor(exchangeTimeout); !s.disk.records[id].Finished {
+	if c.runFor(2 * exchangeTimeout); !s.disk.records[id].Finished {
 		t.Errorf("the record is unfinished: %+v", s.disk.records[id])
 	}
 }
@@ -305,26 +305,26 @@ func TestUnconfirmedClosesWhenTheMemberLeavesTheFleet(t *testing.T) {
 func TestAlarmsBeyondTheEntryLimitStayCounted(t *testing.T) {
 	c := newTestCluster(t, 2, 1)
 	s := c.stations[0]
-	for range lifecycle.MaxAlarmOnlyEntries + 10 {
+	for range lifecycle.MaxWaitingEntries + 10 {
 		c.executeDecision(switched, noResult)
 	}
 	c.runFor(time.Minute)
 	c.executeDecision(switched, failed)
 	c.runFor(time.Minute)
-	s.assertAlarms(alarm.Counts{alarm.Unconfirmed: lifecycle.MaxAlarmOnlyEntries + 10, alarm.Failed: 1})
-	if count := len(s.reconciler.tracked); count != lifecycle.MaxAlarmOnlyEntries || s.reconciler.CountUnresolved() != 0 {
-		t.Errorf("%d entries and %d unresolved, expected %d and 0", count, s.reconciler.CountUnresolved(), lifecycle.MaxAlarmOnlyEntries)
+	s.assertAlarms(alarm.Counts{alarm.Unconfirmed: lifecycle.MaxWaitingEntries + 10, alarm.Failed: 1})
+	if count := len(s.reconciler.tracked); count != lifecycle.MaxWaitingEntries || s.reconciler.CountUnresolved() != 0 {
+		t.Errorf("%d entries and %d unresolved, expected %d and 0", count, s.reconciler.CountUnresolved(), lifecycle.MaxWaitingEntries)
 	}
 	s.start()
 	c.runFor(25 * time.Hour)
-	s.assertAlarms(alarm.Counts{alarm.Unconfirmed: lifecycle.MaxAlarmOnlyEntries + 10})
+	s.assertAlarms(alarm.Counts{alarm.Unconfirmed: lifecycle.MaxWaitingEntries + 10})
 	for _, id := range slices.SortedFunc(maps.Keys(s.reconciler.evicted), decision.CompareIDs) {
 		if err := c.stations[1].reportResult(id, switched); err != nil {
 			t.Fatal(err)
 		}
 	}
 	c.runFor(time.Minute)
-	s.assertAlarms(alarm.Counts{alarm.Unconfirmed: lifecycle.MaxAlarmOnlyEntries})
+	s.assertAlarms(alarm.Counts{alarm.Unconfirmed: lifecycle.MaxWaitingEntries})
 }
 
 func TestResultIsRefusedWithoutExecutableGo(t *testing.T) {

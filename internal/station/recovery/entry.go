@@ -16,6 +16,12 @@ import (
 type trackedEntry struct {
 	*lifecycle.Entry
 	*environment
+	reconciliation
+	timer clock.Timer
+}
+
+// reconciliation is the part of a trackedEntry that its record does not hold. It outlasts an eviction.
+type reconciliation struct {
 	// isFetched means that this process got the record from a peer.
 	isFetched bool
 	// reported members sent any state; final members one whose outcome will not change; lost members one from a lost disk.
@@ -30,14 +36,20 @@ type trackedEntry struct {
 	alarmUntil time.Duration
 	// isRetired means that the record was finished, or is to be: only a new alarm or result reopens it.
 	isRetired bool
-	timer     clock.Timer
+	// isIdle means that nothing is left to ask or to settle.
+	isIdle bool
 }
 
 // wrapEntry does not add the result to r.tracked.
 func (r *Reconciler) wrapEntry(entry *lifecycle.Entry) *trackedEntry {
 	record := cmp.Or(entry.GetSaved(), &entry.Latest)
-	e := &trackedEntry{Entry: entry, environment: &r.environment, isRetired: record.Finished, rounds: rounds{askAt: clock.Never, askUntil: entry.DueAt + exchangeTimeout}}
+	e := &trackedEntry{Entry: entry, environment: &r.environment}
+	e.isRetired, e.askAt, e.askUntil = record.Finished, clock.Never, entry.DueAt+exchangeTimeout
 	e.timer.Fire = func(now clock.Now) { r.advanceEntry(now, e) }
+	if evicted := r.evicted[e.GetID()]; evicted != nil {
+		e.reconciliation, e.OverdueAt = evicted.reconciliation, cmp.Or(evicted.overdueAt, e.OverdueAt)
+		return e
+	}
 	if record.Finished {
 		e.alarms = lifecycle.GetAlarms(record, r.config.Self)
 		return e
@@ -118,19 +130,25 @@ func (r *Reconciler) advanceEntry(now clock.Now, e *trackedEntry) {
 	e.askCentres(now)
 	r.records.QueueWrite(e.Entry)
 	if !e.HasPendingWrite() && e.Latest.Finished && now.Mono >= e.inspectUntil {
-		r.removeEntry(now, e)
+		r.removeEntry(e)
 		return
 	}
 	e.advanceRounds(now)
 	e.updateRequests(now)
 	r.records.Publish(now, e.Entry)
-	recheckAt := clock.Never
-	if e.alarms.Has(alarm.Unconfirmed) {
-		// The record may expire, or the missing member may leave the fleet.
-		recheckAt = now.Mono + minAlarmLifetime
+	isWaiting, recheckAt := e.isWaiting(now), clock.Never
+	switch r.records.SetWaiting(e.Entry, isWaiting); {
+	case !isWaiting && !r.records.HasRoom(lifecycle.MaxWaitingEntries):
+		recheckAt = now.Mono + roundDelay // A member may have become silent.
+	case e.alarms.Has(alarm.Unconfirmed):
+		recheckAt = now.Mono + minAlarmLifetime // The record may expire.
 	}
-	r.timers.Set(&e.timer, now.FindNextTime(e.askAt, e.askUntil, e.inspectUntil,
-		e.getAbstainAt(), e.centreTimeoutAt, e.UnsavedAt, e.OverdueAt, e.GetPublishTime(), e.alarmUntil, recheckAt))
+	r.timers.Set(&e.timer, now.FindNextTime(e.askAt, e.getNextTimeout(now), recheckAt))
+}
+
+// getNextTimeout returns when time alone next changes e, apart from its rounds.
+func (e *trackedEntry) getNextTimeout(now clock.Now) time.Duration {
+	return now.FindNextTime(e.askUntil, e.inspectUntil, e.getAbstainAt(), e.centreTimeoutAt, e.UnsavedAt, e.OverdueAt, e.GetPublishTime(), e.alarmUntil)
 }
 
 func (e *trackedEntry) settleRecord(now clock.Now) {
@@ -154,10 +172,9 @@ func (e *trackedEntry) settleRecord(now clock.Now) {
 	}
 	e.settleUnverifiedTimerMembers()
 	e.raiseAlarms(now)
-	isIdle := e.getAwaitedMembers(now) == 0 && record.Confirmation != decision.ConfirmationPending && !e.isVerifyingTime(record) &&
+	e.isIdle = e.getAwaitedMembers(now) == 0 && record.Confirmation != decision.ConfirmationPending && !e.isVerifyingTime(record) &&
 		record.UnverifiedTimerMembers == 0 && (record.Outcome != protocol.OutcomeNone || e.origin.PredatesLoss(e.GetID()))
-	record.Finished = isIdle && e.getOpenAlarms(now) == 0
-	e.records.SetAlarmOnly(e.Entry, isIdle && !record.Finished)
+	record.Finished = e.isIdle && e.getOpenAlarms(now) == 0
 	if record.Finished {
 		record.Timers = decision.SavedTimers{}
 	}

@@ -45,7 +45,7 @@ func (e *trackedEntry) buildStateItem(now clock.Now, receiver fleet.StationID, r
 		hasStartedBeforeClose: e.hasProvenAbstention(now, saved),
 	}
 	hasOutcome := state.report.Outcome != protocol.OutcomeNone
-	isUnknown := !hasOutcome && (saved.Finished || e.GetPhase() == lifecycle.PhaseAlarmOnly)
+	isUnknown := !hasOutcome && (saved.Finished || e.isIdle)
 	isSilent := hasOutcome && e.Latest.Result == decision.ResultNone && now.Mono >= e.OverdueAt && !e.IsLive()
 	state.isFinal, state.memberStateSets.progress = hasOutcome || isUnknown, e.progress
 	state.memberStateSets.mergeProgress(progress{

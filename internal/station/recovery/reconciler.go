@@ -51,9 +51,8 @@ type Reconciler struct {
 	catchUp catchUp
 	history historyCheck
 
-	tracked  map[decision.ID]*trackedEntry
-	evicted  map[decision.ID]*evictedAlarm
-	overflow overflowScan
+	tracked map[decision.ID]*trackedEntry
+	eviction
 	// peerLosses holds the time of the first disk loss that each peer has shown in its catch-up.
 	peerLosses map[fleet.StationID]time.Time
 	// heldMessages wait for a read.
@@ -65,11 +64,12 @@ func New(now clock.Now, config Config) *Reconciler {
 	config.Recovered.Unfinished = nil
 	r := &Reconciler{
 		environment: environment{config: config, records: config.Records, origin: &config.Records.Origin, requests: map[stateRequest]rpc.CallID{}},
-		tracked:     map[decision.ID]*trackedEntry{}, evicted: map[decision.ID]*evictedAlarm{}, peerLosses: map[fleet.StationID]time.Time{},
+		tracked:     map[decision.ID]*trackedEntry{}, peerLosses: map[fleet.StationID]time.Time{},
 	}
+	r.evicted, r.probed = map[decision.ID]*evictedEntry{}, map[fleet.StationID]bool{}
 	r.finder = finder{environment: &r.environment, lookups: map[decision.ID]*lookup{}}
 	r.catchUp = catchUp{environment: &r.environment, finder: &r.finder}
-	r.catchUp.timer.Fire, r.overflow.timer.Fire = r.catchUp.advanceCatchUp, r.scanOverflow
+	r.catchUp.timer.Fire, r.reloadTimer.Fire = r.catchUp.advanceCatchUp, r.reloadEntries
 	// The previous process may have stopped in the middle of its catch-up.
 	if isLost := config.Recovered.DiskLost; isLost || now.Wall.Before(r.origin.GetLossTime().Add(catchUpTimeout)) {
 		r.catchUp.startCatchUp(now, isLost)
@@ -84,7 +84,7 @@ func (r *Reconciler) Advance(now clock.Now) {
 	r.ApplyChanges(now)
 	r.history.noteHistorySuspicion(now)
 	r.timers.FireDue(now)
-	r.evictAlarmOnlyEntries(now)
+	r.evictWaitingEntries(now)
 }
 
 // GetWakeTime returns the monotonic time of the next Advance, or clock.Never.

@@ -28,6 +28,10 @@ func IsKind(kind rpc.Kind) bool {
 
 // HandleEvent takes each event for which IsKind holds. A malformed message changes nothing.
 func (r *Reconciler) HandleEvent(now clock.Now, event *rpc.Event) {
+	if event.Owner == (memberProbe{}) {
+		r.handleProbeEvent(now, event)
+		return
+	}
 	if key, isStateRequest := event.Owner.(stateRequest); isStateRequest {
 		r.cancelRequest(key.station, key.id)
 	} else if event.Kind == rpc.KindRecentPage && event.Type == rpc.EventDone {

@@ -10,6 +10,12 @@ import (
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
 )
 
+func (s *testStation) resolveDecision(id decision.ID, resolution *decision.Resolution) {
+	s.cluster.t.Helper()
+	_, err := repeatCall(s, func(now clock.Now) (any, error) { return nil, s.reconciler.Resolve(now, id, resolution) })
+	require.NoError(s.cluster.t, err)
+}
+
 func TestRestartedMemberRaisesNoUnconfirmedAfterTheResolution(t *testing.T) {
 	t.Parallel()
 	for _, isResolved := range []bool{false, true} {
@@ -19,10 +25,7 @@ func TestRestartedMemberRaisesNoUnconfirmedAfterTheResolution(t *testing.T) {
 		id := c.executeDecision(decision.ResultNone, switched)
 		c.runFor(time.Minute)
 		if station.start(); isResolved {
-			_, err := repeatCall(station, func(now clock.Now) (any, error) {
-				return nil, station.reconciler.Resolve(now, id, &decision.Resolution{By: "operator", Switched: 0b01})
-			})
-			require.NoError(t, err)
+			station.resolveDecision(id, &decision.Resolution{By: "operator", Switched: 0b01})
 		}
 		c.runFor(time.Minute)
 		station.assertEventCount(id, decision.EventResolved, encodeFlag(isResolved, 1))

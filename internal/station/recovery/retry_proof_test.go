@@ -22,7 +22,9 @@ func TestConflictingResultWithAFullTableIsSavedOrBusy(t *testing.T) {
 		ids = append(ids, record.Spec.ID)
 	}
 	for range lifecycle.MaxEntries {
-		s.release(s.closeWithResult(newOpenRecord(c.newSpec(c.stations...), k), decision.ResultSwitched))
+		spec := c.newSpec(c.stations...)
+		spec.Deadline = decision.MaxDeadline // An entry keeps its slot until it is due.
+		s.release(s.closeWithResult(newOpenRecord(spec, k), decision.ResultSwitched))
 	}
 	c.runFor(testDeadline + time.Second)
 	codeCounts := map[decision.ErrorCode]int{}

@@ -8,30 +8,22 @@ import (
 	"github.com/pelham-grid/gonogo/internal/station/lifecycle"
 )
 
-// overflowScan finds the unfinished records that did not fit into memory.
-type overflowScan struct {
-	isPending bool
-	// from is at or below the lowest ID left on disk.
-	from  decision.ID
-	timer clock.Timer
-}
-
-// Track takes over a saved record that is not finished.
+// Track takes over a saved record that is not finished. If the table is full, the record waits on disk for a slot.
 func (r *Reconciler) Track(now clock.Now, record decision.Record) {
-	id, limit := record.Spec.ID, lifecycle.MaxTrackedEntries
-	if record.Confirmation == decision.ConfirmationPending {
-		limit = lifecycle.MaxEntries
+	if r.records.GetEntry(record.Spec.ID) != nil {
+		return
 	}
-	switch {
-	case r.records.GetEntry(id) != nil:
-	case r.records.HasRoom(limit):
-		e := r.wrapEntry(r.records.NewEntry(now, record, true))
-		// The alarms that the live decision raised stay counted without a gap.
-		e.raiseAlarms(now)
-		e.alarmUntil = min(e.alarmUntil, max(now.ToMono(cmp.Or(record.AlarmedAt, record.ExecuteAt()).Add(alarmLifetime)), now.Mono+minAlarmLifetime))
-		r.retainEntry(now, e)
-	case !r.overflow.isPending || decision.CompareIDs(id, r.overflow.from) < 0:
-		r.overflow.isPending, r.overflow.from = true, id
+	e := r.wrapEntry(r.records.NewEntry(now, record, true))
+	// The alarms that the live decision raised stay counted without a gap.
+	e.raiseAlarms(now)
+	e.alarmUntil = min(e.alarmUntil, max(now.ToMono(cmp.Or(record.AlarmedAt, record.ExecuteAt()).Add(alarmLifetime)), now.Mono+minAlarmLifetime))
+	if (e.hasDeadline() || r.records.HasRoom(lifecycle.MaxTrackedEntries)) && r.retainEntry(now, e) {
+		return
+	}
+	r.removeEvictedEntry(e.GetID())
+	evicted := r.addEvictedEntry(now, e)
+	if r.queueReload(now, evicted); e.hasDeadline() {
+		r.reloadQueue.MoveToFront(evicted.queueElement)
 	}
 }
 
@@ -76,58 +68,31 @@ func (r *Reconciler) retainEntry(now clock.Now, e *trackedEntry) bool {
 	if id := e.GetID(); r.tracked[id] == nil {
 		r.tracked[id] = e
 		r.finder.removeLookup(id)
-		if evicted := r.evicted[id]; evicted != nil {
-			e.alarms, e.alarmUntil = evicted.alarms, evicted.alarmUntil
-			r.removeEvictedAlarm(id)
-		}
+		r.removeEvictedEntry(id)
 	}
+	r.records.SetWaiting(e.Entry, false)
 	r.timers.Set(&e.timer, now.Mono)
 	return true
 }
 
-// CountUnresolved returns the number of decisions in memory that are being reconciled or recovered.
+// CountUnresolved returns the number of decisions that are being reconciled or recovered.
 func (r *Reconciler) CountUnresolved() (count int) {
 	for _, e := range r.tracked {
-		if e.GetSaved() == nil || !e.GetSaved().Finished && (e.GetPhase() != lifecycle.PhaseAlarmOnly || e.HasPendingWrite()) {
+		if e.GetSaved() == nil || !e.GetSaved().Finished && (!e.isIdle || e.HasPendingWrite()) {
 			count++
 		}
+	}
+	for _, evicted := range r.evicted {
+		count += encodeFlag(!evicted.isIdle, 1)
 	}
 	return count
 }
 
-func (r *Reconciler) removeEntry(now clock.Now, e *trackedEntry) {
+func (r *Reconciler) removeEntry(e *trackedEntry) {
 	delete(r.tracked, e.GetID())
 	r.records.Remove(e.Entry)
 	r.timers.Set(&e.timer, clock.Never)
 	for _, member := range e.Latest.Spec.Members {
 		r.cancelRequest(member, e.GetID())
-	}
-	if r.overflow.isPending {
-		r.timers.Expedite(&r.overflow.timer, now.Mono+overflowScanInterval)
-	}
-}
-
-func (r *Reconciler) scanOverflow(now clock.Now) {
-	o := &r.overflow
-	scan := lifecycle.IDScan{From: o.from, MaxScanned: maxScannedRecords, MaxIDs: maxScannedRecords}
-	scan.IsSelected = func(record *decision.Record) bool { return !record.Finished }
-	page, err := r.records.Reader.ScanIDs("unfinished", scan)
-	isComplete := err == nil
-	for _, id := range page.IDs {
-		if r.records.GetEntry(id) != nil || r.evicted[id] != nil {
-			continue
-		}
-		record, err := r.records.Reader.LoadRecord(id)
-		if err != nil || !r.records.HasRoom(lifecycle.MaxTrackedEntries) {
-			isComplete = false
-		} else if record != nil && !record.Finished {
-			r.Track(now, *record)
-		}
-	}
-	if isComplete {
-		o.from, o.isPending = page.Next, !page.Next.IsZero()
-	}
-	if o.isPending && r.records.HasRoom(lifecycle.MaxTrackedEntries) {
-		r.timers.Set(&o.timer, now.Mono+overflowScanInterval)
 	}
 }

@@ -78,12 +78,16 @@ const (
 // Reads of the archive.
 const (
 	// maxScannedRecords keeps one scan from delaying the reads behind it.
-	maxScannedRecords    = 256
-	overflowScanInterval = 100 * time.Millisecond
+	maxScannedRecords = 256
+	reloadInterval    = 100 * time.Millisecond
+	// maxReloadDelay limits the backoff of an evicted entry whose members stay silent.
+	maxReloadDelay = time.Hour
 )
 
 // Limits of memory.
 const (
+	// maxEvictedAlarms is over twice a station's decisions in a day at the fleet's mean rate. Their records stay in the log.
+	maxEvictedAlarms = 20_000
 	// Clients and peers have separate limits, so that neither can exclude the other.
 	maxClientLookups = 256
 	maxPeerLookups   = 1024
