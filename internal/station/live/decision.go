@@ -1,6 +1,7 @@
 package live
 
 import (
+	"container/list"
 	"fmt"
 	"time"
 
@@ -23,6 +24,10 @@ type Decision struct {
 	route     route
 	execution execution
 	action    actionLink
+	// endedElement is the position in Set.ended, or nil.
+	endedElement *list.Element
+	// isEvicted means that the decision has left Set.ended, and retires before its time of execution.
+	isEvicted bool
 
 	// progress is the fullest state that the route has reported, and voted the members known to have voted YES.
 	progress protocol.State
@@ -110,8 +115,9 @@ func (m *Decision) setTimerOrRetire(now clock.Now) {
 	switch {
 	case !m.member.IsClosed() && now.Mono < m.getCloseAt():
 		wakeAt = min(m.getCloseAt(), m.getNextClaimAttempt(now), m.action.wakeAt)
-	case now.Mono < m.getExecuteAt():
+	case now.Mono < m.getExecuteAt() && !m.isEvicted:
 		wakeAt = m.getExecuteAt()
+		m.limitEndedDecisions(now)
 	case m.Latest.Execution == decision.ExecutionScheduled:
 		wakeAt = now.Mono + claimRetryInterval
 	case m.Latest.Execution == decision.ExecutionDue:
@@ -128,6 +134,21 @@ func (m *Decision) setTimerOrRetire(now clock.Now) {
 		wakeAt = m.execution.getOverdueAt()
 	}
 	m.node.Timers.Set(&m.timer, min(wakeAt, now.FindNextTime(m.GetPublishTime())))
+}
+
+// limitEndedDecisions counts m as ended once its NO-GO is on disk, and evicts the oldest such decision beyond the limit.
+// No member of these decisions can have GO, so the time of their retirement says nothing of a threshold that is in use.
+func (m *Decision) limitEndedDecisions(now clock.Now) {
+	if m.endedElement != nil || !m.IsAllNoGo() || m.member.GetLatest().Level > 0 || m.HasPendingWrite() {
+		return
+	}
+	ended := &m.set.ended
+	m.endedElement = ended.PushBack(m)
+	if ended.Len() > maxEndedDecisions {
+		oldest := ended.Remove(ended.Front()).(*Decision)
+		oldest.endedElement, oldest.isEvicted = nil, true
+		m.node.Timers.Expedite(&oldest.timer, now.Mono)
+	}
 }
 
 // recordOutcome fills in the record of a member that has just closed.
@@ -185,7 +206,9 @@ const forgetSlack = 100 * time.Millisecond
 func (m *Decision) retire(now clock.Now) {
 	s, id := m.set, m.GetID()
 	m.route.close(now)
-	delete(s.decisions, id)
+	if delete(s.decisions, id); m.endedElement != nil {
+		s.ended.Remove(m.endedElement)
+	}
 	s.Actions.Release(m.action.Action)
 	if s.Records.EndLive(&m.Entry); !m.Latest.Finished {
 		s.Reconciler.Track(s.CorrectClock(now), m.Latest)

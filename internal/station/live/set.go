@@ -5,6 +5,7 @@
 package live
 
 import (
+	"container/list"
 	"iter"
 	"maps"
 	"slices"
@@ -16,8 +17,12 @@ import (
 	"github.com/pelham-grid/gonogo/internal/station/node"
 )
 
-// MaxDecisions bounds memory. Admission refuses far below it.
-const MaxDecisions = 1 << 14
+const (
+	// MaxDecisions bounds memory. It exceeds maxEndedDecisions plus the decisions that the ledgers admit on a member's links.
+	MaxDecisions = 1 << 14
+	// maxEndedDecisions without a level stay live before their time of execution, and repeat their NO to a relay that has lost it.
+	maxEndedDecisions = 1 << 10
+)
 
 // Set is the live decisions of one station, and what they need to know of its controller.
 type Set struct {
@@ -25,6 +30,8 @@ type Set struct {
 	decisions map[decision.ID]*Decision
 	// executed holds the retired decisions whose execution window is open, for further listeners.
 	executed map[decision.ID]*execution
+	// ended has the *Decision values that maxEndedDecisions limits, oldest first.
+	ended list.List
 	// unannounced waits for the station to catch up before its controller is asked to vote.
 	unannounced   []*Decision
 	unsavedChecks unsavedChecks

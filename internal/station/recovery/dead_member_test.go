@@ -76,3 +76,14 @@ func TestEvictedEntriesResumeWhenTheirMemberReturns(t *testing.T) {
 	s.assertAlarms(alarm.Counts{})
 	c.assertIdle()
 }
+
+func TestAmendedNoGoHoldsNoSlotUntilItsDeadline(t *testing.T) {
+	c := newTestCluster(t, 2, 1)
+	s, spec := c.stations[0], c.newSpec(c.stations...)
+	spec.Deadline = decision.MaxDeadline
+	require.NoError(t, s.records.AddVetoedRecord(c.getNow(), decision.Record{Spec: spec}))
+	s.advance()
+	c.runFor(time.Second)
+	require.Nil(t, s.records.GetEntry(spec.ID))
+	s.assertAnswer(spec.ID, "no_go/all_no_go/")
+}

@@ -118,7 +118,10 @@ func (r *Reconciler) RetimeOpenRecords(now clock.Now) {
 
 // advanceEntry draws all conclusions that e allows, then queues its write and its requests.
 func (r *Reconciler) advanceEntry(now clock.Now, e *trackedEntry) {
-	if now.Mono < e.DueAt {
+	if now.Mono < e.DueAt && e.isComplete(now) {
+		r.removeEntry(e) // A NO-GO has been amended long before its deadline.
+		return
+	} else if now.Mono < e.DueAt {
 		wakeAt := e.DueAt
 		if e.Latest.FirstCutoff != 0 && r.origin.IsSuspect(&e.Latest) {
 			wakeAt = now.Mono + minRetryDelay // DueAt is T(K), which no timer may show.
@@ -129,7 +132,7 @@ func (r *Reconciler) advanceEntry(now clock.Now, e *trackedEntry) {
 	e.settleRecord(now)
 	e.askCentres(now)
 	r.records.QueueWrite(e.Entry)
-	if !e.HasPendingWrite() && e.Latest.Finished && now.Mono >= e.inspectUntil {
+	if e.isComplete(now) {
 		r.removeEntry(e)
 		return
 	}
@@ -144,6 +147,11 @@ func (r *Reconciler) advanceEntry(now clock.Now, e *trackedEntry) {
 		recheckAt = now.Mono + minAlarmLifetime // The record may expire.
 	}
 	r.timers.Set(&e.timer, now.FindNextTime(e.askAt, e.getNextTimeout(now), recheckAt))
+}
+
+// isComplete reports whether the record is finished on disk, and needs no entry.
+func (e *trackedEntry) isComplete(now clock.Now) bool {
+	return !e.HasPendingWrite() && e.Latest.Finished && now.Mono >= e.inspectUntil
 }
 
 // getNextTimeout returns when time alone next changes e, apart from its rounds.

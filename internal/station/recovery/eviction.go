@@ -47,7 +47,7 @@ type memberProbe struct{}
 
 // hasDeadline reports whether the controller waits for an outcome or a confirmation of e.
 func (e *trackedEntry) hasDeadline() bool {
-	return e.Latest.Outcome == protocol.OutcomeNone || e.Latest.Confirmation == decision.ConfirmationPending || e.isCheckingTime(&e.Latest)
+	return e.Latest.Outcome == protocol.OutcomeNone || e.Latest.Confirmation == decision.ConfirmationPending
 }
 
 // getWaitingSince returns when an entry without an outcome has asked for long enough to give up its slot.
