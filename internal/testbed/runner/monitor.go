@@ -67,9 +67,10 @@ func (m *monitor) sampleUntil(ctx context.Context) {
 	m.readCPUUsage()
 	var worstLateness time.Duration
 	for count := 1; sleepUntil(ctx, m.run.startAt.Add(max(m.run.getElapsed(), 0).Truncate(sampleInterval)+sampleInterval)); count++ {
+		forwardedBefore := m.previous.Forwarded
 		traffic, health := m.recordSample(processesPerSample)
 		if worstLateness = max(worstLateness, health.MaxLateness); count%samplesPerProgress == 0 && m.run.showsProgress {
-			m.logProgress(traffic, health.CPU, worstLateness)
+			m.logProgress(traffic, m.previous.Forwarded-forwardedBefore, health.CPU, worstLateness)
 			worstLateness = 0
 		}
 	}
@@ -178,15 +179,20 @@ func (m *monitor) readNodeMemory(processCount int) (rssBytes, pssBytes uint64) {
 	return rssBytes, pssBytes
 }
 
-func (m *monitor) logProgress(traffic *history.Traffic, cpuShare float64, lateness time.Duration) {
-	r := m.run
+// computeLossShare refers to the datagrams that ended on this host. One of many hosts also drops those that others have sent.
+func computeLossShare(traffic *history.Traffic, forwardedCount uint64) float64 {
 	var dropCount uint64
 	for _, count := range traffic.Drops {
 		dropCount += count
 	}
+	return float64(dropCount) / float64(max(dropCount+forwardedCount, 1))
+}
+
+func (m *monitor) logProgress(traffic *history.Traffic, forwardedCount uint64, cpuShare float64, lateness time.Duration) {
+	r := m.run
 	r.logf("%6.1fs  submitted %d, refused %d, GO %d, not GO %d | %d datagrams/s, %.0f%% lost | CPU %.0f%%, proxy late by %v at most, machine drops %d",
 		r.getElapsed().Seconds(), r.progress.submitted.Load(), r.progress.refused.Load(), r.progress.goCount.Load(), r.progress.otherCount.Load(),
-		traffic.Datagrams, 100*float64(dropCount)/float64(max(traffic.Datagrams, 1)),
+		traffic.Datagrams, 100*computeLossShare(traffic, forwardedCount),
 		100*cpuShare, lateness.Round(100*time.Microsecond), m.previous.GetMachineDrops())
 }
 
