@@ -32,6 +32,8 @@ A node has caught up once it has compared with one that has. Some node must be t
 **An isolated tower that restarts as a whole stays out.** Its stations see the same whether or not a key was revoked while they were off, so any rule that starts them in one run starts them
 in the other. An operator can tell the runs apart. A reload counts as that word only if `fleet_file` was written since the start, because reloads also serve tokens and certificates.
 
+A decision that a centre opened ends when its initiator learns that the centre's key is gone, by the same rule as for a member's key.
+
 ## What no design can give
 
 | Wish | The two runs that a node cannot tell apart |

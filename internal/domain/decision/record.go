@@ -41,7 +41,7 @@ const (
 	ReasonNoController Reason = "no_controller"
 	// ReasonCloned means that a second live process holds the key of the member in HeldUpBy.
 	ReasonCloned Reason = "cloned"
-	// ReasonKeyRevoked means that this station's fleet lost the key of a member while the decision ran.
+	// ReasonKeyRevoked means that this station's fleet lost the key of a member, or of the opening centre, while the decision ran.
 	ReasonKeyRevoked Reason = "key_revoked"
 	// ReasonDuplicate means that the member in HeldUpBy holds another attempt of the same action, which
 	// has switched or still may. Note is its ID.

@@ -80,6 +80,8 @@ type Request struct {
 	IdempotencyKey string
 	KeyScope       KeyScope
 	KeyUse         KeyUse
+	// Centre is the authenticated centre that has sent the request to this station, or zero.
+	Centre fleet.StationID
 	// HasMismatchedNames means that the caller's fleet file gives Members other names, so no decision may be opened.
 	HasMismatchedNames bool
 }

@@ -143,6 +143,7 @@ func (s *Station) startOpening(now clock.Now, request rpc.Request, call *Call) {
 	}
 	// The host looks the key up even if the fleet lacks a member.
 	resolved, namesErr := s.resolveRequest(call)
+	resolved.Centre = request.Peer
 	s.calls.writes[s.host.Open(now, resolved)] = startedWrite{request, namesErr}
 }
 

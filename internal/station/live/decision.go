@@ -7,6 +7,7 @@ import (
 
 	"github.com/pelham-grid/gonogo/internal/base/clock"
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
+	"github.com/pelham-grid/gonogo/internal/domain/fleet"
 	"github.com/pelham-grid/gonogo/internal/domain/protocol"
 	"github.com/pelham-grid/gonogo/internal/planning/planner"
 )
@@ -43,7 +44,9 @@ type Decision struct {
 	// refusal is set if the route has refused the decision that this station has opened.
 	refusal *decision.Error
 
-	// hasRevokedMember means that the fleet has lost the key that a member had when this station joined.
+	// openingCentre is the centre for which this station has opened the decision, or zero. No restart needs it, since the station then claims no level.
+	openingCentre fleet.StationID
+	// hasRevokedMember means that the fleet has lost the key that a member or openingCentre had when this station joined.
 	hasRevokedMember bool
 	// isApproved means that a controller with an interlock has voted YES.
 	isApproved bool

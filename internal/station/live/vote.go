@@ -13,7 +13,7 @@ var stationVetoNotes = map[decision.Reason]string{
 	decision.ReasonRiskCeiling: "the split bound is above the station's risk ceiling",
 	decision.ReasonClockOffset: "the station's clock is out of step",
 	decision.ReasonCloned:      "two live processes hold the station's key",
-	decision.ReasonKeyRevoked:  "a member has been removed from the station's fleet file, or has a new key there",
+	decision.ReasonKeyRevoked:  "a member or the opening centre has been removed from the station's fleet file, or has a new key there",
 	decision.ReasonUnsupported: "the request uses a feature that the station's release lacks",
 	decision.ReasonDraining:    "the station is draining",
 }

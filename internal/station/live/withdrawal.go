@@ -9,7 +9,10 @@ import (
 	"github.com/pelham-grid/gonogo/internal/domain/protocol"
 )
 
-// WithdrawFromRevokedGroups stops this station's claims in each live decision with a member whose key in previous the fleet
+// SetOpeningCentre takes the centre that has asked this station to open the decision, or zero.
+func (m *Decision) SetOpeningCentre(centre fleet.StationID) { m.openingCentre = centre }
+
+// WithdrawFromRevokedGroups stops this station's claims in each live decision with a member or an opening centre whose key in previous the fleet
 // now lacks. The end of that key's session is not enough, since a relay with the previous fleet still counts its claims.
 func (s *Set) WithdrawFromRevokedGroups(now clock.Now, previous *fleet.Fleet) {
 	isRevoked := func(id fleet.StationID) bool {
@@ -17,7 +20,7 @@ func (s *Set) WithdrawFromRevokedGroups(now clock.Now, previous *fleet.Fleet) {
 		return before != nil && (after == nil || after.PublicKey != before.PublicKey)
 	}
 	for _, m := range s.listInOrder() {
-		if !slices.ContainsFunc(m.Latest.Spec.Members, isRevoked) {
+		if !slices.ContainsFunc(m.Latest.Spec.Members, isRevoked) && !isRevoked(m.openingCentre) {
 			continue
 		}
 		m.hasRevokedMember = true

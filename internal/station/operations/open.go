@@ -94,6 +94,7 @@ func (c *openCall) startDecision(now clock.Now, id decision.ID, plan *planner.Pl
 	if err != nil {
 		return nil, err
 	}
+	m.SetOpeningCentre(request.Centre)
 	if m.IsAwaitingReservation() && request.Vote == protocol.VoteNo {
 		s.castVeto(now, m, request.Note)
 	} else if m.IsAwaitingReservation() && request.Vote == protocol.VoteYes {
