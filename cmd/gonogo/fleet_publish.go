@@ -58,7 +58,7 @@ Run it again with the same file to see who lags now.`,
 	}
 	flags := command.Flags()
 	flags.IntVar(&options.confirmed.removalCount, "confirm-removals", 0, "`count` of stations and signers that the file removes or re-keys, in place of the question")
-	flags.IntVar(&options.confirmed.restorationCount, "confirm-restorations", 0, "`count` of removed stations that the file restores, in place of the question")
+	flags.IntVar(&options.confirmed.restorationCount, "confirm-restorations", 0, "`count` of removed stations and replaced keys that the file restores, in place of the question")
 	flags.BoolVar(&options.isDryRun, "dry-run", false, "only show what would change")
 	flags.DurationVar(&options.wait, "wait", 90*time.Second, "how long to wait for every node; 0s returns once the centre has saved the file")
 	return newClientCommand(command, func(ctx context.Context, centre *stationSession, args []string) error {
@@ -122,7 +122,7 @@ func printPublication(output io.Writer, current, next *fleet.Fleet) (changes key
 	changes.removalCount = printSignerChanges(output, current, next) + len(current.ListAbsentFrom(next))
 	for _, station := range next.Stations() {
 		switch old := current.FindByID(station.ID); {
-		case old == nil && current.HasIssuedID(station.ID):
+		case old == nil && (current.HasIssuedID(station.ID) || current.IsReplacedKey(station.PublicKey)):
 			changes.restorationCount++
 		case old == nil:
 		case old.PublicKey != station.PublicKey:

@@ -137,6 +137,8 @@ func printFleetChanges(output io.Writer, previous, built *fleet.Fleet) {
 		switch old := previous.FindByID(station.ID); {
 		case old == nil && previous.HasIssuedID(station.ID):
 			fmt.Fprintf(output, "restored %s (ID %d), with the key that it had at its removal\n", station.Name, station.ID)
+		case old == nil && previous.IsReplacedKey(station.PublicKey):
+			fmt.Fprintf(output, "restored a replaced key as %s (ID %d)\n", station.Name, station.ID)
 		case old == nil:
 			fmt.Fprintf(output, "added %s (ID %d)\n", station.Name, station.ID)
 		case old.Name != station.Name:

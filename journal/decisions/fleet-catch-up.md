@@ -40,4 +40,5 @@ A decision that a centre opened ends when its initiator learns that the centre's
 |---|---|
 | A lagging node distrusts a removed key | A tower is cut off, with and without a revocation elsewhere. Only a lease separates them, and then every cut ends the tower's decisions. `publish` names the nodes instead |
 | Two centres never publish different files with one serial number | The other centre is down, or is cut off and publishing. Waiting for it would block a revocation whenever one centre is down. Both commands now fail and name the other centre. Choosing a winner would silently drop the loser's revocation |
+| No decision stays `uncertain` while a fleet has two wire versions | The member of the other version has stopped at the level below the threshold, or has reached it. The two cannot exchange a datagram, which is the cut link of the bound |
 | One stolen signing key cannot remove the others | The thief removes the owner's key, or the owner removes a stolen one. With two signers the files are symmetric. Three keys and two signatures would separate them, and need two keys at every revocation |

@@ -34,8 +34,8 @@ type lineage struct {
 	nextID StationID
 	// removed is in order of removal.
 	removed []removedStation
-	// rekeyed has, in ascending order, each ID whose key a build has replaced.
-	rekeyed []StationID
+	// rekeyed has the keys that builds have replaced, oldest first.
+	rekeyed []removedStation
 	// signerLists has the value of each signers attribute, oldest first.
 	signerLists []string
 	// signed is nil unless the fleet's file has a signature.
@@ -50,8 +50,30 @@ func (f *Fleet) HasIssuedID(id StationID) bool { return id != 0 && id < f.nextID
 
 // HasReplacedKey reports whether a predecessor of f had another key for id.
 func (f *Fleet) HasReplacedKey(id StationID) bool {
-	_, found := slices.BinarySearch(f.rekeyed, id)
-	return found
+	return len(f.rekeyed) > 0 && f.getReplacedKeys().hasID[id]
+}
+
+// IsReplacedKey reports whether a build has replaced key.
+func (f *Fleet) IsReplacedKey(key PublicKey) bool {
+	return len(f.rekeyed) > 0 && f.getReplacedKeys().hasKey[key.computeFingerprint()]
+}
+
+// replacedKeys indexes lineage.rekeyed.
+type replacedKeys struct {
+	hasID  map[StationID]bool
+	hasKey map[keyFingerprint]bool
+}
+
+type replacedKeysKey struct{}
+
+func (f *Fleet) getReplacedKeys() *replacedKeys {
+	return f.Memoize(replacedKeysKey{}, func() any {
+		index := &replacedKeys{map[StationID]bool{}, map[keyFingerprint]bool{}}
+		for _, replaced := range f.rekeyed {
+			index.hasID[replaced.id], index.hasKey[replaced.keyFingerprint] = true, true
+		}
+		return index
+	}).(*replacedKeys)
 }
 
 // ListRekeyedIn returns the IDs for which other has another key than f.
@@ -134,10 +156,12 @@ func (f *Fleet) deriveLineage(previous *Fleet) lineage {
 	for _, station := range previous.ListAbsentFrom(f) {
 		removed = append(removed, removedStation{station.ID, station.PublicKey.computeFingerprint()})
 	}
-	rekeyed := append(previous.ListRekeyedIn(f), previous.rekeyed...)
-	slices.Sort(rekeyed)
+	rekeyed := slices.Clone(previous.rekeyed)
+	for _, id := range previous.ListRekeyedIn(f) {
+		rekeyed = append(rekeyed, removedStation{id, previous.FindByID(id).PublicKey.computeFingerprint()})
+	}
 	return lineage{
-		serial: previous.serial + 1, nextID: max(f.nextID, previous.nextID), rekeyed: slices.Compact(rekeyed),
+		serial: previous.serial + 1, nextID: max(f.nextID, previous.nextID), rekeyed: rekeyed[max(0, len(rekeyed)-maxRemovedStations):],
 		removed: removed[max(0, len(removed)-maxRemovedStations):], signerLists: previous.signerLists,
 	}
 }

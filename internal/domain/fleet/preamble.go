@@ -56,8 +56,8 @@ func writeAttributes(output io.Writer, f *Fleet) error {
 	for _, removed := range f.removed {
 		line = fmt.Appendf(line, ",removed=%d:%016x", removed.id, removed.keyFingerprint)
 	}
-	for _, id := range f.rekeyed {
-		line = fmt.Appendf(line, ",rekeyed=%d", id)
+	for _, replaced := range f.rekeyed {
+		line = fmt.Appendf(line, ",rekeyed=%d:%016x", replaced.id, replaced.keyFingerprint)
 	}
 	for _, list := range f.signerLists {
 		line = append(line, signersAttribute+list...)
@@ -116,30 +116,19 @@ func (p *preamble) parseAttributes(cells []string) (err error) {
 	nextID, idErr := values.parseNumber("next_id", 1, uint64(MaxStationID)+1)
 	serial, serialErr := values.parseNumber("serial", 0, math.MaxInt64)
 	p.stationCount, p.nextID, p.serial = int(stationCount), StationID(nextID), Serial(serial)
-	return cmp.Or(countErr, idErr, serialErr, p.parseRemovedStations(values["removed"]), p.parseRekeyedStations(values["rekeyed"]))
+	return cmp.Or(countErr, idErr, serialErr, p.parseFormerKeys(values, "removed", &p.removed), p.parseFormerKeys(values, "rekeyed", &p.rekeyed))
 }
 
-func (p *preamble) parseRekeyedStations(values []string) error {
-	for _, value := range values {
-		id, err := strconv.ParseUint(value, 10, 32)
-		if err != nil || id == 0 || StationID(id) >= p.nextID {
-			return fmt.Errorf("rekeyed=%.80q is not an ID below next_id=%d", value, p.nextID)
-		}
-		p.rekeyed = append(p.rekeyed, StationID(id))
-	}
-	slices.Sort(p.rekeyed)
-	return nil
-}
-
-func (p *preamble) parseRemovedStations(values []string) error {
-	for _, value := range values {
+// parseFormerKeys appends the values of the attribute name to entries.
+func (p *preamble) parseFormerKeys(values attributes, name string, entries *[]removedStation) error {
+	for _, value := range values[name] {
 		idText, fingerprintText, _ := strings.Cut(value, ":")
 		id, idErr := strconv.ParseUint(idText, 10, 32)
 		fingerprint, fingerprintErr := strconv.ParseUint(fingerprintText, 16, 64)
 		if idErr != nil || fingerprintErr != nil || id == 0 || StationID(id) >= p.nextID {
-			return fmt.Errorf("removed=%.80q is not an ID below next_id=%d, a colon and a hexadecimal fingerprint", value, p.nextID)
+			return fmt.Errorf("%s=%.80q is not an ID below next_id=%d, a colon and a hexadecimal fingerprint", name, value, p.nextID)
 		}
-		p.removed = append(p.removed, removedStation{StationID(id), keyFingerprint(fingerprint)})
+		*entries = append(*entries, removedStation{StationID(id), keyFingerprint(fingerprint)})
 	}
 	return nil
 }

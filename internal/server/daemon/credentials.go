@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net/netip"
 	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 
@@ -117,6 +118,21 @@ func loadNamedTokens(config *Config) ([]access.Token, error) {
 		return nil, &fieldError{field: "api.tokens_file", cause: err}
 	}
 	return tokens, nil
+}
+
+// removeRestoredToken deletes a default token that has come back with a copy of the data directory, since it may have been replaced.
+func (d *daemon) removeRestoredToken() error {
+	path := d.config.GetTokenFile()
+	if !d.driver.store.IsRestoredCopy() || filepath.Dir(path) != filepath.Clean(d.config.DataDirectory) {
+		return nil
+	}
+	if err := os.Remove(path); errors.Is(err, os.ErrNotExist) {
+		return nil
+	} else if err != nil {
+		return &fieldError{field: "api.token_file", cause: err}
+	}
+	d.logger.Warn("the data directory is a restored copy, so its default token is replaced", "token_file", path)
+	return nil
 }
 
 // createTokenIfAbsent needs no write access to the directory if the file exists.

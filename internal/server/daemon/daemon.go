@@ -102,6 +102,9 @@ func (d *daemon) openComponents(ctx context.Context, logs *logQueue) error {
 	if err != nil {
 		return err
 	}
+	if err := d.removeRestoredToken(); err != nil {
+		return err
+	}
 	recovered.HistoryGap = new(d.driver.store.GetRecoveredGap())
 	d.driver.store.SetFleet(member.fleet)
 	d.driver.store.SaveNames()

@@ -159,12 +159,15 @@ func (s *Store) detectDiskLoss() error {
 	isCopy := !current.matchesSaved(s.working.fingerprint, isLogUntouched || marker == markerShowsCurrentLog) && !isJustMigrated
 	// A copy may leave the identity file alone, since that never changes.
 	isCopy = isCopy || marker == markerShowsRestore || !isLogUntouched && marker != markerShowsCurrentLog
-	s.isLogBehindArchive = archivedSequence > s.working.sequence
+	s.isLogBehindArchive, s.isRestoredCopy = archivedSequence > s.working.sequence, isCopy && s.working.fingerprint != fingerprint{}
 	s.working.fingerprint = current
 	s.working.isDiskLost = s.working.isDiskLost || isCopy || s.isLogBehindArchive || s.log.isTailDamaged
 	s.working.sequence, s.log.sequence = max(s.working.sequence, archivedSequence), max(s.log.sequence, archivedSequence)
 	return nil
 }
+
+// IsRestoredCopy reports whether Open has found a copy of a directory that had been in use.
+func (s *Store) IsRestoredCopy() bool { return s.isRestoredCopy }
 
 func logDamagedTail(logger *slog.Logger, lastSequence uint64) {
 	logger.Error("the end of the log is damaged and confirmed writes may be missing; earlier outcomes come from the other members",

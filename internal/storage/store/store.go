@@ -69,8 +69,10 @@ type Store struct {
 	recoveredGap decision.HistoryGap
 	// isLogBehindArchive means that Open found an older log than archive.
 	isLogBehindArchive bool
-	historyGap         historyGapFile
-	clock              clockHistory
+	// isRestoredCopy means that Open has found the files of a used store to be copies.
+	isRestoredCopy bool
+	historyGap     historyGapFile
+	clock          clockHistory
 	// archive may be empty while archiveErr is set. Only the maintenance goroutine replaces it.
 	archive kv.Slot[*archive]
 
