@@ -61,10 +61,15 @@ func startPageFixture(t *testing.T, viewport browsertest.Viewport) *pageFixture 
 	return f
 }
 
-// interceptRequests replaces the interceptor. It applies to the requests whose method, space and path contain pattern.
+// isSearchForOrders reports whether request is the search for other orders that precedes an opening.
+func isSearchForOrders(request *http.Request) bool {
+	return request.URL.Path == "/v1/decisions" && request.URL.Query().Has("action")
+}
+
+// interceptRequests replaces the interceptor. It applies to the other requests whose method, space and path contain pattern.
 func (f *pageFixture) interceptRequests(pattern string, intercept interceptor) {
 	f.interceptor.Store(new(interceptor(func(writer http.ResponseWriter, request *http.Request, next http.Handler) {
-		if strings.Contains(request.Method+" "+request.URL.Path, pattern) {
+		if strings.Contains(request.Method+" "+request.URL.Path, pattern) && !isSearchForOrders(request) {
 			// An interceptor may edit the body.
 			request.Header.Del("Accept-Encoding")
 			intercept(writer, request, next)

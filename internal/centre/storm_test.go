@@ -222,6 +222,7 @@ func TestPageTakesAClockTimeAndWarnsOfAnotherOperatorsDecision(t *testing.T) {
 	f.page.WaitForText("#confirmation", "by bob@South at Station <9>")
 	require.NotContains(t, f.readText("#confirmation"), "carol")
 	f.page.RequireNoOverflow()
+	f.page.Click("#related")
 	f.page.Click("#confirm")
 	require.Eventually(t, func() bool { return f.lastRequest.Load() != nil }, time.Minute, 10*time.Millisecond)
 	require.WithinDuration(t, executeAt, f.lastRequest.Load().ExecuteAt, 0)

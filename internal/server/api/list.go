@@ -11,6 +11,7 @@ import (
 	"github.com/pelham-grid/gonogo/internal/centre"
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
 	"github.com/pelham-grid/gonogo/internal/domain/protocol"
+	"github.com/pelham-grid/gonogo/internal/station/feed"
 )
 
 const (
@@ -36,6 +37,7 @@ type FilterInput struct {
 
 type listInput struct {
 	FilterInput
+	Action    string `query:"action" doc:"A whole text. Letter case and spacing do not matter."`
 	Limit     int    `query:"limit" default:"100" minimum:"1" maximum:"1000"`
 	Order     string `query:"order" default:"oldest" enum:"oldest,newest" doc:"Which decision comes first."`
 	PageToken string `query:"page_token" doc:"next_page_token of the previous page."`
@@ -81,7 +83,7 @@ func (s *server) listDecisions(ctx context.Context, input *listInput) (*response
 		return nil, err
 	}
 	page := client.Page{Decisions: []client.Decision{}}
-	scannedCount := 0
+	scannedCount, action := 0, feed.NormalizeAction(input.Action)
 	for view, err := range views {
 		if err != nil {
 			return nil, err
@@ -90,7 +92,7 @@ func (s *server) listDecisions(ctx context.Context, input *listInput) (*response
 			page.NextPageToken = view.Spec.ID.String()
 			break
 		}
-		if selected.matches(view) {
+		if selected.matches(view) && (action == "" || feed.NormalizeAction(view.Spec.Action) == action) {
 			page.Decisions = append(page.Decisions, s.views.convertView(view))
 		}
 	}

@@ -1,34 +1,32 @@
 // The actions and devices that the controllers have reported.
 import { sendRequest } from "./api.js";
 import { describe, describeButton, getElement, render, revealElement } from "./dom.js";
-import { formatNames } from "./format.js";
+import { formatNames, normalizeAction } from "./format.js";
 import { canOperate, renderers, renderPage, state } from "./state.js";
 
 const maxSuggestionCount = 6;
+// Every controller accepts a test with this text.
+const commissioningAction = "commissioning";
 let suggestions = { actions: [] };
-// filledMembers is the group that the catalogue has put in the form. Any other group is the operator's, and typing leaves it alone.
-let filledMembers = [];
 let equipment = null;
-
-export const normalizeAction = (text) => text.toLowerCase().trim().replace(/\s+/g, " ").normalize();
 
 const isSameGroup = (a, b) => JSON.stringify([...a].sort()) === JSON.stringify([...b].sort());
 
 const fetchAction = (action) => sendRequest(`v1/catalogue?action=${encodeURIComponent(action)}`, undefined, "actions").catch(() => ({ actions: [] }));
 
-function fillGroup(members) {
-  [state.group, filledMembers] = [new Set(members), members];
-}
+const fetchEquipment = (name) => sendRequest(`v1/equipment?station=${encodeURIComponent(name)}`, undefined, "station").catch(() => null);
 
-// completeGroup gives a form without a group of the operator's the action's group, if the controllers give it exactly one.
+const fillGroup = (action, members) => Object.assign(state, { group: new Set(members), groupAction: normalizeAction(action) });
+
+// completeGroup gives the form the action's group, if the controllers give it exactly one. It keeps a group that was typed, or filled in for this action.
 export async function completeGroup() {
   const action = getElement("action").value;
-  const isOwnGroup = () => state.retriedDecision || (state.group.size > 0 && !isSameGroup(state.group, filledMembers));
+  const isOwnGroup = () => state.retriedDecision || (state.group.size > 0 && [null, normalizeAction(action)].includes(state.groupAction));
   if (isOwnGroup()) return;
   const { actions: entries, incomplete } = action.trim() ? await fetchAction(action) : { actions: [] };
   if (action !== getElement("action").value || isOwnGroup()) return;
   const groups = entries.filter((entry) => !entry.any_group);
-  fillGroup(!incomplete && groups.length === 1 && entries.every(({ members }) => members.every((name) => groups[0].members.includes(name))) ? groups[0].members : []);
+  fillGroup(action, !incomplete && groups.length === 1 && entries.every(({ members }) => members.every((name) => groups[0].members.includes(name))) ? groups[0].members : []);
   renderPage();
 }
 
@@ -37,6 +35,15 @@ export async function fetchWarnings({ action, members }) {
   const entries = (await fetchAction(action)).actions.filter((entry) => entry.members.some((name) => members.includes(name)));
   return [...new Set(entries.filter((entry) => !entry.any_group).flatMap((entry) =>
     (isSameGroup(entry.members, members) ? entry.warnings ?? [] : [`a controller gives the action the group ${formatNames(entry.members, Infinity)}`])))];
+}
+
+// fetchLackingMember returns a member whose controller has reported other actions only, or undefined. One that has reported none may accept any.
+export async function fetchLackingMember({ action, members, test }) {
+  if (test && normalizeAction(action) === commissioningAction) return undefined;
+  const { actions: entries } = await fetchAction(action);
+  const name = members.find((member) => !entries.some((entry) => entry.members.includes(member)));
+  const reported = name && await fetchEquipment(name);
+  return reported?.actions?.length && !reported.actions.some((part) => normalizeAction(part.action) === normalizeAction(action)) ? name : undefined;
 }
 
 async function refreshSuggestions() {
@@ -50,7 +57,7 @@ async function refreshSuggestions() {
 
 function chooseAction(action, members) {
   getElement("action").value = action;
-  fillGroup(members);
+  fillGroup(action, members);
   renderPage();
   revealElement("action");
   refreshSuggestions();
@@ -70,7 +77,7 @@ function renderSuggestions() {
 // refreshEquipment fetches that of the selected station.
 export async function refreshEquipment() {
   const name = state.selectedStation;
-  const answer = name && await sendRequest(`v1/equipment?station=${encodeURIComponent(name)}`, undefined, "station").catch(() => null);
+  const answer = name && await fetchEquipment(name);
   if (name === state.selectedStation) equipment = answer;
 }
 

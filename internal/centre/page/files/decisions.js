@@ -4,7 +4,7 @@ import { describeBadges, describePager } from "./elements.js";
 import { formatCause, formatCount, formatTime } from "./format.js";
 import { isInProgress } from "./requests.js";
 import { showDecision } from "./selection.js";
-import { getDataTime, getNow, isStale, renderers, renderPage, state } from "./state.js";
+import { findStation, getDataTime, getNow, isStale, renderers, renderPage, state } from "./state.js";
 
 const pageLength = 15;
 // Each list pages by itself. tokens holds the page tokens that led to the page shown.
@@ -44,7 +44,8 @@ function reloadLists() {
 
 function applyFilter() {
   const query = new URLSearchParams();
-  if (getElement("filter-station").value.trim()) query.set("member", getElement("filter-station").value.trim());
+  const member = getElement("filter-station").value.trim();
+  if (member) query.set("member", findStation(member)?.name ?? member);
   for (const name of ["since", "until"]) {
     const time = new Date(getElement(`filter-${name}`).value);
     if (!Number.isNaN(time.getTime())) query.set(name, time.toISOString());

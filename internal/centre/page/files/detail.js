@@ -1,6 +1,6 @@
 import { askConfirmation } from "./dialog.js";
 import { describe, describeButton, getElement, render, showMessage } from "./dom.js";
-import { describeAdvice, describeAlarmBadge, describeAlarmTimes, describeBadges, describeFacts } from "./elements.js";
+import { describeAdvice, describeAlarmBadge, describeAlarmTimes, describeBadges, describeFacts, describeNoteField } from "./elements.js";
 import { formatCause, formatDuration, formatNames, formatRisk, formatTime, formatTimeWithCountdown, formatWords, getPosition, listBlockers, listEntered, listResolutions } from "./format.js";
 import { isSilent } from "./incidents.js";
 import { needsActionState } from "./requests.js";
@@ -38,7 +38,7 @@ function cancelDecision(decision) {
         ["Stations", formatNames(decision.members, Infinity)],
         ["Cancel by", describeCancelLimit(state.selectedDecision)],
       ]),
-      describe("label", null, "Reason, which every member sees", describe("input", { id: "note", maxlength: 120, autocomplete: "off" })),
+      describeNoteField("Reason, which every member sees", false),
     ],
     confirmLabel: "Cancel the decision",
     async action() {
@@ -68,7 +68,7 @@ const isProvenNotSwitched = (decision) =>
 function describeActionState(decision) {
   const actionState = state.actionStates.get(decision.id);
   if (!actionState) return "Asking whether another attempt may switch…";
-  if (isProvenNotSwitched(decision)) return `Nothing has switched, as of ${formatTime(getDataTime(actionState))}`;
+  if (isProvenNotSwitched(decision)) return `Nothing has switched by this order or its retries, as of ${formatTime(getDataTime(actionState))}`;
   if (actionState.may_switch === undefined) return describe("span", { class: "error" }, "No answer: another attempt may switch or have switched");
   const { attempt = decision.id } = actionState;
   const showAttempt = () => fetchDecision(attempt).then(showDecision, (error) => showMessage(error.message, true));

@@ -5,6 +5,9 @@ export const describe = (tag, attributes, ...children) => ({ tag, attributes: at
 
 export const describeButton = (label, onclick, attributes) => describe("button", { type: "button", onclick, ...attributes }, label);
 
+// removeBidiControls marks the characters that would reorder a text, so that "21" cannot read as "12".
+const removeBidiControls = (text) => String(text).replace(/[\u202a-\u202e\u2066-\u2069]/g, "\ufffd");
+
 // render makes the children of parent match descriptions. It keeps the elements that remain, by their
 // key attribute or else their position, so that focus and a click in progress survive a refresh.
 export function render(parent, ...descriptions) {
@@ -16,7 +19,7 @@ export function render(parent, ...descriptions) {
     reusable.delete(key);
     node.renderKey = key;
     if (description.tag) updateElement(node, description);
-    else if (node.data !== String(description)) node.data = description;
+    else if (node.data !== removeBidiControls(description)) node.data = removeBidiControls(description);
     return [node];
   });
   const kept = new Set(nodes);
@@ -59,7 +62,7 @@ let messageTimer;
 
 // showMessage keeps an error until the next message, a click on it, or Escape.
 export function showMessage(text, isError = false) {
-  const message = Object.assign(getElement("message"), { textContent: text, className: isError ? "error" : "", onclick: () => showMessage("") });
+  const message = Object.assign(getElement("message"), { textContent: removeBidiControls(text), className: isError ? "error" : "", onclick: () => showMessage("") });
   clearTimeout(messageTimer);
   if (!isError) messageTimer = setTimeout(() => { message.textContent = ""; }, messageLifetimeMs);
 }

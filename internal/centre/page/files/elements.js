@@ -13,6 +13,17 @@ export const describeBadges = (decision) => [
   decision.test && describe("span", { class: "badge test" }, "Test"),
 ];
 
+const maxNoteBytes = 120;
+
+function truncateNote({ target }) {
+  const { read } = new TextEncoder().encodeInto(target.value, new Uint8Array(maxNoteBytes));
+  if (read < target.value.length) target.value = target.value.slice(0, read);
+}
+
+// describeNoteField stops at the API's limit, which is in bytes.
+export const describeNoteField = (label, isRequired) =>
+  describe("label", null, label, describe("input", { id: "note", maxlength: maxNoteBytes, required: isRequired, autocomplete: "off", oninput: truncateNote }));
+
 export const describeAlarmBadge = (type) => describe("span", { class: `badge ${getAlarmTone(type)}` }, getAlarmText(type).label);
 
 export const describeAlarmTimes = (alarm) => describe("span", { class: "hint line" }, [

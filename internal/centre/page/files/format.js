@@ -124,3 +124,8 @@ export function getPosition(decision, { station, result, outcome, vote }) {
 export const getAlarmText = (type) => alarmTypes.find(({ code }) => code === type) ?? { label: type, cause: "", advice: "" };
 
 export const getAlarmTone = (type) => (getAlarmText(type).severity === "warning" ? "warning" : "bad");
+
+// normalizeAction makes the texts equal that the centre and gonogo-controller take for one action. They lower each character by itself,
+// whereas toLowerCase has a final form of Σ, and two characters for İ.
+export const normalizeAction = (text) =>
+  [...text].map((character) => [...character.toLowerCase()][0]).join("").split(/\p{White_Space}+/u).filter(Boolean).join(" ").normalize();

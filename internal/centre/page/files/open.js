@@ -1,16 +1,16 @@
 import { sendRequest } from "./api.js";
-import { completeGroup, fetchWarnings, normalizeAction } from "./catalogue.js";
+import { completeGroup, fetchLackingMember, fetchWarnings } from "./catalogue.js";
 import { askConfirmation } from "./dialog.js";
 import { describe, describeButton, getElement, handleSubmit, render, showMessage } from "./dom.js";
 import { describeBadges, describeFacts } from "./elements.js";
 import { formatDuration, formatNames, formatRisk, formatTime, formatTimeWithCountdown, parseSeconds } from "./format.js";
+import { describeRelatedOrders, newRelatedOrders } from "./related.js";
 import { deleteRequest, hasEnded } from "./requests.js";
 import { describeCancellations, fetchCancellations, renderRetry } from "./retry.js";
 import { askRepetition, createRequest, findUnanswered, listAlreadyOpened, sendOpening } from "./send.js";
 import { canOperate, findOutage, findStation, getNow, hasScope, renderers, renderPage, state } from "./state.js";
 import { buildBody, findNearestTime, formatSeconds, getCancelSeconds, planTerms } from "./terms.js";
 
-const maxListLength = 100;
 let isPlanning = false;
 
 // addMembers moves the typed names into the group, and returns whether all of them are known.
@@ -23,6 +23,7 @@ function addMembers() {
     return false;
   }
   for (const name of names) state.group.add(findStation(name).name);
+  if (names.length) state.groupAction = null;
   getElement("member").value = "";
   showMessage("");
   renderPage();
@@ -41,6 +42,7 @@ function renderGroup() {
   getElement("max-skew-field").hidden = getElement("max-skew").disabled = !isEarliest;
   const removeMember = (name) => {
     state.group.delete(name);
+    state.groupAction = null;
     renderPage();
     getElement("member").focus();
   };
@@ -62,13 +64,14 @@ function readPlanRequest() {
 }
 
 // findObstacle says why a member would hold up the decision as things are now, or returns the empty string.
-function findObstacle(name, request, plan) {
+function findObstacle(name, { body: request, plan, lackingMember }) {
   const station = state.stationsByName.get(name);
   const outage = station ? findOutage(station) : "not in the fleet";
   if (outage) return `${name} is ${outage}`;
   if (plan.unreachable?.includes(name)) return `${name} is unreachable`;
   if (station.draining) return `${name} is shutting down`;
   if (!station.ready) return `${name} is not ready`;
+  if (name === lackingMember) return `${name} has no such action`;
   return station.controller || request.test ? "" : `${name} has no controller`;
 }
 
@@ -87,7 +90,7 @@ function describeCancelFact(terms) {
 
 function describePlan(terms) {
   const { body: request, plan } = terms;
-  const obstacles = request.members.map((name) => findObstacle(name, request, plan)).filter(Boolean);
+  const obstacles = request.members.map((name) => findObstacle(name, terms)).filter(Boolean);
   // The action may not need the device.
   const faults = request.members.map((name) => state.stationsByName.get(name)).filter((station) => station?.device_fault).map(({ name, device_fault }) => `${name} cannot read ${device_fault}`);
   const [verb, isEarliest] = [request.test ? "Ends" : "Executes", request.execution === "earliest"];
@@ -126,7 +129,9 @@ const listIds = (cancellations) => cancellations.map(({ id }) => id);
 const describeOverride = (cancellations) => describeConsent("override", listIds(cancellations), "This action has been cancelled:",
   describe("p", null, describeCancellations(cancellations)), "Override this, and let the action switch");
 
-function askOpening(form, terms, cancellations) {
+const describeRelated = (orders) => describeConsent("related", listIds(orders), "Another order has this text:", describeRelatedOrders(orders), "Open this one too, and let it switch");
+
+function askOpening(form, terms, cancellations, related, fetchRelated) {
   // unanswered and earlierKeys last for this dialog, even if another tab shows their decisions and deletes the requests.
   let unanswered, sentKey;
   const [earlierKeys, retriedActionId] = [new Set(), state.retriedDecision?.action_id];
@@ -135,10 +140,14 @@ function askOpening(form, terms, cancellations) {
     // At most one attempt of the retried action switches.
     return [...earlierKeys].filter((key) => key !== sentKey && state.followed.has(key) && !(retriedActionId && state.followed.get(key).action_id === retriedActionId));
   }
+  // The tick for an earlier request covers its decision.
+  const listRelated = () => related.filter(({ id }) => ![...listEarlierKeys(), sentKey].some((key) => state.followed.get(key)?.id === id));
   async function openDecision() {
     if (unanswered) return sendOpening(unanswered, true);
     if (findUnanswered(form)) throw new Error("An earlier request for this action may have opened a decision. Repeat that request unchanged to find out, or dismiss it.");
+    related = await fetchRelated();
     const earlier = listEarlierKeys();
+    if (!hasConsent("related", listIds(listRelated()))) throw new Error("Nothing was sent: see the other order above.");
     if (!hasConsent("open-again", earlier)) throw new Error("Nothing was sent: see the earlier request above.");
     if (!hasConsent("override", listIds(cancellations))) throw new Error("Nothing was sent: see the cancellation above.");
     const request = createRequest({ ...buildBody(terms), after_cancellations: cancellations.length ? listIds(cancellations) : undefined }, form, sentKey);
@@ -157,28 +166,10 @@ function askOpening(form, terms, cancellations) {
   }
   askConfirmation({
     title: form.test ? "Open this test?" : `${form.retry_of ? "Retry" : "Open"} this switching action?`,
-    describeBody: () => [describePlan(terms), !unanswered && [describeAlreadyOpened(listEarlierKeys()), describeOverride(cancellations)]],
+    describeBody: () => [describePlan(terms), !unanswered && [describeAlreadyOpened(listEarlierKeys()), !findUnanswered(form) && describeRelated(listRelated()), describeOverride(cancellations)]],
     confirmLabel: form.test ? "Open the test" : "Open the decision",
     action: openDecision,
   });
-}
-
-// fetchPendingWarnings names the decisions in progress that have the action and one of the members, whoever has opened them.
-async function fetchPendingWarnings({ action, members }) {
-  const fetchList = async (filter) => {
-    const page = await sendRequest(`v1/decisions?order=newest&limit=${maxListLength}&${filter}`, undefined, "decisions");
-    // A storm has more of them than a page, and the index of a member then narrows them down.
-    if (!page.next_page_token || filter.includes("member=")) return page.decisions;
-    return (await Promise.all(members.map((name) => fetchList(`${filter}&member=${encodeURIComponent(name)}`)))).flat();
-  };
-  try {
-    const listed = (await Promise.all(["outcome=pending", "confirmation=pending"].map(fetchList))).flat();
-    return [...new Map(listed.map((decision) => [decision.id, decision])).values()]
-      .filter((other) => !other.test && normalizeAction(other.action ?? "") === normalizeAction(action) && other.members.some((name) => members.includes(name)))
-      .map((other) => `this action is already in progress: opened ${formatTime(other.created_at)}${other.opened_by ? ` by ${other.opened_by}` : ""} at ${other.initiator}`);
-  } catch {
-    return ["the centre could not say whether this action is already in progress"];
-  }
 }
 
 async function reviewRequest() {
@@ -195,11 +186,12 @@ async function reviewRequest() {
   isPlanning = true;
   showMessage("Asking the group for its plan…");
   try {
-    const [terms, cancellations, ...warnings] = await Promise.all([
-      planTerms(form), form.retry_of ? fetchCancellations(form.retry_of) : [], fetchPendingWarnings(form), fetchWarnings(form),
+    const fetchRelated = newRelatedOrders(form, state.retriedDecision);
+    const [terms, cancellations, related, warnings, lackingMember] = await Promise.all([
+      planTerms(form), form.retry_of ? fetchCancellations(form.retry_of) : [], fetchRelated(), fetchWarnings(form), fetchLackingMember(form),
     ]);
     showMessage("");
-    askOpening(form, { ...terms, warnings: warnings.flat() }, cancellations);
+    askOpening(form, { ...terms, warnings, lackingMember }, cancellations, related, fetchRelated);
   } catch (error) {
     showMessage(error.message, true);
   } finally {

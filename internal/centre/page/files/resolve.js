@@ -1,7 +1,7 @@
 // The dialog in which an operator closes a decision's incident.
 import { askConfirmation } from "./dialog.js";
 import { describe, describeButton, getElement, showMessage } from "./dom.js";
-import { describeAlarmBadge, describeFacts } from "./elements.js";
+import { describeAlarmBadge, describeFacts, describeNoteField } from "./elements.js";
 import { formatNames, getPosition } from "./format.js";
 import { changeDecision, fetchAlarmsOf, fetchDecision, showDecision } from "./selection.js";
 import { canOperate } from "./state.js";
@@ -44,7 +44,7 @@ function askResolution({ decision, alarms }) {
         ["Reported as switched", formatNames(listWithPosition(decision, "switched").filter((name) => !decision.conflicting_result_by?.includes(name)), Infinity)],
       ]),
       decision.member_states.map((member) => describePositionField(decision, member)),
-      describe("label", null, "What was checked or done, which every member sees", describe("input", { id: "note", maxlength: 120, required: true, autocomplete: "off" })),
+      describeNoteField("What was checked or done, which every member sees", true),
       describe("p", { class: "hint" }, "The controllers then release their interlocks. This is final. The record keeps your token’s name, and marks these positions as manual."),
     ],
     confirmLabel: "Resolve",

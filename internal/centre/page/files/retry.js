@@ -2,14 +2,32 @@
 import { sendRequest } from "./api.js";
 import { describe, describeButton, getElement, render, revealElement } from "./dom.js";
 import { formatTime, parseSeconds } from "./format.js";
-import { renderPage, state } from "./state.js";
+import { getNow, renderPage, state } from "./state.js";
 
-// prepareRetry fills the opening form, in which the operator can change the group and the times.
+// fillTerms gives the form the risk and the times of decision. A fixed time stays while it is ahead, and so does the end of the time
+// to cancel, which the plan then makes as late as it can.
+function fillTerms(decision) {
+  const getSecondsUntil = (time) => (Date.parse(time) - Date.parse(decision.created_at)) / 1000;
+  const keepsClockTime = decision.execution_mode === "fixed" && Date.parse(decision.execute_at) > getNow();
+  const valuesById = {
+    risk: 100 / decision.rounds,
+    execution: decision.execution_mode,
+    deadline: Math.ceil(getSecondsUntil(decision.execute_at)),
+    "clock-time": keepsClockTime ? new Date(decision.execute_at).toTimeString().slice(0, 8) : "",
+    "max-skew": parseSeconds(decision.max_skew ?? "0s"),
+    // These two include the time that the proposal took.
+    "vote-time": Math.max(Math.floor(getSecondsUntil(decision.vote_by)), 1),
+    "cancel-time": keepsClockTime ? 0 : Math.floor(getSecondsUntil(decision.commit_at)),
+  };
+  for (const [id, value] of Object.entries(valuesById)) getElement(id).value = value;
+}
+
+// prepareRetry fills the opening form, in which the operator can change the group and the terms.
 export function prepareRetry(decision) {
-  Object.assign(state, { retriedDecision: decision, group: new Set(decision.members) });
+  Object.assign(state, { retriedDecision: decision, group: new Set(decision.members), groupAction: null });
   getElement("action").value = decision.action;
   getElement("test").checked = false;
-  getElement("max-skew").value = parseSeconds(decision.max_skew ?? "0s");
+  fillTerms(decision);
   renderPage();
   revealElement("action");
 }

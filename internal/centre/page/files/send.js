@@ -3,13 +3,10 @@ import { sendRequest } from "./api.js";
 import { askConfirmation } from "./dialog.js";
 import { describe, describeButton, getElement, render, showMessage } from "./dom.js";
 import { describeBadges, describeFacts } from "./elements.js";
-import { formatNames, formatTime, formatTimeWithCountdown } from "./format.js";
+import { formatNames, formatTime, formatTimeWithCountdown, normalizeAction } from "./format.js";
 import { deleteRequest, hasEnded, isInProgress, isOnlyRefused, isShown, listSavedRequests, saveRequest } from "./requests.js";
 import { showDecision } from "./selection.js";
 import { canOperate, getNow, renderers, renderPage, state } from "./state.js";
-
-// normalizeAction ignores what gonogo-controller ignores: letter case, spacing and the encoding of accents.
-const normalizeAction = (action) => action.trim().replace(/\s+/g, " ").toLowerCase().normalize("NFC");
 
 const listSameAction = ({ action, test }) => listSavedRequests().filter(({ body }) => normalizeAction(body.action) === normalizeAction(action) && body.test === test);
 
@@ -47,7 +44,7 @@ export async function sendOpening(request, isRepetition) {
     } else if (error.cancellations.length && !isRepetition) {
       // Only one retry of an attempt can switch, so the request that names these cancellations needs no earlier key.
       deleteRequest(request.key);
-    } else if (isRepetition || (isKeyReused && error.code === "conflict")) {
+    } else if (isRepetition || (isKeyReused && error.code === "conflict" && error.field === "idempotency_key")) {
       error.message += " The earlier request may still have opened the decision.";
       error.isRefusal = false;
     } else {
@@ -62,6 +59,7 @@ export async function sendOpening(request, isRepetition) {
     state.group.clear();
     state.retriedDecision = null;
     getElement("action").value = "";
+    getElement("test").checked = false;
     getElement("priority").value = "normal";
   }
   showMessage(opened.repeated ? `Nothing new was opened: “${request.body.action}” was opened at ${formatTime(opened.created_at)}.` : `Opened “${request.body.action}”.`);

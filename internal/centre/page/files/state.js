@@ -17,6 +17,8 @@ export const state = {
   // selectedAlarms holds the open and past alarms of selectedDecision.
   selectedAlarms: [],
   group: new Set(),
+  // groupAction is the normalized action for which the page has filled in group, or null if the operator has edited it.
+  groupAction: null,
   // retriedDecision is the NO-GO that the opening form retries, or null.
   retriedDecision: null,
 };

@@ -1,0 +1,67 @@
+// The other orders with a request's text. The stations take each for another action, so only the operator can keep both from switching.
+import { sendRequest } from "./api.js";
+import { describe } from "./dom.js";
+import { describeBadges } from "./elements.js";
+import { formatNames, formatTime } from "./format.js";
+import { isInProgress } from "./requests.js";
+import { describeCancellations, fetchCancellations } from "./retry.js";
+
+// Each page searches up to 10,000 decisions.
+const [pageLength, maxPageCount] = [100, 5];
+
+// unknownOrders stands for those that the centre could not list.
+const unknownOrders = { id: "unknown" };
+
+async function fetchList(action, filter, pageCount) {
+  const decisions = [];
+  for (let token = ""; pageCount > 0 && token !== undefined; pageCount--) {
+    const page = await sendRequest(`v1/decisions?order=newest&limit=${pageLength}&action=${encodeURIComponent(action)}&${filter}&page_token=${token}`, undefined, "decisions");
+    decisions.push(...page.decisions);
+    token = page.next_page_token;
+  }
+  return decisions;
+}
+
+// fetchOrders returns those in progress at any member, and the recent ones of two members, newest first. A retry may leave one member out.
+async function fetchOrders({ action, members }) {
+  const lists = await Promise.all([
+    ...["outcome=pending", "confirmation=pending"].map((filter) => fetchList(action, filter, maxPageCount)),
+    ...[members[0], members.at(-1)].map((name) => fetchList(action, `member=${encodeURIComponent(name)}`, 1)),
+  ]);
+  return [...new Map(lists.flat().map((order) => [order.id, order])).values()]
+    .filter((order) => !order.test && order.members.some((name) => members.includes(name))).sort((a, b) => (a.id < b.id ? 1 : -1));
+}
+
+const maySwitch = (order) => order.group !== "all_no_go";
+
+// newRelatedOrders returns a function that fetches the orders which the operator must see before form is sent. Those are the ones in
+// progress, those that may have switched since the retried attempt or the function's first call, and the latest one if it was cancelled.
+export function newRelatedOrders(form, retried) {
+  let endedIds, latestCancellations;
+  async function fetchRelated() {
+    const orders = await fetchOrders(form);
+    const others = orders.filter((order) => !retried || order.action_id !== retried.action_id);
+    endedIds ??= new Set(others.filter((order) => !isInProgress(order) && !(retried && order.id > retried.id)).map(({ id }) => id));
+    const related = others.filter((order) => isInProgress(order) || (maySwitch(order) && !endedIds.has(order.id)));
+    const latest = orders.find((order) => !["refused", "duplicate"].includes(order.reason));
+    if (!others.includes(latest) || maySwitch(latest)) return related;
+    // The members may be silent for seconds, so they are asked once.
+    if (latestCancellations?.id !== latest.id) latestCancellations = { id: latest.id, cancellations: await fetchCancellations(latest.id).catch(() => undefined) };
+    const { cancellations } = latestCancellations;
+    return cancellations?.length === 0 && !latest.cancelled_by ? related : [...related, { ...latest, isEnded: true, cancellations }];
+  }
+  return () => (form.test ? Promise.resolve([]) : fetchRelated().catch(() => [unknownOrders]));
+}
+
+function formatState(order) {
+  if (isInProgress(order)) return "is in progress";
+  if (!order.isEnded) return "has switched or may have";
+  return order.cancellations || order.cancelled_by ? "was cancelled" : "may have been cancelled, and its members do not answer";
+}
+
+export const describeRelatedOrders = (orders) => orders.map((order) => describe("p", { key: order.id },
+  order === unknownOrders ? "The centre could not say whether there is one." : [
+    describeBadges(order),
+    `This order ${formatState(order)}: opened ${formatTime(order.created_at)}${order.opened_by ? ` by ${order.opened_by}` : ""} at ${order.initiator} · ${formatNames(order.members)}`,
+    describeCancellations(order.cancellations ?? []),
+  ]));
