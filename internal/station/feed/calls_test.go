@@ -58,8 +58,8 @@ func requireFieldsCarried[T any, M interface{ Encode() []byte }](t *testing.T, d
 }
 
 func TestCallsCarryEveryField(t *testing.T) {
-	// resolveRequest sets the exempt fields.
-	requireFieldsCarried(t, DecodeCall, func(request decision.Request) *Call { return &Call{Operation: OperationOpen, Request: request} }, "Members", "KeyScope", "HasMismatchedNames")
+	// The station sets the exempt fields. It must not take the word of a call for its Centre.
+	requireFieldsCarried(t, DecodeCall, func(request decision.Request) *Call { return &Call{Operation: OperationOpen, Request: request} }, "Members", "KeyScope", "Centre", "HasMismatchedNames")
 	requireFieldsCarried(t, DecodeReply, func(plan decision.Plan) *Reply { return &Reply{Plans: &decision.PlanTable{Chosen: plan}} })
 	// A centre runs its cancellations itself.
 	requireFieldsCarried(t, DecodeReply, func(refusal decision.Error) *Reply { return &Reply{Refusal: &refusal} }, "ConfirmedBy")
