@@ -33,6 +33,8 @@ type deliveryState struct {
 	hasContact, isRangeOpen bool
 	// since is the earliest creation time of an undelivered decision. Zero is no limit.
 	since time.Time
+	// prunedTimes has each coverage.prunedUntil that is set.
+	prunedTimes []time.Time
 }
 
 func (c *Centre) readDeliveryState(reading coverageReading, from, before decision.ID) deliveryState {
@@ -43,7 +45,9 @@ func (c *Centre) readDeliveryState(reading coverageReading, from, before decisio
 			continue
 		}
 		found := reading.findCoverage(station.ID)
-		state.hasContact = state.hasContact || !found.isSilent
+		if state.hasContact = state.hasContact || !found.isSilent; !found.prunedUntil.IsZero() {
+			state.prunedTimes = append(state.prunedTimes, found.prunedUntil)
+		}
 		if !before.IsZero() && !found.resumeFrom.Before(before.CreatedAt()) {
 			continue
 		}
@@ -78,7 +82,7 @@ func (c *Centre) CheckHistory(from, before decision.ID) error {
 	reading := c.readCoverage()
 	state := c.readDeliveryState(reading, from, before)
 	hasSilentGroup := len(state.silent) >= protocol.MinMembers
-	if deletedBefore := c.db.GetPrunedBefore(); from.CreatedAt().UnixMilli() > 0 && from.CreatedAt().Before(deletedBefore) && !c.db.IsExpired(reading.now, deletedBefore) {
+	if deletedBefore := c.findDeletedBefore(&state); from.CreatedAt().UnixMilli() > 0 && from.CreatedAt().Before(deletedBefore) && !c.db.IsExpired(reading.now, deletedBefore) {
 		return &incompleteError{cause: "decisions created before " + deletedBefore.UTC().Format(time.RFC3339) + " were deleted under a shorter retention_days; start the range later"}
 	}
 	var cause string
@@ -108,6 +112,16 @@ func (c *Centre) CheckHistory(from, before decision.ID) error {
 		incomplete.pending = decision.ErrHistorySweepPending
 	}
 	return incomplete
+}
+
+// findDeletedBefore returns the creation time before which retention has cost decisions, at the centre or at enough stations to form a group.
+func (c *Centre) findDeletedBefore(state *deliveryState) time.Time {
+	deletedBefore := c.db.GetPrunedBefore()
+	slices.SortFunc(state.prunedTimes, time.Time.Compare)
+	if index := len(state.prunedTimes) - protocol.MinMembers; index >= 0 && state.prunedTimes[index].After(deletedBefore) {
+		return state.prunedTimes[index]
+	}
+	return deletedBefore
 }
 
 // listAwaitedSpecs returns the newest limit decisions with an ID from from to below before that await their spec.

@@ -33,6 +33,8 @@ type coverage struct {
 	resumeFrom time.Time
 	// refillUntil, unless zero, is the creation time before which the database has lost decisions of the station.
 	refillUntil time.Time
+	// prunedUntil, unless zero, is the creation time up to which the station had deleted decisions before it could deliver them.
+	prunedUntil time.Time
 	// A station is neither silent nor in contact for up to silenceTimeout after a start or a pause of the centre.
 	hasReported, isSilent, isInContact bool
 	// hasBacklog means that the last report, which arrived at reportedAt, left changes undelivered.
@@ -55,7 +57,7 @@ func (c *Centre) readCoverage() coverageReading {
 func (r coverageReading) findCoverage(station fleet.StationID) coverage {
 	last, hasReported := r.db.FindStation(station)
 	return coverage{
-		deliveredUntil: last.DeliveredUntil, resumeFrom: last.ResumeFrom, refillUntil: r.db.FindRefill(station),
+		deliveredUntil: last.DeliveredUntil, resumeFrom: last.ResumeFrom, refillUntil: r.db.FindRefill(station), prunedUntil: last.Disk.PrunedUntil,
 		hasReported: hasReported, isSilent: r.contacts.isSilentWithin(station, 0), isInContact: r.contacts.hasRecentContact(station),
 		hasBacklog: last.HasBacklog, reportedAt: last.ReportedAt, hasController: last.Health.HasController,
 	}

@@ -91,6 +91,10 @@ func newDeliveryTest(t *testing.T, seed uint64, loss float64) *deliveryTest {
 
 func (d *deliveryTest) GetHealth(clock.Now) feed.Health { return d.health }
 
+func (*deliveryTest) GetDiskHistory(clock.Now) feed.DiskHistory { return feed.DiskHistory{} }
+
+func (*deliveryTest) DeclareDiskLost(clock.Now) {}
+
 func compareRecordID(record decision.Record, id decision.ID) int {
 	return bytes.Compare(record.Spec.ID[:], id[:])
 }

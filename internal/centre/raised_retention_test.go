@@ -33,3 +33,20 @@ func TestExportFailsForDaysThatAShorterRetentionHasDeleted(t *testing.T) {
 		}
 	})
 }
+
+func TestExportFailsForDaysThatTheStationsHadDeletedBeforeARefill(t *testing.T) {
+	runVirtualFleet(t, 2, func(f *virtualFleet) {
+		const day = 24 * time.Hour
+		from, node := decision.GetLowestID(time.Now().Add(-365*day)), f.nodes[2]
+		for _, station := range f.stations {
+			station.disk.prunedUntil = time.Now().Add(-91 * day)
+			station.startProcess()
+		}
+		f.runFor(time.Minute)
+		require.NoError(t, node.centre.CheckHistory(from, decision.ID{}), "at a centre that had every report")
+		f.startCentre(node)
+		f.runFor(time.Minute)
+		require.ErrorContains(t, node.centre.CheckHistory(from, decision.ID{}), "shorter retention_days")
+		require.NoError(t, node.centre.CheckHistory(decision.GetLowestID(time.Now().Add(-89*day)), decision.ID{}), "within the stations' retention")
+	})
+}

@@ -98,8 +98,12 @@ func advanceStation(station *database.Station, now time.Time, report *feed.Repor
 		if report.Receipt != 0 || station.ResumeFrom.After(now.Add(-feed.ResumeMargin/2)) {
 			station.ResumeFrom = time.Time{}
 		}
-		return &feed.Acknowledgement{Sequence: report.Sequence, Receipt: station.Receipt, MustResume: true, ResumeFrom: station.ResumeFrom, ReportedAt: station.ReportedAt}
+		return &feed.Acknowledgement{
+			Sequence: report.Sequence, Receipt: station.Receipt,
+			MustResume: true, ResumeFrom: station.ResumeFrom, ReportedAt: station.ReportedAt, LostBefore: station.Disk.LostBefore,
+		}
 	}
+	station.ObserveDisk(report.Disk) // Only now has the station seen the previous one.
 	station.ReportedAt = station.LastContact
 	// A station whose clock is far ahead must not skip the decisions up to that time.
 	if station.ResumeFrom = report.ResumeFrom; station.ResumeFrom.After(now) {

@@ -254,6 +254,8 @@ type virtualDisk struct {
 	historyGap *decision.HistoryGap
 	// droppedUntil ends the creation times of a dropped block, which began with the first decision. As in the store, the read of an absent record in it fails.
 	droppedUntil time.Time
+	// prunedUntil is decision.Recovered.PrunedUntil.
+	prunedUntil time.Time
 }
 
 func newVirtualDisk() *virtualDisk {
@@ -271,7 +273,7 @@ func (d *virtualDisk) selectIDs(isSelected func(decision.Record) bool) []decisio
 }
 
 func (d *virtualDisk) recoverState() decision.Recovered {
-	recovered := decision.Recovered{DiskLost: d.lostBefore.IsZero(), LostBefore: d.lostBefore, DiskOrigin: d.diskOrigin, HistoryGap: d.historyGap}
+	recovered := decision.Recovered{DiskLost: d.lostBefore.IsZero(), LostBefore: d.lostBefore, DiskOrigin: d.diskOrigin, HistoryGap: d.historyGap, PrunedUntil: d.prunedUntil}
 	for _, id := range d.selectIDs(func(record decision.Record) bool { return !record.Finished }) {
 		recovered.Unfinished = append(recovered.Unfinished, d.records[id])
 	}

@@ -37,6 +37,11 @@ func (c *cache) load(d *disk) error {
 	stationAlarms, names := map[StationAlarmKey]StationAlarm{}, nameTable{}
 	err := cmp.Or(
 		d.tolerateDamage(scanValues(d, stationPrefix, func(key []byte, station Station) { stations[parseStationKey(key)] = station })),
+		d.tolerateDamage(scanValues(d, diskPrefix, func(key []byte, stored storedDisk) {
+			station := stations[parseStationKey(key)]
+			station.Disk = stored.DiskHistory
+			stations[parseStationKey(key)] = station
+		})),
 		d.tolerateDamage(scanValues(d, refillPrefix, func(key []byte, stored refill) { refills[parseStationKey(key)] = stored.until })),
 		d.tolerateDamage(scanValues(d, stationAlarmPrefix, func(_ []byte, open StationAlarm) { stationAlarms[open.StationAlarmKey] = open })),
 		d.tolerateDamage(d.scanPrefix([]byte{namePrefix}, names.addRow)),

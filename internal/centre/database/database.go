@@ -46,6 +46,7 @@ type Station struct {
 	Health          feed.Health
 	// revisionChanges are those since the station last had the centre's own revision, oldest first. The slice is immutable.
 	revisionChanges []revisionChange
+	Disk            feed.DiskHistory
 	// LastAcknowledgement is in memory only. Without it a station may repeat a report.
 	LastAcknowledgement feed.Acknowledgement
 	// CaughtUpAt is in memory only: the time of the last report that left the station with no backlog.

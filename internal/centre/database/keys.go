@@ -31,6 +31,8 @@ const (
 	headerKey = 'h'
 	// incidentPrefix + ID is the index of the incidents.
 	incidentPrefix = 'i'
+	// diskPrefix + station maps to a storedDisk.
+	diskPrefix = 'j'
 	// openingPrefix + idempotency key maps to an Opening.
 	openingPrefix = 'k'
 	// memberPrefix + day + station + millisecond of the day is the index by member. With the day

@@ -78,6 +78,9 @@ func (d *Database) Update(now time.Time, change func(*Transaction)) ([]Change, e
 		t.saveRefills(batch)
 		for id, station := range t.stations {
 			_ = batch.Set(makeStationKey(id), encodeValue(&station), nil)
+			if station.Disk != d.cache.stations[id].Disk {
+				_ = batch.Set(makeDiskKey(id), encodeValue(&storedDisk{station.Disk}), nil)
+			}
 			if t.names != nil {
 				saveNameRows(batch, id, (*d.cache.names.Load())[id], t.names[id])
 			}

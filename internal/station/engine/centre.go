@@ -80,6 +80,12 @@ func (c *centreFeed) GetHealth(now clock.Now) feed.Health {
 	}
 }
 
+func (c *centreFeed) GetDiskHistory(now clock.Now) feed.DiskHistory {
+	return feed.DiskHistory{LostBefore: c.Origin.GetLossTime(), PrunedUntil: c.Origin.GetPrunedUntil(now)}
+}
+
+func (c *centreFeed) DeclareDiskLost(now clock.Now) { c.Reconciler.DeclareEarlierDisk(c.CorrectClock(now)) }
+
 // updateCentres applies a new fleet.
 func (c *centreFeed) updateCentres(now clock.Now) {
 	var centres []fleet.StationID

@@ -169,6 +169,10 @@ func (c *callTest) Get(clock.Now, decision.ID) (decision.View, error) {
 
 func (c *callTest) GetHealth(clock.Now) Health { return Health{} }
 
+func (*callTest) GetDiskHistory(clock.Now) DiskHistory { return DiskHistory{} }
+
+func (*callTest) DeclareDiskLost(clock.Now) {}
+
 // sendCall has from call the station with a clock that is ahead by clockOffset, and runs for 1 s.
 func (c *callTest) sendCall(from fleet.StationID, operation Operation, clockOffset time.Duration) {
 	endpoint := c.network.StartEndpoint(from, func(_ clock.Now, event rpc.Event) {

@@ -57,6 +57,7 @@ func newSampleReport() *Report {
 	older := &Entry{ID: decision.NewID(testTime.Add(-time.Hour), fleet.MaxStationID, [6]byte{9}), Own: full.Own, GroupState: getUsualGroupState(&full.Own, time.Minute)}
 	return &Report{
 		Sequence: 1 << 31, Receipt: 7, ResumeFrom: testTime, Health: Health{true, true, true, 5, "v1", "why", [2]bool{false, true}, true}, HasTexts: true, IsBehind: true, Name: "alder",
+		Backlog: &Backlog{AgeSeconds: 300}, Disk: &DiskHistory{testTime, testTime.Add(-time.Hour)},
 		Entries: []*Entry{full, older, {ID: testID}},
 	}
 }
@@ -66,7 +67,7 @@ func TestReportsAndAcknowledgementsSurviveEncoding(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, newSampleReport(), report)
 	for _, expected := range []*Acknowledgement{
-		{Sequence: 3, Receipt: 4, MustResume: true, ResumeFrom: testTime, ReportedAt: testTime.Add(time.Hour)}, {Sequence: 1, IsThrottling: true, NeedsName: true},
+		{Sequence: 3, Receipt: 4, MustResume: true, ResumeFrom: testTime, ReportedAt: testTime.Add(time.Hour), LostBefore: testTime}, {Sequence: 1, IsThrottling: true, NeedsName: true},
 	} {
 		// The last byte stands for a field of a later release.
 		decoded, err := DecodeAcknowledgement(append(expected.Encode(), 1), expected.Sequence)
@@ -82,7 +83,7 @@ func TestReportSkipsTheFieldsOfALaterRelease(t *testing.T) {
 	entry := expected.Encode()[len(header):]
 	header[flagsIndex] |= reportFlag
 	entry[0] |= entryFlag
-	decoded, err := DecodeReport(slices.Concat(header, []byte{5, isAbsent, isAbsent, isAbsent, 0xff, 0xff}, entry, extension))
+	decoded, err := DecodeReport(slices.Concat(header, []byte{6, isAbsent, isAbsent, isAbsent, isAbsent, 0xff, 0xff}, entry, extension))
 	require.NoError(t, err)
 	require.Equal(t, expected, decoded)
 }

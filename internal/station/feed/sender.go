@@ -52,6 +52,10 @@ type sender struct {
 	// acknowledged one that had the texts.
 	sentHealth, deliveredHealth Health
 
+	// deliveredDisk is the last acknowledged Report.Disk, and prunedUntil the PrunedUntil of the next.
+	deliveredDisk DiskHistory
+	prunedUntil   time.Time
+
 	// equipmentVersion is the last change of the equipment that the centre has.
 	equipmentVersion uint32
 
@@ -153,6 +157,9 @@ func (s *sender) receiveAcknowledgement(now clock.Now, report *sentReport, ackno
 	if report.HasTexts {
 		s.deliveredHealth = report.Health
 	}
+	if report.Disk != nil {
+		s.deliveredDisk = *report.Disk
+	}
 	if report.Traffic != nil {
 		s.trafficDueAt = now.Mono + trafficInterval
 	}
@@ -165,6 +172,7 @@ func (s *sender) receiveAcknowledgement(now clock.Now, report *sentReport, ackno
 		s.isCatchingUp = true
 	}
 	if acknowledgement.MustResume {
+		s.resumeDisk(now, acknowledgement)
 		s.resumeScans(now, acknowledgement)
 	}
 }
@@ -277,7 +285,7 @@ func (s *sender) sendReport(now clock.Now) {
 	if s.isNameRequested {
 		report.Name, s.isNameRequested = station.fleet.FindByID(station.config.Self).Name, false
 	}
-	report.Traffic = s.getDueTraffic(now)
+	report.Traffic, report.Disk = s.getDueTraffic(now), s.getUndeliveredDisk()
 	if s.canSendEquipment() {
 		if report.Equipment = station.equipment.buildUpdate(s.equipmentVersion); report.Equipment != nil && !report.Equipment.IsLast {
 			station.equipment.promptVersion = station.equipment.version

@@ -28,6 +28,9 @@ type Host interface {
 	LoadRecords(from decision.ID, limit int) ([]decision.Record, error)
 	// GetHealth may leave Revision zero.
 	GetHealth(now clock.Now) Health
+	GetDiskHistory(now clock.Now) DiskHistory
+	// DeclareDiskLost means that the disk may lack any write from before the start.
+	DeclareDiskLost(now clock.Now)
 }
 
 // Config is what a Station starts from.
@@ -66,6 +69,9 @@ type Station struct {
 	traffic     *Traffic
 	health      Health
 	healthTimer clock.Timer
+	disk        DiskHistory
+	// latestLostBefore is the highest disk.LostBefore, which a corrected clock can lower. lostBeforeAtCentre is a higher one that awaits pollDisk.
+	latestLostBefore, lostBeforeAtCentre time.Time
 	// isHealthStale means that health is from before the current fleet, or has never been read.
 	isHealthStale      bool
 	isDraining         bool
@@ -117,6 +123,7 @@ func (s *Station) HasBacklog(now clock.Now) bool {
 }
 
 func (s *Station) pollHealth(now clock.Now) {
+	s.pollDisk(now)
 	s.health, s.isHealthStale = s.host.GetHealth(now), false
 	s.health.Revision = s.fleet.GetRevision()
 	s.health.Version = TruncateText(s.health.Version, maxVersionBytes)

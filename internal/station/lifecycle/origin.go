@@ -112,6 +112,15 @@ func (o *Origin) IsExpired(now clock.Now, id decision.ID) bool {
 	return now.Wall.Sub(id.CreatedAt()) > o.config.Retention || !id.CreatedAt().After(o.config.Recovered.PrunedUntil) && o.PredatesStart(id)
 }
 
+// GetPrunedUntil returns the creation time up to which retention may have deleted records, or zero.
+func (o *Origin) GetPrunedUntil(now clock.Now) time.Time {
+	prunedUntil := o.config.Recovered.PrunedUntil
+	if expiredUntil := now.Wall.Add(-o.config.Retention); expiredUntil.After(prunedUntil) && (expiredUntil.After(o.lostBefore) || !prunedUntil.IsZero()) {
+		return expiredUntil
+	}
+	return prunedUntil
+}
+
 // MayHaveErasedRecord reports whether the absence of a record of id fails to prove that the station never voted in it.
 func (o *Origin) MayHaveErasedRecord(now clock.Now, id decision.ID) bool {
 	return o.PredatesLoss(id) || o.IsLossTimeProvisional() || o.IsExpired(now, id) || !id.CreatedAt().After(o.reader.droppedUntil)

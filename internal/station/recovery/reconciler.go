@@ -129,6 +129,9 @@ func (r *Reconciler) ConfirmStart(now clock.Now, joinAfter time.Time) {
 	r.history.confirmHistoryClock(now)
 }
 
+// DeclareEarlierDisk follows a centre's proof that the station has run on another disk since this one's last loss.
+func (r *Reconciler) DeclareEarlierDisk(now clock.Now) { r.declareDiskLost(now, time.Time{}) }
+
 // declareDiskLost follows a peer's proof that the disk lacks a write of a decision created at createdAt.
 func (r *Reconciler) declareDiskLost(now clock.Now, createdAt time.Time) {
 	r.origin.DeclareLoss(createdAt)

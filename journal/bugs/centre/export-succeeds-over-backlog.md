@@ -8,3 +8,6 @@
 
 An export also succeeded without the days that a lower `retention_days` had deleted, after it was raised again. A range with `--since` in such days now fails
 (`TestExportFailsForDaysThatAShorterRetentionHasDeleted`). A refill was not chosen: each rise of `retention_days` would repeat the whole history, and the stations may have deleted those days too.
+
+A refilled centre with a longer retention than the stations' had the same gap. A station now says up to when it has deleted records that the centre may lack, and two such stations
+end the history that an export can have (`TestExportFailsForDaysThatTheStationsHadDeletedBeforeARefill`).
