@@ -2,6 +2,7 @@
 package audit
 
 import (
+	"fmt"
 	"maps"
 	"slices"
 	"sync"
@@ -9,6 +10,7 @@ import (
 
 	"github.com/pelham-grid/gonogo/client"
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
+	"github.com/pelham-grid/gonogo/internal/domain/protocol"
 	"github.com/pelham-grid/gonogo/internal/testbed/history"
 )
 
@@ -31,6 +33,10 @@ type ownRecord struct {
 	result decision.Result
 	// isRecovered means that it lost its disk, after which no_go and abstained may replace each other.
 	isRecovered bool
+	// group is a settled one. lastingAlarm is one that only a resolution ends.
+	group        protocol.Group
+	lastingAlarm decision.EventType
+	isCompleted  bool
 }
 
 type alarmKey struct {
@@ -55,8 +61,9 @@ func (t alarmTimes) addAlarm(entry *history.Entry) {
 
 // centreState is what the history says of one centre.
 type centreState struct {
-	decisions map[decision.ID][]history.MemberRecord
+	decisions map[decision.ID]centreRecord
 	isRead    bool
+	readAt    time.Duration
 	raisedAt  alarmTimes
 }
 
@@ -68,6 +75,10 @@ type Audit struct {
 	indexes map[string]int
 	centres map[int]*centreState
 	records map[memberKey]ownRecord
+	// votes has those that a station has accepted.
+	votes         map[memberKey]protocol.Vote
+	hasLostWrites map[int]bool
+	faultsEndAt   time.Duration
 	// raisedAt is when the first controller had an alarm.
 	raisedAt alarmTimes
 }
@@ -83,22 +94,25 @@ func (a *Audit) Append(entry *history.Entry) {
 		return
 	}
 	switch centre := a.centres[entry.Station]; {
+	case entry.Kind == history.KindFault:
+		a.addFault(entry.Fault)
 	case centre == nil:
 		a.addMemberEntry(entry)
 	case entry.Kind == history.KindCentreAlarm:
 		centre.raisedAt.addAlarm(entry)
 	case entry.Kind == history.KindCentreRecord:
-		centre.decisions[entry.Decision] = slices.Clone(entry.Members)
+		centre.decisions[entry.Decision] = newCentreRecord(entry)
 	case entry.Kind == history.KindCentreRead:
-		centre.isRead = true
+		centre.isRead, centre.readAt = true, entry.Time
 	}
 }
 
 func (a *Audit) addHeader(header *history.Header) {
 	a.indexes, a.centres, a.records, a.raisedAt = map[string]int{}, map[int]*centreState{}, map[memberKey]ownRecord{}, alarmTimes{}
+	a.votes, a.hasLostWrites = map[memberKey]protocol.Vote{}, map[int]bool{}
 	for index, station := range header.Stations {
 		if a.names, a.indexes[station.Name] = append(a.names, station.Name), index; station.IsCentre {
-			a.centres[index] = &centreState{decisions: map[decision.ID][]history.MemberRecord{}, raisedAt: alarmTimes{}}
+			a.centres[index] = &centreState{decisions: map[decision.ID]centreRecord{}, raisedAt: alarmTimes{}}
 		}
 	}
 }
@@ -110,27 +124,37 @@ func (a *Audit) addMemberEntry(entry *history.Entry) {
 	key := memberKey{entry.Decision, entry.Station}
 	record := a.records[key]
 	switch {
+	case entry.Kind == history.KindVoted && entry.Error == "":
+		a.votes[key] = entry.Vote
+		return
 	case entry.Kind == history.KindReported && entry.Error == "":
 		record.result = entry.Result
 	case (entry.Kind == history.KindEvent || entry.Kind == history.KindResult) && entry.View.Status.IsSaved():
 		record.status, record.isRecovered = entry.View.Status, record.isRecovered || entry.View.Reason == decision.ReasonRecovered
+		record.observeEntry(entry)
 	default:
 		return
 	}
 	a.records[key] = record
 }
 
+// Visitor takes a decision of a centre, and the type of one of its open alarms, which is empty if it has none.
+type Visitor func(d *client.Decision, openAlarm client.AlarmType)
+
 // ReadCentres converts the decisions that list visits at each of centres to history entries with no Time.
-// isCaughtUp says whether all of them hold every record of a member that the audit has had so far. They
-// are read together, because stations may add records while one is awaited.
-func (a *Audit) ReadCentres(centres []int, list func(centre int, visit func(*client.Decision)) error) (entries []history.Entry, isCaughtUp bool, err error) {
+// isCaughtUp says whether all of them hold every record of a member that the audit has had so far, and agree with it.
+// They are read together, because stations may add records while one is awaited.
+func (a *Audit) ReadCentres(centres []int, list func(centre int, visit Visitor) error) (entries []history.Entry, isCaughtUp bool, err error) {
 	states := make([]centreState, len(centres))
 	for index, centre := range centres {
-		decisions := map[decision.ID][]history.MemberRecord{}
-		if err := list(centre, func(d *client.Decision) {
+		decisions := map[decision.ID]centreRecord{}
+		if err := list(centre, func(d *client.Decision, openAlarm client.AlarmType) {
 			id, _ := decision.ParseID(d.ID) // An invalid ID makes the entry invalid.
-			decisions[id] = a.convertMembers(d.MemberStates)
-			entries = append(entries, history.Entry{Kind: history.KindCentreRecord, Station: centre, Decision: id, Members: decisions[id]})
+			entry := history.Entry{
+				Kind: history.KindCentreRecord, Station: centre, Decision: id, Members: a.convertMembers(d.MemberStates),
+				Event: decision.EventType(openAlarm), View: history.View{Status: decision.Status(d.Outcome), Group: protocol.Group(d.Group)},
+			}
+			decisions[id], entries = newCentreRecord(&entry), append(entries, entry)
 		}); err != nil {
 			return nil, false, err
 		}
@@ -138,7 +162,10 @@ func (a *Audit) ReadCentres(centres []int, list func(centre int, visit func(*cli
 	}
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	return entries, !slices.ContainsFunc(states, func(state centreState) bool { return a.compareCentre(&state).MissingCount > 0 }), nil
+	return entries, !slices.ContainsFunc(states, func(state centreState) bool {
+		result := a.compareCentre(&state)
+		return result.MissingCount > 0 || result.Disagreement != ""
+	}), nil
 }
 
 func (a *Audit) convertMembers(states []client.MemberState) []history.MemberRecord {
@@ -146,7 +173,7 @@ func (a *Audit) convertMembers(states []client.MemberState) []history.MemberReco
 	defer a.mutex.Unlock()
 	members := make([]history.MemberRecord, len(states))
 	for index, state := range states {
-		members[index] = history.MemberRecord{Station: a.indexes[state.Station], Result: decision.Result(state.Result)}
+		members[index] = history.MemberRecord{Station: a.indexes[state.Station], Vote: protocol.Vote(state.Vote), Result: decision.Result(state.Result)}
 		if state.Outcome.IsSaved() {
 			members[index].Status = decision.Status(state.Outcome)
 		}
@@ -167,6 +194,8 @@ type Result struct {
 	MissingCount    int      `json:"missing_records"`
 	WrongCount      int      `json:"wrong_records"`
 	MissingStations []string `json:"missing_stations,omitempty"`
+	// Disagreement describes one record whose group, vote or open alarms differ, if every fault had ended before the read.
+	Disagreement string `json:"disagreement,omitempty"`
 	// Of the members' AlarmCount alarms the centre raised RaisedCount, with these delays.
 	AlarmCount     int     `json:"alarms"`
 	RaisedCount    int     `json:"raised_alarms"`
@@ -181,7 +210,9 @@ func (a *Audit) ListResults() (results []Result) {
 	for _, index := range slices.Sorted(maps.Keys(a.centres)) {
 		var result Result
 		if centre := a.centres[index]; centre.isRead {
-			result = a.compareCentre(centre)
+			if result = a.compareCentre(centre); a.faultsEndAt != 0 && centre.readAt < a.faultsEndAt+healingTime {
+				result.Disagreement = ""
+			}
 		}
 		result.Centre = a.names[index]
 		results = append(results, result)
@@ -191,17 +222,21 @@ func (a *Audit) ListResults() (results []Result) {
 
 func (a *Audit) compareCentre(centre *centreState) Result {
 	result := Result{IsRead: true, DecisionCount: len(centre.decisions), RecordCount: len(a.records), AlarmCount: len(a.raisedAt)}
-	for _, members := range centre.decisions {
-		if len(members) > 0 && !slices.ContainsFunc(members, func(m history.MemberRecord) bool { return m.Status == "" }) {
+	for _, record := range centre.decisions {
+		if members := record.members; len(members) > 0 && !slices.ContainsFunc(members, func(m history.MemberRecord) bool { return m.Status == "" }) {
 			result.CompleteCount++
 		}
 	}
 	missingStations := map[string]bool{}
 	for key, own := range a.records {
 		var stored history.MemberRecord
-		members := centre.decisions[key.id]
+		record := centre.decisions[key.id]
+		members := record.members
 		if index := slices.IndexFunc(members, func(m history.MemberRecord) bool { return m.Station == key.station }); index >= 0 {
 			stored = members[index]
+		}
+		if text := own.describeDisagreement(&record, stored, a.votes[key]); text != "" && !a.hasLostWrites[key.station] {
+			result.Disagreement = max(result.Disagreement, fmt.Sprintf("in decision %s, %s has %s", key.id, a.names[key.station], text))
 		}
 		switch {
 		case own.contradicts(stored):
@@ -229,7 +264,7 @@ func (a *Audit) compareCentre(centre *centreState) Result {
 	return result
 }
 
-func (r ownRecord) contradicts(stored history.MemberRecord) bool {
+func (r *ownRecord) contradicts(stored history.MemberRecord) bool {
 	isStatusReplaced := r.isRecovered && r.status != decision.StatusGo && stored.Status != decision.StatusGo
 	return r.status != "" && stored.Status != "" && r.status != stored.Status && !isStatusReplaced ||
 		r.result != "" && stored.Result != "" && r.result != stored.Result

@@ -8,6 +8,7 @@ import (
 
 	"github.com/pelham-grid/gonogo/client"
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
+	"github.com/pelham-grid/gonogo/internal/domain/protocol"
 	"github.com/pelham-grid/gonogo/internal/testbed/history"
 )
 
@@ -24,8 +25,8 @@ func newTestAudit() *Audit {
 }
 
 func (a *Audit) recordCentre(t *testing.T, states ...client.MemberState) (isCaughtUp bool) {
-	entries, isCaughtUp, err := a.ReadCentres([]int{centreIndex}, func(_ int, visit func(*client.Decision)) error {
-		visit(&client.Decision{ID: testID.String(), MemberStates: states})
+	entries, isCaughtUp, err := a.ReadCentres([]int{centreIndex}, func(_ int, visit Visitor) error {
+		visit(&client.Decision{ID: testID.String(), MemberStates: states}, "")
 		return nil
 	})
 	require.NoError(t, err)
@@ -64,5 +65,33 @@ func TestOnlyALostDiskTurnsAbstainedIntoNoGo(t *testing.T) {
 		}
 		a.recordCentre(t, client.MemberState{Station: "a", Outcome: client.OutcomeAbstained}, client.MemberState{Station: "b", Outcome: client.OutcomeGo})
 		require.Equal(t, expected, a.ListResults()[0].WrongCount, "wrong records with reason "+string(reason))
+	}
+}
+
+func TestCentreAgreesWithAMemberOnceFaultsHaveEnded(t *testing.T) {
+	for expected, change := range map[string]func(member, centre *history.Entry){
+		"":          func(_, _ *history.Entry) {},
+		"the group": func(_, centre *history.Entry) { centre.View.Group = protocol.GroupUncertain },
+		"the vote":  func(_, centre *history.Entry) { centre.Members[0].Vote = protocol.VoteNone },
+		"the alarm": func(member, _ *history.Entry) { member.Event = decision.EventMissed },
+		"settled":   func(_, centre *history.Entry) { centre.Event = decision.EventUnconfirmed },
+	} {
+		for readAt, isHealed := range map[time.Duration]bool{time.Minute: true, 20 * time.Second: false} {
+			a, view := newTestAudit(), history.View{Status: decision.StatusGo, Group: protocol.GroupAllGo, Confirmation: decision.ConfirmationCompleted}
+			member := history.Entry{Kind: history.KindEvent, Decision: testID, Event: decision.EventCompleted, View: view}
+			centre := history.Entry{Kind: history.KindCentreRecord, Station: centreIndex, Decision: testID, View: view, Members: []history.MemberRecord{{Status: decision.StatusGo, Vote: protocol.VoteYes}}}
+			change(&member, &centre)
+			for _, entry := range []history.Entry{
+				{Kind: history.KindFault, Fault: &history.Fault{Kind: history.FaultLoss, End: 10 * time.Second}},
+				{Kind: history.KindVoted, Decision: testID, Vote: protocol.VoteYes}, member, centre, {Kind: history.KindCentreRead, Station: centreIndex, Time: readAt},
+			} {
+				a.Append(&entry)
+			}
+			disagreement := a.ListResults()[0].Disagreement
+			require.Equal(t, isHealed && expected != "", disagreement != "", "%q at %v", expected, readAt)
+			if isHealed {
+				require.Contains(t, disagreement, expected)
+			}
+		}
 	}
 }

@@ -143,8 +143,12 @@ func (c *checker) restoreLostCall(r *request) {
 func (c *checker) checkCentres() {
 	c.result.Centres = c.audit.ListResults()
 	for _, centre := range c.result.Centres {
+		detail := centre.Disagreement
 		if centre.WrongCount > 0 {
-			violation := newViolation(RuleCentreDiffers, fmt.Sprintf("it contradicts %d outcomes or results of members", centre.WrongCount))
+			detail = fmt.Sprintf("it contradicts %d outcomes or results of members", centre.WrongCount)
+		}
+		if detail != "" {
+			violation := newViolation(RuleCentreDiffers, detail)
 			violation.Station = centre.Centre
 			c.addViolation(violation)
 		}

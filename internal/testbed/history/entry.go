@@ -69,8 +69,8 @@ const (
 	KindCeiling Kind = "ceiling"
 	// KindCentreAlarm (Station, Decision, Event) is an alarm that a control centre raised.
 	KindCentreAlarm Kind = "centre_alarm"
-	// KindCentreRecord (Station, Decision, Members) is one decision that a control centre held at the end of
-	// the run. KindCentreRead (Station) follows the last one, even if there are none.
+	// KindCentreRecord (Station, Decision, Members, View.Status, View.Group) is one decision that a control centre held at the end of
+	// the run. Event is one of its open alarms, if it has any. KindCentreRead (Station) follows the last one, even if there are none.
 	KindCentreRecord Kind = "centre_record"
 	KindCentreRead   Kind = "centre_read"
 	// KindEnd is the last entry of a run that finished. An interrupted run writes none.
@@ -177,6 +177,7 @@ type MemberRecord struct {
 	Station int `json:"s"`
 	// Status is empty unless it is a saved outcome.
 	Status decision.Status `json:"st,omitempty"`
+	Vote   protocol.Vote   `json:"vote,omitempty"`
 	Result decision.Result `json:"result,omitempty"`
 }
 

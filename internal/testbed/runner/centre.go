@@ -25,6 +25,25 @@ func (c *controller) observeCentre(ctx context.Context) {
 	}
 }
 
+// listOpenAlarms returns one open alarm for each decision that has any at a centre. The list of open alarms has a limit, and the history none.
+func (c *controller) listOpenAlarms(ctx context.Context) (map[string]client.AlarmType, error) {
+	open := map[string]client.AlarmType{}
+	for request := (client.AlarmHistoryRequest{About: client.AboutDecision, Limit: listPageSize}); ; {
+		page, err := c.Client.ListAlarmHistory(ctx, request)
+		if err != nil {
+			return nil, err
+		}
+		for _, alarm := range page.Alarms {
+			if alarm.EndedAt.IsZero() {
+				open[alarm.Decision.ID] = alarm.Type
+			}
+		}
+		if request.PageToken = page.NextPageToken; request.PageToken == "" {
+			return open, nil
+		}
+	}
+}
+
 // recordCentres records what this host's running centres hold once they have caught up, or at timeout.
 func (r *run) recordCentres(ctx context.Context, timeout time.Duration) {
 	var centres []int
@@ -33,8 +52,12 @@ func (r *run) recordCentres(ctx context.Context, timeout time.Duration) {
 			centres = append(centres, station.Index)
 		}
 	}
-	list := func(centre int, visit func(*client.Decision)) error {
-		return r.controllers[centre].visitDecisions(ctx, visit)
+	list := func(centre int, visit audit.Visitor) error {
+		openAlarms, err := r.controllers[centre].listOpenAlarms(ctx)
+		if err != nil {
+			return err
+		}
+		return r.controllers[centre].visitDecisions(ctx, func(d *client.Decision) { visit(d, openAlarms[d.ID]) })
 	}
 	for len(centres) > 0 && sleepFor(ctx, audit.Interval) {
 		entries, isCaughtUp, err := r.audit.ReadCentres(centres, list)

@@ -104,7 +104,7 @@ func (s *Simulation) auditCentres(ctx context.Context) error {
 			centres = append(centres, st.index)
 		}
 	}
-	list := func(centre int, visit func(*client.Decision)) error {
+	list := func(centre int, visit audit.Visitor) error {
 		return s.stations[centre].listCentreDecisions(visit)
 	}
 	for timeout := s.now + audit.Timeout; len(centres) > 0; {
@@ -129,13 +129,19 @@ func (s *Simulation) closeCentres() {
 	}
 }
 
-func (st *station) listCentreDecisions(visit func(*client.Decision)) error {
+func (st *station) listCentreDecisions(visit audit.Visitor) error {
 	if st.centre.db == nil {
 		return nil
 	}
 	summaries, err := st.centre.db.ListAll(database.Span{Limit: len(st.sim.world.Decisions) + 1})
 	for _, summary := range summaries {
-		visit(new(api.ConvertView(st.sim.fleet, summary.BuildView(st.readClock().Wall))))
+		var openAlarm client.AlarmType
+		for _, occurrence := range summary.Alarms {
+			if occurrence.IsOpen() {
+				openAlarm = client.AlarmType(occurrence.Type.String())
+			}
+		}
+		visit(new(api.ConvertView(st.sim.fleet, summary.BuildView(st.readClock().Wall))), openAlarm)
 	}
 	return err
 }
