@@ -98,9 +98,12 @@ func (m *StationMonitor) visitStations(stations *fleet.Fleet, now time.Time, vis
 				state.DownLink = fleet.UplinkID(id).String()
 			}
 		}
-		// What a silent station last said may no longer hold.
+		// A silent station's own alarm covers its process, and repairs no device.
 		if contacts.isSilentWithin(station.ID, 0) {
 			state.Alarms = []client.AlarmType{client.AlarmSilent}
+			if state.DeviceFault = m.describeDeviceFault(station.ID, false, savedAlarms); state.DeviceFault != "" {
+				state.Alarms = append(state.Alarms, client.AlarmDeviceUnreadable)
+			}
 		} else if hasReported {
 			state.DeviceFault = m.describeDeviceFault(station.ID, state.Controller, savedAlarms)
 			_, hasMismatchAlarm := savedAlarms[database.StationAlarmKey{Station: station.ID, Type: client.AlarmFleetMismatch}]
@@ -113,7 +116,7 @@ func (m *StationMonitor) visitStations(stations *fleet.Fleet, now time.Time, vis
 	}
 }
 
-// describeDeviceFault keeps a saved alarm open while the station has no controller, and until it has sent its devices again
+// describeDeviceFault keeps a saved alarm open while the station is silent or has no controller, and until it has sent its devices again
 // after a restart of the centre.
 func (m *StationMonitor) describeDeviceFault(station fleet.StationID, hasController bool, savedAlarms map[database.StationAlarmKey]database.StationAlarm) string {
 	saved := savedAlarms[database.StationAlarmKey{Station: station, Type: client.AlarmDeviceUnreadable}].Detail

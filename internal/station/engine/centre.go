@@ -84,7 +84,9 @@ func (c *centreFeed) GetDiskHistory(now clock.Now) feed.DiskHistory {
 	return feed.DiskHistory{LostBefore: c.Origin.GetLossTime(), PrunedUntil: c.Origin.GetPrunedUntil(now)}
 }
 
-func (c *centreFeed) DeclareDiskLost(now clock.Now) { c.Reconciler.DeclareEarlierDisk(c.CorrectClock(now)) }
+func (c *centreFeed) DeclareDiskLost(now clock.Now) {
+	c.Reconciler.DeclareEarlierDisk(c.CorrectClock(now))
+}
 
 // updateCentres applies a new fleet.
 func (c *centreFeed) updateCentres(now clock.Now) {

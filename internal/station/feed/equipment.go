@@ -189,7 +189,7 @@ func (s *sender) hasPromptEquipment() bool {
 func (s *sender) acknowledgeEquipment(acknowledgement *Acknowledgement) {
 	for _, report := range s.sent {
 		if update := report.Equipment; update != nil && acknowledgement.covers(report.Sequence) && update.From <= s.equipmentVersion {
-			s.equipmentVersion = update.To
+			s.equipmentVersion, s.isRepeatingEquipment = update.To, s.isRepeatingEquipment && !update.IsLast
 		}
 	}
 	if acknowledgement.NeedsEquipment {

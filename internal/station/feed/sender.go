@@ -58,6 +58,8 @@ type sender struct {
 
 	// equipmentVersion is the last change of the equipment that the centre has.
 	equipmentVersion uint32
+	// isRepeatingEquipment means that the centre awaits the end of the whole set, after it has asked for the decisions again.
+	isRepeatingEquipment bool
 
 	lastSentAt, acknowledgedAt, heartbeatAt, scanAt, trafficDueAt time.Duration
 	// unacknowledgedAt is when the first report since the last acknowledgement was sent, or clock.Never. Withdrawing that does not change it.
@@ -172,6 +174,7 @@ func (s *sender) receiveAcknowledgement(now clock.Now, report *sentReport, ackno
 		s.isCatchingUp = true
 	}
 	if acknowledgement.MustResume {
+		s.isRepeatingEquipment = s.equipmentVersion < s.station.equipment.version
 		s.resumeDisk(now, acknowledgement)
 		s.resumeScans(now, acknowledgement)
 	}
@@ -194,7 +197,9 @@ func (s *sender) advance(now clock.Now) {
 	s.station.timers.Set(&s.timer, max(wakeAt, now.Mono+time.Millisecond))
 }
 
-func (s *sender) isBehind() bool { return s.isUnreachable || s.hasOverdueEntries() }
+func (s *sender) isBehind() bool {
+	return s.isUnreachable || s.isRepeatingEquipment || s.hasOverdueEntries()
+}
 
 // endOutage takes note of any sign that the centre is reachable.
 func (s *sender) endOutage() {

@@ -1,6 +1,7 @@
 package recovery
 
 import (
+	"slices"
 	"sort"
 	"time"
 
@@ -97,6 +98,8 @@ func buildCentreState(view *decision.View, threshold protocol.Level, station fle
 	state := memberState{spec: &spec, threshold: threshold, firstCutoff: findFirstCutoff(&spec, threshold, view.Lead)}
 	for index, member := range view.Members {
 		only, t := protocol.OnlyMember(index), &state.memberStateSets
+		t.conflicting |= encodeFlag(slices.Contains(view.ConflictingResultBy, spec.Members[index]), only)
+		t.timeUnverified |= encodeFlag(slices.Contains(view.TimeUnverifiedBy, spec.Members[index]), only)
 		if member.Status == decision.StatusGo {
 			t.savedGo |= only
 			t.switched |= encodeFlag(member.Result == decision.ResultSwitched, only)

@@ -28,4 +28,4 @@ centre now drops a list of all members but one. Two new runs gave 1 wrong list a
 **A split** read `outcome go, reason below_threshold`, because the outcome came from any GO and the reason from the most specific account. A GO now always has `threshold_reached`, and each member's state has its own reason.
 
 **Resolved decisions that lost `conflicting_result_by` or `missed_by`.** On the virtual clock, disks lost one after another, or two of three at once, lost no conflict. When every member lost its disk at once, the
-record came back from a centre without that mark, and a centre that was refilled later lacked it too. `missed_by` survived that case, so its loss was not reproduced. The resolution holds both sets, and a station's view now adds them. An unresolved conflict still returns to no station after such a loss; the centres keep it, with its alarm.
+record came back from a centre without that mark, and a centre that was refilled later lacked it too. `missed_by` survived that case, so its loss was not reproduced. The resolution holds both sets, and a station's view now adds them. An unresolved conflict returns [from a centre](small-faults-from-review.md).
