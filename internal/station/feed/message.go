@@ -66,6 +66,8 @@ type Report struct {
 	Traffic   *Traffic
 	// Backlog is nil if the station has none, or if it has IsBehind and cannot tell the age.
 	Backlog *Backlog
+	// Disk is nil once the centre has acknowledged it.
+	Disk    *DiskHistory
 	Entries []*Entry
 }
 
@@ -98,7 +100,7 @@ func (r *Report) codeHeader(c *codec.Coder) (hasExtension bool) {
 	codeUint32(c, &r.Sequence)
 	codec.Unsigned(c, &r.Receipt, math.MaxUint64)
 	c.Time(&r.ResumeFrom)
-	hasName, hasExtension := r.Name != "", r.Equipment != nil || r.Traffic != nil || r.Backlog != nil
+	hasName, hasExtension := r.Name != "", r.Equipment != nil || r.Traffic != nil || r.Backlog != nil || r.Disk != nil
 	if c.Flags(&hasName, &r.IsBehind, &hasExtension); hasName {
 		c.Text(&r.Name, fleet.MaxNameBytes)
 	}
@@ -111,8 +113,11 @@ func (r *Report) codeFields(c *codec.Coder) {
 		c.Delimited(func(c *codec.Coder) {
 			codec.Optional(c, &r.Equipment, func(update *EquipmentUpdate) { update.codeFields(c) })
 			codec.Optional(c, &r.Traffic, func(traffic *Traffic) { traffic.codeFields(c) })
-			if r.Backlog != nil || c.HasInput() {
+			if r.Backlog != nil || r.Disk != nil || c.HasInput() {
 				codec.Optional(c, &r.Backlog, func(backlog *Backlog) { codec.Unsigned(c, &backlog.AgeSeconds, math.MaxUint32) })
+			}
+			if r.Disk != nil || c.HasInput() {
+				codec.Optional(c, &r.Disk, func(disk *DiskHistory) { disk.CodeFields(c) })
 			}
 		})
 	}
@@ -145,6 +150,8 @@ type Acknowledgement struct {
 	ResumeFrom time.Time
 	// ReportedAt goes with MustResume: when the station last reported before it, or zero.
 	ReportedAt time.Time
+	// LostBefore goes with MustResume: the station's last DiskHistory.LostBefore, or zero.
+	LostBefore time.Time
 	// IsThrottling tells the station to keep all but its urgent entries, until an acknowledgement without it.
 	IsThrottling bool
 	// NeedsName asks for Report.Name, while the station has a fleet file that the centre has not had.
@@ -183,5 +190,8 @@ func (a *Acknowledgement) codeFields(c *codec.Coder) {
 	if c.Flags(&a.MustResume, &a.IsThrottling, &a.NeedsName, &a.NeedsEquipment); a.MustResume {
 		c.Time(&a.ResumeFrom)
 		c.Time(&a.ReportedAt)
+		if !c.IsDecoding() || c.HasInput() {
+			c.Time(&a.LostBefore)
+		}
 	}
 }
