@@ -1,6 +1,7 @@
 package centre_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -8,7 +9,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pelham-grid/gonogo/client"
+	"github.com/pelham-grid/gonogo/internal/centre"
 	"github.com/pelham-grid/gonogo/internal/domain/alarm"
+	"github.com/pelham-grid/gonogo/internal/station/feed"
 )
 
 func TestCatalogueStaysIncompleteAcrossARestartDuringARefill(t *testing.T) {
@@ -77,5 +80,20 @@ func TestConflictingResultReturnsAfterEveryDiskIsLost(t *testing.T) {
 		}
 		f.runFor(2 * time.Minute)
 		require.Equal(t, 1, f.stations[0].getStatus().OpenAlarms[alarm.ConflictingResult], "after the loss")
+	})
+}
+
+func TestObservingCentreRepairsTheEffectOfAnEntryFromBeforeTheResolution(t *testing.T) {
+	runVirtualFleet(t, 2, func(f *virtualFleet) {
+		rows, member, observer := slices.Clone(f.fleet.Stations()), f.stations[0], f.nodes[3]
+		rows[3].CanOperate = false
+		f.replaceFleet(rows, f.nodes)
+		id := member.runFailedAttempt(f.stations...)
+		earlier := feed.NewRecordEntry(new(member.disk.records[id]), member.row.ID)
+		f.resolveDecision(f.nodes[2], id, 0, true)
+		f.runFor(20 * time.Second)
+		observer.handleRPC(newReportEvent(centre.ReceivedReport{From: member.row.ID, Report: &feed.Report{Entries: []*feed.Entry{earlier}}}))
+		f.runFor(5 * time.Second)
+		require.True(t, f.getView(observer.centre, id).Members[0].HasResolution)
 	})
 }

@@ -52,9 +52,6 @@ func (c *Centre) Resolve(ctx context.Context, id decision.ID, resolution decisio
 
 // deliverResolution makes one attempt for each member that lacks the resolution. One that has no record to add it to counts as served.
 func (c *Centre) deliverResolution(ctx context.Context, summary *database.Summary) error {
-	if !c.GetSelf().CanOperate {
-		return nil
-	}
 	var calls errgroup.Group
 	for _, member := range summary.ListUndelivered() {
 		calls.Go(func() error {
@@ -78,6 +75,11 @@ func (c *Centre) sendResolution(ctx context.Context, summary *database.Summary, 
 	if c.GetFleet().FindByID(member) == nil || c.contacts.isSilent(member) {
 		return false
 	}
-	_, err := c.caller.callStations(ctx, deliveryTimeout, feed.Call{Operation: feed.OperationResolve, Decision: summary.ID, Resolution: summary.Resolution}, member)
+	call := feed.Call{Operation: feed.OperationResolve, Decision: summary.ID, Resolution: summary.Resolution}
+	if !c.GetSelf().CanOperate {
+		// An older entry may have followed the one with the resolution, and the member reports nothing further.
+		call = feed.Call{Operation: feed.OperationGet, Decision: summary.ID}
+	}
+	_, err := c.caller.callStations(ctx, deliveryTimeout, call, member)
 	return decision.GetErrorCode(err) == decision.CodeNotFound
 }
