@@ -28,3 +28,13 @@ spec, so a decision of those stations that is 25 s old and still lacks it is a g
 
 **Overdue decisions.** The centre's timer waits while a member has reported since the execution, in the last 15 s, with a backlog that reaches back to the decision. That member
 would send an alarm first. If the whole group then goes dark, the alarm comes 15 s after its last report. The centre asks nothing meanwhile, since each question moved an entry into the alarms' queue.
+
+**Measured** in the simulator, with one seed each: 2,000 stations, 300 decisions a second for 120 s, 20% loss, no fault. Every 5 s, a patched build took the age of each station's coverage at one centre.
+
+| Relays | Median | Highest | Most stations over 25 s | Over 60 s |
+|---|---|---|---|---|
+| Four wired, sampled to 110 s | 1 to 3 s | 34 s | 6 | 0 |
+| Field, during the load | 1 to 3 s | 34 s | 5 | 0 |
+| Field, in the 50 s after it | 3 to 8 s | 49 s | 76 | 0 |
+
+So no export would have failed for a backlog. Whether each group had a current member was not measured. After the load, a point whose controllers have `members: any` can be invalid for some seconds.
