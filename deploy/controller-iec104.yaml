@@ -49,7 +49,7 @@ actions:
   open tie 14:
     members: [north, east]
     set: {Q1: open}
-  energize line 14:
+  energize line 14:                     # at the end that feeds it; the other end must not close, and has only require: {Q1: open, Q8: open}
     members: [north, east]
     set: {Q1: closed}
     require: {Q8: open}

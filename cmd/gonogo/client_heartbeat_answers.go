@@ -25,14 +25,15 @@ type heartbeatAnswers struct {
 	readError error
 }
 
-// isReadByProgram reports whether output is a pipe or a socket. Its being read proves nothing, since the reader may be a filter.
+// isReadByProgram reports whether output is anything but a device such as a terminal. That it can be written proves nothing,
+// since the reader may be a filter, or may follow a file.
 func isReadByProgram(output io.Writer) bool {
 	file, isFile := output.(*os.File)
 	if !isFile {
 		return false
 	}
 	info, err := file.Stat()
-	return err != nil || info.Mode()&(fs.ModeNamedPipe|fs.ModeSocket) != 0
+	return err != nil || info.Mode()&fs.ModeCharDevice == 0
 }
 
 // startHeartbeatAnswers reads input until it or ctx ends.

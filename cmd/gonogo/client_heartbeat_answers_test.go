@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"os"
+	"path/filepath"
 	"sync/atomic"
 	"testing"
 
@@ -86,4 +87,24 @@ func TestEventsCommandExitsOnceItsReaderHasGone(t *testing.T) {
 	go func() { exits <- process.Wait() }()
 	testutil.WaitUntil(t, "the command has exited", func() bool { return len(exits) > 0 })
 	require.Error(t, <-exits)
+}
+
+func TestProgramThatFollowsAFileMustAnswerHeartbeats(t *testing.T) {
+	t.Parallel()
+	station := apitest.Start(t)
+	output, err := os.Create(filepath.Join(t.TempDir(), "events"))
+	require.NoError(t, err)
+	defer output.Close()
+	process := newMainProcess(t, "events", "--controller", "--api", station.Address)
+	process.Env, process.Stdout = append(process.Env, "GONOGO_TOKEN="+apitest.Token), output
+	answers, err := process.StdinPipe()
+	require.NoError(t, err)
+	require.NoError(t, process.Start())
+	testutil.WaitUntil(t, "the file has a heartbeat, or the command has connected", func() bool {
+		info, err := output.Stat()
+		return err == nil && info.Size() > 0 || station.Hub.CountListeners(client.RoleController) > 0
+	})
+	require.Zero(t, station.Hub.CountListeners(client.RoleController), "controllers before the first answer")
+	require.NoError(t, answers.Close())
+	require.ErrorContains(t, process.Wait(), "exit status")
 }

@@ -23,7 +23,7 @@ func newEventsCommand() *cobra.Command {
 By default this is an observer: it never receives execute and has no effect on the station.
 With --controller it does receive execute, and the station lets its groups reach GO. Use that
 only if whatever reads the output switches the equipment and then runs "gonogo result".
-If the output is a pipe or a socket, it then has a numbered heartbeat every second. The program
+Unless the output is a terminal, it then has a numbered heartbeat every second. The program
 that switches must write each number, as a line, to this command's standard input. The command
 connects after the first answer, and the station holds its groups back while one is missing:
 
@@ -32,7 +32,7 @@ connects after the first answer, and the station holds its groups back while one
 		Args: cobra.NoArgs,
 	}
 	isController := command.Flags().Bool("controller", false, "receive execute events, as the station's controller")
-	readsAnswers := command.Flags().Bool("read-answers", false, "with --controller, require answers to heartbeats also if the output is a file or a terminal")
+	readsAnswers := command.Flags().Bool("read-answers", false, "with --controller, require answers to heartbeats also if the output is a terminal")
 	count := command.Flags().Uint("count", 0, "exit after this many events")
 	return newClientCommand(command, func(ctx context.Context, station *stationSession, _ []string) error {
 		var lastMessage string

@@ -66,8 +66,26 @@ func (d *deviceStates) getState(name string) (state client.DeviceState, pollAt t
 // importFaults takes state.DeviceFaults. Each fault lasts until its device has been read.
 func (s *switchgear) importFaults(faults map[string]string) {
 	for name := range s.devices {
-		s.states.updateState(name, 0, func(state *client.DeviceState) { state.Fault = faults[name] })
+		s.states.updateState(name, 0, func(state *client.DeviceState) {
+			if *state == (client.DeviceState{}) {
+				state.Fault = faults[name]
+			}
+		})
 	}
+}
+
+// importStationFaults takes the faults of the report that the station has from an earlier process, whose state file may be lost.
+func (c *controller) importStationFaults(ctx context.Context) error {
+	earlier, err := c.station.GetEquipment(ctx, "")
+	if client.GetErrorCode(err) == "" && err != nil {
+		return err
+	}
+	faults := map[string]string{}
+	for _, device := range earlier.Devices {
+		faults[device.Name] = device.Fault
+	}
+	c.switchgear.importFaults(faults)
+	return nil
 }
 
 // storeFaults puts the faults into the state, if they have changed.
@@ -281,6 +299,11 @@ func (c *controller) sendReport(ctx context.Context) error {
 		defer func() { <-c.sent.turn }()
 	case <-ctx.Done():
 		return ctx.Err()
+	}
+	if c.sent.sentAt.IsZero() {
+		if err := c.importStationFaults(ctx); err != nil {
+			return err
+		}
 	}
 	report, startedAt := c.switchgear.buildEquipmentReport(c.file.getSnapshot().Failures), time.Now()
 	// A station that has restarted has lost the report.

@@ -39,6 +39,8 @@ type deviceOperation struct {
 	commandErr        error
 	// wasRead means that readBack has sent its first read.
 	wasRead bool
+	// preemptionCount is the number of its last reads in a row that have ended with equipment.ErrPreempted.
+	preemptionCount int
 	// isInPosition is the result of the last reading.
 	isInPosition bool
 	// wasInPosition is the result of the check before the command.

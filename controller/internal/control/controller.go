@@ -42,6 +42,8 @@ type controller struct {
 	recheckedIDs sync.Map
 	// cancelledIDs holds the pending holders whose cancellation the station has answered. Each further one would count against the action's retries.
 	cancelledIDs sync.Map
+	// splitTimes has the station's time at which a review first found each holder to be a split.
+	splitTimes sync.Map
 	// recoveringIDs holds the holders that the station could not describe when this process started.
 	recoveringIDs sync.Map
 	// recoveredIDs holds the decisions for which endRecoveredPulses has started.
@@ -237,8 +239,7 @@ func (c *controller) castVote(ctx context.Context, proposal client.Decision, log
 	c.restoration.waitForFirstReview(ctx)
 	c.restoration.recordProposal(proposal.CreatedAt)
 	c.restoration.releaseSupersededHolders(ctx, action)
-	// actionErr covers the skew.
-	refusal, err := c.interlocks.VoteWithSkew(ctx, proposal, time.Duration(proposal.MaxSkew), listEquipment(action), func(ctx context.Context) error {
+	check := func(ctx context.Context) error {
 		if actionErr != nil {
 			return actionErr
 		}
@@ -268,10 +269,19 @@ func (c *controller) castVote(ctx context.Context, proposal client.Decision, log
 			}
 		}
 		return err
-	})
-	if err != nil {
+	}
+	// The stream returns a proposal only once, so a vote that has not reached the station is repeated here.
+	for {
+		// actionErr covers the skew.
+		refusal, err := c.interlocks.VoteWithSkew(ctx, proposal, time.Duration(proposal.MaxSkew), listEquipment(action), check)
+		if err == nil {
+			logger.Info("voted, unless the decision had closed", "yes", refusal == "", "refusal", refusal)
+			return
+		}
 		logger.Warn("vote failed", "refusal", refusal, "error", err)
-	} else {
-		logger.Info("voted, unless the decision had closed", "yes", refusal == "", "refusal", refusal)
+		if code := client.GetErrorCode(err); code != "" && code != client.CodeUnavailable || !c.times.estimateNow().Before(proposal.VoteBy) || sleep(ctx, reconnectionInterval) != nil {
+			return
+		}
+		c.recheckedIDs.LoadOrStore(proposal.ID, owner)
 	}
 }

@@ -128,7 +128,7 @@ func (s *timedStation) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 			case request.Vote == client.VoteYes:
 				d.Vote = request.Vote
 			case request.Result == client.ResultSwitched && d.Result == "":
-				d.Result, d.Confirmation = request.Result, client.ConfirmationCompleted
+				d.Result, d.ResultAt, d.Confirmation = request.Result, time.Now(), client.ConfirmationCompleted
 				return client.EventCompleted
 			case request.Result == client.ResultFailed && d.Result == "":
 				d.Result, d.Confirmation = request.Result, client.ConfirmationFailed

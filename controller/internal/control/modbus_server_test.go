@@ -50,6 +50,8 @@ type serverState struct {
 	// minGap is the time after a response in which the server ignores requests.
 	minGap      time.Duration
 	respondedAt time.Time
+	// closesOnEarlyRequest makes it close a connection on which such a request follows a response.
+	closesOnEarlyRequest bool
 	// lastConnection is the newest connection of an IEC 104 outstation.
 	lastConnection net.Conn
 	// editMessages, if set, returns the ASDUs that an IEC 104 outstation sends in place of responses.
@@ -96,6 +98,7 @@ func (s *modbusServer) getUnit(index int) (unit serverUnit) {
 
 func (s *modbusServer) serveConnection(connection net.Conn) {
 	defer connection.Close()
+	var respondedAt time.Time
 	for frame, shouldClose := make([]byte, 12), false; !shouldClose; {
 		if _, err := io.ReadFull(connection, frame); err != nil {
 			return
@@ -103,13 +106,16 @@ func (s *modbusServer) serveConnection(connection net.Conn) {
 		request := serverRequest{frame[6], frame[7], binary.BigEndian.Uint16(frame[8:]), binary.BigEndian.Uint16(frame[10:])}
 		var response []byte
 		s.updateState(func(state *serverState) {
-			if time.Since(state.respondedAt) < state.minGap {
+			if state.closesOnEarlyRequest && time.Since(respondedAt) < state.minGap {
+				shouldClose = true
+				return
+			} else if !state.closesOnEarlyRequest && time.Since(state.respondedAt) < state.minGap {
 				return
 			}
 			if response, shouldClose = state.serveRequest(request), state.closesAfterResponse; state.editResponse != nil {
 				response = state.editResponse(request, response)
 			}
-			state.respondedAt = time.Now()
+			state.respondedAt, respondedAt = time.Now(), time.Now()
 		})
 		if response != nil {
 			_, _ = connection.Write(append([]byte{frame[0], frame[1], 0, 0, 0, byte(len(response) + 1), request.unit}, response...))

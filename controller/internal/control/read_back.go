@@ -46,7 +46,7 @@ func (c *controller) readBack(ctx context.Context, decisionID string, devices []
 	}
 	for round, maxDeferral := 0, maxEarlyDeferral; ; round++ {
 		// A round reads one silent device, so that it holds the connection for at most one timeout.
-		skipped := slices.DeleteFunc(slices.Clone(devices), func(d *deviceOperation) bool { return !d.EstimateLoad("").IsSilent })
+		skipped := slices.DeleteFunc(slices.Clone(devices), func(d *deviceOperation) bool { return !d.mayBeDead() })
 		if len(skipped) > 0 {
 			polledIndex := round % len(skipped)
 			c.waitForOtherWindows(ctx, []string{skipped[polledIndex].name}, maxDeferral)
@@ -55,7 +55,7 @@ func (c *controller) readBack(ctx context.Context, decisionID string, devices []
 		readings, startedAt, isReleased := make([]deviceReading, len(devices)), time.Now(), !c.interlocks.IsHolder(decisionID)
 		var reads sync.WaitGroup
 		for index, device := range devices {
-			if slices.Contains(skipped, device) && device.EstimateLoad("").IsSilent && (device.isPulsing() || !isSuperseded(device)) {
+			if slices.Contains(skipped, device) && device.mayBeDead() && (device.isPulsing() || !isSuperseded(device)) {
 				readings[index].isUnknown = true
 			} else {
 				reads.Go(func() { readings[index] = c.readDevice(ctx, device, isSuperseded) })
@@ -143,6 +143,11 @@ func (c *controller) deferUntilSlack(priority equipment.Priority) equipment.Prio
 	return priority
 }
 
+// mayBeDead excuses one preempted read, which a single late response causes. A dense stream of windows has no gap for a dead device.
+func (d *deviceOperation) mayBeDead() bool {
+	return d.preemptionCount != 1 && d.EstimateLoad("").IsSilent
+}
+
 func (d *deviceOperation) isPulsing() bool { return d.isOutputSet && d.GetPulse(d.target) > 0 }
 
 // readDevice first ends a pulse that is still in progress. It also ends the command of an overdue device, which would
@@ -167,13 +172,19 @@ func (c *controller) readDevice(ctx context.Context, device *deviceOperation, is
 	}
 	now := time.Now()
 	priority := equipment.Priority{DueAt: now, FailsIfPreempted: true, IsAfterCommit: true}
+	if device.preemptionCount == 1 {
+		priority = c.deferUntilSlack(priority)
+	}
 	// Any reading may decide the result, which must not wait behind the checks of a busy connection until confirm_timeout.
-	if !device.wasRead || !device.EstimateLoad("").IsSilent {
+	if !device.wasRead || !device.mayBeDead() {
 		// A check before commit_at has less time left.
 		device.wasRead, priority.PromoteAt, priority.PromotionSlack = true, now.Add(readBackPromotionDelay), maxCheckAge
 	}
 	// A switching device need not be ready after an operation, as while a breaker recharges.
 	state, err := device.ReadState(ctx, priority, device.IsSensor())
+	if device.preemptionCount++; !errors.Is(err, equipment.ErrPreempted) {
+		device.preemptionCount = 0
+	}
 	if err = cmp.Or(err, state.NotReady); err != nil {
 		device.logger.Warn("cannot read the position", "error", err)
 		return deviceReading{isUnknown: true}

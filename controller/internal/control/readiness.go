@@ -2,6 +2,7 @@ package control
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"sync"
 	"time"
@@ -64,7 +65,14 @@ func (c *controller) checkExecutable(ctx context.Context, action config.Action, 
 // checkBeforeVote passes only on readings that are younger than maxCheckAge, since a YES after commit_at starts the levels with no further check.
 func (c *controller) checkBeforeVote(ctx context.Context, proposal client.Decision, action config.Action) (readAt time.Time, err error) {
 	priority := c.deferUntilSlack(getVotePriority())
-	if err := c.switchgear.rehearseAction(ctx, priority, action); err != nil {
+	// endStalePulses needs little more than the time of the pulse.
+	for {
+		err = c.switchgear.rehearseAction(ctx, priority, action)
+		if !errors.Is(err, equipment.ErrPulseSet) || proposal.VoteBy.Sub(c.times.estimateNow()) < 2*voteMargin || sleep(ctx, outputCheckInterval) != nil {
+			break
+		}
+	}
+	if err != nil {
 		return readAt, err
 	}
 	readAt, err = c.checkExecutable(ctx, action, priority)

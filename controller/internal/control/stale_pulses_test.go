@@ -74,11 +74,28 @@ func TestStalePulseGetsANoUntilItIsEndedWithAnAlarm(t *testing.T) {
 		s.logger = slog.New(slog.NewTextHandler(&log, nil))
 		s.server.updateState(func(state *serverState) { state.units[1].coils[addressOpen] = true })
 		s.reloadSwitchgear(func(*config.Modbus) {})
-		s.requireVeto("close 1", "the pulse of an earlier command at coil 0 has not ended")
+		s.requireVeto("close 1", "coil 0: the pulse of an earlier command has not ended")
 		s.endStalePulses(s.ctx, s.switchgear.listNames())
 		require.Equal(t, 1, strings.Count(log.String(), "ALARM"), log.String())
 		require.Equal(t, []int{1, 0}, []int{s.server.getUnit(1).writeCount, s.server.getUnit(2).writeCount})
 		s.completeAction("close 1")
+	})
+}
+
+func TestVoteWaitsForTheEndOfAPulseAtAnOutputThatShowsThePosition(t *testing.T) {
+	runSubstation(t, "50ms", func(t *testing.T, s *substation) {
+		s.server.setInterceptor(func(state *serverState, _ serverRequest) byte {
+			state.units[1].coils[addressOpen] = state.units[1].position == addressOpen
+			return 0
+		})
+		s.reloadSwitchgear(func(*config.Modbus) {})
+		s.times.recordReading(client.ClockReading{Time: scriptedTime})
+		s.updateDecision("close 1", func(d *client.Decision) { d.VoteBy = scriptedTime.Add(time.Second) })
+		s.tasks.Go(func() error {
+			s.endStalePulses(s.ctx, []string{"Q1"})
+			return nil
+		})
+		s.acceptAction("close 1")
 	})
 }
 
@@ -87,7 +104,7 @@ func TestPulseThatEndsByItselfGetsNoWriteAndAnUnreadableOutputAnAlarm(t *testing
 		var log bytes.Buffer
 		s.logger = slog.New(slog.NewTextHandler(&log, nil))
 		s.server.updateState(func(state *serverState) { state.units[2].coils[addressOpen] = true })
-		time.AfterFunc(maxCommandDelay+time.Second, func() { s.server.updateState(func(state *serverState) { state.units[2].coils = [2]bool{} }) })
+		time.AfterFunc(maxCommandDelay+200*time.Millisecond, func() { s.server.updateState(func(state *serverState) { state.units[2].coils = [2]bool{} }) })
 		s.reloadSwitchgear(func(device *config.Modbus) { device.Positions["closed"].Command.IsWriteOnly = true })
 		s.endStalePulses(s.ctx, s.switchgear.listNames())
 		require.Equal(t, 1, strings.Count(log.String(), "ALARM"), log.String())

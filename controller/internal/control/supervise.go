@@ -5,6 +5,7 @@ import (
 	"context"
 	"os"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -129,7 +130,7 @@ func (c *controller) reviewHolders(ctx context.Context, releaseRequestedAt time.
 				return nil
 			}
 			// The operator cannot have checked what executes after the request, here or at another member.
-			if !releasedBefore.IsZero() && !holder.IsAwaitingConfirmation() && holder.ExecuteAt.Before(releasedBefore) {
+			if executeAt := c.estimateExecutionTime(holder, stationClock.Time); !releasedBefore.IsZero() && !holder.IsAwaitingConfirmation() && executeAt.Before(releasedBefore) {
 				c.logger.Info("released by an operator", "decision", id, "error", c.interlocks.Release(id))
 			} else if holder.IsAwaitingConfirmation() && holder.ExecuteNotAfter.Before(releasedBefore) && holder.Outcome != client.OutcomeGo {
 				hasUnknownHolder.Store(true) // A restarted station has yet to close it.
@@ -141,12 +142,24 @@ func (c *controller) reviewHolders(ctx context.Context, releaseRequestedAt time.
 	c.restoration.needsFirstReview.Store(false)
 	holderIDs := c.interlocks.ListHolders()
 	c.checkTimes.retainHolders(holderIDs)
-	for id := range c.cancelledIDs.Range {
-		if !slices.Contains(holderIDs, id.(string)) {
-			c.cancelledIDs.Delete(id)
+	for _, byID := range []*sync.Map{&c.cancelledIDs, &c.splitTimes} {
+		for id := range byID.Range {
+			if !slices.Contains(holderIDs, id.(string)) {
+				byID.Delete(id)
+			}
 		}
 	}
 	return !hasUnknownHolder.Load()
+}
+
+// estimateExecutionTime returns when the members with GO execute at the latest. With earliest execution, ExecuteAt of a member
+// with NO-GO stays at the deadline, although the others execute once its levels have ended.
+func (c *controller) estimateExecutionTime(holder client.Decision, stationTime time.Time) time.Time {
+	if holder.ExecutionMode != client.ExecutionEarliest || holder.Outcome != client.OutcomeNoGo || holder.Group != client.GroupSplit {
+		return holder.ExecuteAt
+	}
+	foundAt, _ := c.splitTimes.LoadOrStore(holder.ID, stationTime)
+	return slices.MinFunc([]time.Time{holder.ExecuteAt, foundAt.(time.Time).Add(time.Duration(holder.MaxSkew) + windowClearance)}, time.Time.Compare)
 }
 
 func (c *controller) reviewHolder(ctx context.Context, holder client.Decision, stationTime time.Time, wasOperating bool) {

@@ -97,11 +97,6 @@ func (d Device) ListPulsedPositions() []string {
 	return slices.DeleteFunc(slices.Sorted(maps.Keys(d.commands)), func(position string) bool { return d.GetPulse(position) == 0 })
 }
 
-// ReadOutput is that of the OutputReader. It requires one of ListPulsedPositions.
-func (d Device) ReadOutput(ctx context.Context, priority Priority, position string) (isSet bool, err error) {
-	return d.Driver.(OutputReader).ReadOutput(ctx, priority, position)
-}
-
 // ListCommandScopes returns the Scopes of the command for position, or none if it has no command or the device is simulated.
 func (d Device) ListCommandScopes(position string) []string { return d.commands[position].Scopes }
 

@@ -25,6 +25,12 @@ var (
 	ErrUnsupported = errors.New("not supported by the device")
 )
 
+// ErrPulseSet means that an output holds a command with a Pulse.
+var ErrPulseSet = errors.New("the pulse of an earlier command has not ended")
+
+// ErrPreempted means that a request with FailsIfPreempted was overdue, and has yielded before its timeout.
+var ErrPreempted = errors.New("a more urgent request needed the connection")
+
 // RefusalError says that the device has rejected a command for a cause that does not pass by itself.
 type RefusalError struct {
 	// Scope is the element of Command.Scopes that the refusal applies to.
@@ -61,6 +67,8 @@ type Command struct {
 type OutputReader interface {
 	// ReadOutput reports whether the output holds the command for position. It returns ErrUnsupported if no read can show that.
 	ReadOutput(ctx context.Context, priority Priority, position string) (isSet bool, err error)
+	// WasOutputSet reports whether the last read of that output, also by Rehearse, has shown a pulse that no reset has ended.
+	WasOutputSet(position string) bool
 }
 
 // Driver speaks one protocol to one device, and records its response times in a timing.Device. It is safe for concurrent use.
@@ -68,7 +76,7 @@ type Driver interface {
 	// ReadState fails unless the reading shows a device that is alive. It sets State.NotReady only if includesReady.
 	ReadState(ctx context.Context, priority Priority, includesReady bool) (State, error)
 	// Rehearse tries, without operating, whatever a check and the command for position need that has not been seen to work.
-	// It fails while a pulse is set. position may be empty. It sends nothing while an earlier success holds.
+	// It returns ErrPulseSet while WasOutputSet. position may be empty. It sends nothing while an earlier success holds.
 	Rehearse(ctx context.Context, priority Priority, position string) error
 	// SendCommand sends the command for position at most once, right after checkPermitted has returned nil, and not after
 	// the deadline of ctx. After an error other than ErrNotExecuted and ErrUnsupported the device may have executed it.

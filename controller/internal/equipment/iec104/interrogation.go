@@ -20,7 +20,7 @@ import (
 const repeatInterval = 20 * time.Millisecond
 
 var (
-	errPreempted = errors.New("a more urgent request needed the connection")
+	errPreempted = equipment.ErrPreempted
 	errDeferred  = errors.New("the request was deferred")
 	errBusy      = errors.New("the outstation refused it")
 )

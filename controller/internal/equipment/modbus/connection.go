@@ -31,7 +31,7 @@ const (
 )
 
 var (
-	errPreempted      = errors.New("a more urgent request needed the connection")
+	errPreempted      = equipment.ErrPreempted
 	errDeferred       = errors.New("the request was deferred")
 	errUnacknowledged = errors.New("the server has not acknowledged the request's TCP segment")
 )
@@ -70,6 +70,8 @@ type request struct {
 	checkTurn func() error
 	// hasLostConnection means that an earlier attempt has found its connection closed.
 	hasLostConnection bool
+	// needsNewConnection means that the server closes one on which the request follows a response this soon.
+	needsNewConnection bool
 	// isBarrier means that only the arrival of the response matters.
 	isBarrier bool
 }
@@ -233,7 +235,7 @@ func (c *connection) sendInTurn(ctx context.Context, request request, queued *eq
 	// A request may cross the server's closing of the connection. A command cannot then be repeated, and an urgent request would lose its
 	// turn. So only the first attempt of a background request tests whether the server keeps connections open, unless it did so until now.
 	mayTestReuse := !isCommand && !request.hasLostConnection && (request.priority.Urgency == equipment.UrgencyBackground || c.wasReusable)
-	if c.socket != nil && (!c.isSocketIdle() || !mayTestReuse && !c.isReusable || c.closings.forbidsReuse(request.priority.Urgency, request.hasLostConnection)) {
+	if c.socket != nil && (!c.isSocketIdle() || request.needsNewConnection || !mayTestReuse && !c.isReusable || c.closings.forbidsReuse(request.priority.Urgency, request.hasLostConnection)) {
 		c.closeSocket()
 	}
 	isReused := c.socket != nil
@@ -373,6 +375,10 @@ func (c *connection) estimateSetupTime() time.Duration {
 func (c *connection) allowPreemption(ctx context.Context, cancel context.CancelCauseFunc, request *equipment.QueuedRequest, silenceTime time.Duration, isReused bool) *time.Timer {
 	if !isReused {
 		silenceTime += 2 * c.estimateSetupTime()
+	}
+	// The end of a pulse that jitter has preempted would find no gap in a dense stream of windows.
+	if request.GetUrgency() == equipment.UrgencyPulseEnd {
+		silenceTime += equipment.StallMargin
 	}
 	// Behind a held bus every unit seems silent, and each preempted request would stay in the gateway's queue.
 	if request.GetUrgency() > equipment.UrgencySilentUnit {

@@ -33,14 +33,18 @@ type driver struct {
 	commandTimes, endTimes, probeTimes latency.Window
 	// refusedRanges maps each addressRange whose points the device reads only one at a time to its rangeRefusal.
 	refusedRanges sync.Map
-	// isPulseSet has the config.Location of each command that the device has not refused to read as an illegal address.
-	// Its value is true from a read that has shown a pulse until a read or a reset ends that.
+	// verifiedOutputs has the config.Location of each command that the device has not refused to read as an illegal address.
+	verifiedOutputs sync.Map
+	// isPulseSet has, by position, what the first probe of its pulsed output has shown, or the last ReadOutput or ResetOutput.
 	isPulseSet sync.Map
 	// busyCount is the number of such refusals so far, and busyReadCount that of the connection at the first.
 	busyCount, busyReadCount atomic.Int64
 	operateTimeout           time.Duration
 	// isGapMeasured means that no request has timed out since the device answered one after the request gap in times.
 	isGapMeasured atomic.Bool
+	// sufficientGap is the element of testedGaps that has passed the last measurement. needsNewConnection means that it did so only on a new connection.
+	sufficientGap      atomic.Int64
+	needsNewConnection atomic.Bool
 	// wasResetUnanswered means that the last request was a write of ResetOutput with no response.
 	wasResetUnanswered atomic.Bool
 }
@@ -183,6 +187,7 @@ func (d *driver) SendCommand(ctx context.Context, position string, checkPermitte
 		isSent = err == nil
 		return err
 	}
+	write.needsNewConnection = d.needsNewConnection.Load()
 	// A write that times out has held the connection for that long.
 	markGapUnmeasured := write.onTimeout
 	write.onTimeout = func() {
@@ -229,7 +234,7 @@ func (d *driver) ResetOutput(ctx context.Context, priority equipment.Priority, c
 	location := command.GetLocation()
 	defer func() {
 		if err == nil {
-			d.isPulseSet.CompareAndSwap(location, true, false)
+			d.isPulseSet.Store(commanded, false)
 		}
 	}()
 	value, found := d.findIdleValue(location, actual)

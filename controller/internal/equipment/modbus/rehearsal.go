@@ -33,8 +33,8 @@ func (d *driver) Rehearse(ctx context.Context, priority equipment.Priority, posi
 	}
 	spareBarrier, needsSpareBarrier := d.unit.findSpareBarrier()
 	testsSpareBarrier := needsSpareBarrier && !d.unit.isSpareBarrierTested.Load()
-	if needed == nil && d.isGapMeasured.Load() && !testsSpareBarrier && d.checkPulsesClear() == nil {
-		return nil
+	if needed == nil && d.isGapMeasured.Load() && !testsSpareBarrier {
+		return d.checkPulsesClear()
 	}
 	probes, status := d.listProbes(), d.listRanges(d.listConditions(false))[0]
 	refusals := map[config.Location]error{}
@@ -42,10 +42,13 @@ func (d *driver) Rehearse(ctx context.Context, priority equipment.Priority, posi
 		switch {
 		case getException(err) == exceptionIllegalAddress:
 			refusals[probe.Location] = err
-		case err == nil:
-			d.recordOutput(probe, response)
-		case isIllegalRequest(err): // A device need not support reads of its outputs.
-			d.isPulseSet.Store(probe.Location, false)
+		case err == nil || isIllegalRequest(err): // A device need not support reads of its outputs.
+			for name, position := range d.settings.Positions {
+				if command := position.Command; err == nil && command != nil && command.Pulse > 0 && command.GetLocation() == probe.Location && d.showsOutput(command) {
+					d.isPulseSet.LoadOrStore(name, holdsCommand(response, command))
+				}
+			}
+			d.verifiedOutputs.Store(probe.Location, true)
 		default:
 			return fmt.Errorf("read %v: %w", probe.Location, err)
 		}
@@ -81,53 +84,9 @@ func (d *driver) Rehearse(ctx context.Context, priority equipment.Priority, posi
 	return d.checkPulsesClear()
 }
 
-// recordOutput takes the response to a probe, and returns the value of its first location.
-func (d *driver) recordOutput(probe addressRange, response frame) config.Number {
-	values, isPulseSet := readings{}, false
-	values.addResponse(probe, response)
-	value := config.Number(values[probe.Location])
-	for _, position := range d.settings.Positions {
-		if command := position.Command; command != nil && command.Pulse > 0 && d.showsOutput(command) {
-			isPulseSet = isPulseSet || command.GetLocation() == probe.Location && *command.Value == value
-		}
-	}
-	d.isPulseSet.Store(probe.Location, isPulseSet)
-	return value
-}
-
-// showsOutput reports whether a read of the point of command returns what was written, and not a status.
-func (d *driver) showsOutput(command *config.Command) bool {
-	return !command.IsWriteOnly && !slices.ContainsFunc(d.listConditions(true), func(c config.Condition) bool { return c.GetLocation() == command.GetLocation() })
-}
-
-func (d *driver) checkPulsesClear() error {
-	for location, isSet := range d.isPulseSet.Range {
-		if isSet.(bool) {
-			return fmt.Errorf("the pulse of an earlier command at %v has not ended", location)
-		}
-	}
-	return nil
-}
-
-func (d *driver) ReadOutput(ctx context.Context, priority equipment.Priority, position string) (isSet bool, err error) {
-	command := d.settings.Positions[position].Command
-	probe := addressRange{command.GetLocation(), 1}
-	if !d.showsOutput(command) {
-		return false, fmt.Errorf("%w: %v is write_only, or also a condition", equipment.ErrUnsupported, probe.Location)
-	}
-	response, err := d.connection.sendRepeatable(ctx, d.newProbe(priority, probe))
-	if isIllegalRequest(err) {
-		err = fmt.Errorf("%w: %w", equipment.ErrUnsupported, err)
-	}
-	if err != nil {
-		return false, fmt.Errorf("read %v: %w", probe.Location, err)
-	}
-	return d.recordOutput(probe, response) == *command.Value, nil
-}
-
 func (d *driver) isOutputUnverified(command *config.Command) bool {
-	isPulseSet, isRead := d.isPulseSet.Load(command.GetLocation())
-	return (!isRead || isPulseSet.(bool)) && !command.IsWriteOnly
+	_, isVerified := d.verifiedOutputs.Load(command.GetLocation())
+	return !isVerified && !command.IsWriteOnly
 }
 
 // listProbes returns a read of each unverified output.
@@ -152,7 +111,12 @@ func (d *driver) newProbe(priority equipment.Priority, span addressRange) reques
 // measureGap sends pair with ever longer gaps, until the device answers the second read. It passes each final response to recordResponse.
 func (d *driver) measureGap(ctx context.Context, priority equipment.Priority, pair [2]addressRange, recordResponse func(addressRange, frame, error) error) error {
 	var secondErr error
+	var closingCount int
 	for _, gap := range testedGaps {
+		// A vote has no time for a timeout at each gap that an earlier measurement has ruled out.
+		if gap < time.Duration(d.sufficientGap.Load()) {
+			continue
+		}
 		// The first read is no test, so it follows a silence that has worked, or the longest once a shorter one has failed.
 		firstGap, successCount := time.Duration(0), 0
 		if gap > 0 {
@@ -163,7 +127,11 @@ func (d *driver) measureGap(ctx context.Context, priority equipment.Priority, pa
 			if first.gap = max(first.gap, firstGap); d.unit.IsSilent.Load() {
 				first.gap = maxTestedGap
 			}
-			second.gap, second.hasLostConnection = gap, isClosedByServer(secondErr)
+			// One closing may be a limit on the requests of a connection. A second follows from the gap, or from any reuse.
+			if isClosedByServer(secondErr) {
+				closingCount++
+			}
+			second.gap, second.hasLostConnection = gap, closingCount > 1
 			first.successor = &successor{request: second}
 			response, err := d.connection.sendRepeatable(ctx, first)
 			if err := recordResponse(pair[0], response, err); err != nil {
@@ -179,6 +147,8 @@ func (d *driver) measureGap(ctx context.Context, priority equipment.Priority, pa
 					continue
 				}
 				d.times.SetRequestGap(workingGap)
+				d.sufficientGap.Store(int64(gap))
+				d.needsNewConnection.Store(second.hasLostConnection)
 				d.isGapMeasured.Store(true)
 				return nil
 			}

@@ -28,20 +28,19 @@ func (d *driver) registerReads() {
 	}
 }
 
-// findSpareBarrier returns a barrier if the unit has different reads that all have one shape.
+// findSpareBarrier returns a barrier if all reads of the unit have one shape. Even a repeat of one read could take an old response.
 // It is at address 0, since address 65535 plus its quantity could overflow in a device. It is a bit, since some registers clear when read.
 func (u *unitState) findSpareBarrier() (barrier addressRange, isNeeded bool) {
 	for _, read := range u.configuredReads {
 		if !read.hasSameShape(u.configuredReads[0]) {
 			return addressRange{}, false
 		}
-		isNeeded = isNeeded || read != u.configuredReads[0]
 	}
 	barrier = addressRange{config.Location{Table: config.TableDiscreteInput}, 1}
-	if isNeeded && u.configuredReads[0].function == readFunctions[barrier.Table] {
+	if u.configuredReads[0].function == readFunctions[barrier.Table] {
 		barrier.Table = config.TableCoil
 	}
-	return barrier, isNeeded
+	return barrier, true
 }
 
 // testSpareBarrier sends barrier, which enters the unit's barriers if it is answered. It fails only if the test was inconclusive.

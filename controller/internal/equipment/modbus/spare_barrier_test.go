@@ -75,3 +75,21 @@ func TestUnitWithOneShapeOfReadRecoversFromALostRequest(t *testing.T) {
 		})
 	}
 }
+
+func TestUnitWithOneReadSendsABarrierAfterALostRequest(t *testing.T) {
+	_, listener := startListener(t)
+	server := &registerServer{otherFunctionCode: exceptionIllegalFunction}
+	go server.serveRequests(listener)
+	status := []config.Condition{{Point: config.Point{InputRegister: new(config.Number(1)), Value: new(config.Number(1))}}}
+	device := newDevices(&config.Config{Equipment: map[string]config.Equipment{"Q1": {Modbus: &config.Modbus{
+		Address: listener.Addr().String(), Unit: new(config.Number(3)), RequestTimeout: config.MaxRequestTimeout, Positions: map[string]config.Position{"closed": {Status: status}},
+	}}}})["Q1"]
+	require.NoError(t, device.Rehearse(t.Context(), equipment.Priority{}, ""))
+	server.losesNextRequest.Store(true)
+	_, err := device.ReadState(t.Context(), equipment.Priority{}, true)
+	require.Error(t, err)
+	server.requestCount.Store(0)
+	_, err = device.ReadState(t.Context(), equipment.Priority{}, true)
+	require.NoError(t, err)
+	require.EqualValues(t, 2, server.requestCount.Load(), "a barrier and the read")
+}
