@@ -33,7 +33,8 @@ would send an alarm first. If the whole group then goes dark, the alarm comes 15
 
 | Relays | Median | Highest | Most stations over 25 s | Over 60 s |
 |---|---|---|---|---|
-| Four wired, sampled to 110 s | 1 to 3 s | 34 s | 6 | 0 |
+| Four wired, during the load | 1 to 3 s | 35 s | 9 | 0 |
+| Four wired, in the 35 s after it | 4 to 8 s | 48 s | 53 | 0 |
 | Field, during the load | 1 to 3 s | 34 s | 5 | 0 |
 | Field, in the 50 s after it | 3 to 8 s | 49 s | 76 | 0 |
 
