@@ -11,8 +11,11 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/stretchr/testify/require"
 
+	"github.com/pelham-grid/gonogo/client"
 	"github.com/pelham-grid/gonogo/internal/centre"
+	"github.com/pelham-grid/gonogo/internal/centre/database"
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
+	"github.com/pelham-grid/gonogo/internal/domain/fleet"
 	"github.com/pelham-grid/gonogo/internal/station/feed"
 )
 
@@ -67,4 +70,17 @@ func TestMalformedReportIsCounted(t *testing.T) {
 		counts[family.GetName()] = family.GetMetric()[0].GetCounter().GetValue()
 	}
 	require.InDelta(t, 1, counts["gonogo_centre_reports_dropped_total"], 0)
+}
+
+func TestAlarmHistoryHasATowersAlarmUnderEachOfItsStations(t *testing.T) {
+	t.Parallel()
+	s := startExtendedFleet(t, 2)
+	first, second := centreID+1, centreID+2
+	tower := s.fleet.FindByID(first).Tower.Name
+	require.NoError(t, s.db.SetStationAlarms(time.Now(), map[database.StationAlarmKey]string{{Station: first, Type: client.AlarmTowerSilent}: tower}))
+	for station, expectedCount := range map[fleet.StationID]int{first: 1, second: 1, 1: 0} {
+		page, err := s.client.ListAlarmHistory(t.Context(), client.AlarmHistoryRequest{Type: client.AlarmTowerSilent, Member: formatStationName(station)})
+		require.NoError(t, err)
+		require.Equal(t, expectedCount, min(len(page.Alarms), 1), "alarms of station %d", station)
+	}
 }

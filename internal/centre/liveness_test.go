@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/pelham-grid/gonogo/client"
@@ -116,9 +117,7 @@ func TestWiredRelayReportsLivenessInPlaceOfHeartbeats(t *testing.T) {
 		},
 		"a member stops": func(l *livenessTest) {
 			l.members[1].stopProcess()
-			stoppedAt := time.Now()
 			l.runFor(time.Minute)
-			require.WithinRange(l.t, l.centres[0].Stations.DescribeFleet().Stations[1].LastContact, stoppedAt.Add(-30*time.Second), stoppedAt.Add(2*time.Second), "last contact")
 			require.Equal(l.t, []string{"s2"}, l.listAlarmed(client.AlarmSilent))
 		},
 		"a member's reports are lost": func(l *livenessTest) {
@@ -141,5 +140,25 @@ func TestWiredRelayReportsLivenessInPlaceOfHeartbeats(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) { runLivenessTest(t, test) })
+	}
+}
+
+// The keepalives are longest after some minutes, and the offsets cover their phases.
+func TestIdleFleetShowsTheTrueLastContactAndNoTowerSilentWithoutItsRelays(t *testing.T) {
+	testutil.SkipIfShort(t)
+	t.Parallel()
+	for _, offset := range []time.Duration{4 * time.Second, 12 * time.Second, 20 * time.Second} {
+		runLivenessTest(t, func(l *livenessTest) {
+			l.runFor(3*time.Minute + offset)
+			l.members[1].stopProcess()
+			stoppedAt := time.Now()
+			l.runFor(time.Minute)
+			assert.WithinRange(l.t, l.centres[0].Stations.DescribeFleet().Stations[1].LastContact, stoppedAt.Add(-35*time.Second), stoppedAt.Add(2*time.Second), "last contact")
+			l.members[1].startProcess()
+			l.runFor(time.Minute)
+			l.relays[0].stopProcess()
+			l.relays[1].stopProcess()
+			l.requireNoSilence(time.Minute)
+		})
 	}
 }
