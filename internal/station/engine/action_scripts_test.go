@@ -95,6 +95,8 @@ func (s *actionScript) runCommand(words []string) (result string) {
 	switch command, arguments := words[0], words[1:]; command {
 	case "run":
 		s.advance(s.parseDuration(arguments[0]))
+	case "run-to-commit":
+		s.advanceToCommit(s.decisions[arguments[0]], s.parseDuration(arguments[1]))
 	case "open", "start":
 		return s.openDecision(arguments[0], s.parseStations(arguments[1]), arguments[2:], command == "open")
 	case "executed":
@@ -255,6 +257,8 @@ func (s *actionScript) parseRequest(members []int, options []string) decision.Re
 			request.Deadline, request.CancelTime = time.Minute, new(40*time.Second)
 		case "cancellable":
 			request.Deadline, request.CancelTime = 0, new(5*time.Second)
+		case "distant":
+			request.Deadline, request.CancelTime = 20*time.Minute, new(19*time.Minute)
 		case "slow":
 			request.Deadline, request.VoteTime = time.Minute, 20*time.Second
 		case "infeasible":

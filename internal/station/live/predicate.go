@@ -68,6 +68,7 @@ func (m *Decision) checkAction(now clock.Now) (mayClaim bool) {
 	if link.wakeAt = clock.Never; m.member.CanCancel() {
 		return m.checkActionBeforeLevels(now, obstacle)
 	}
+	m.learnCancellation()
 	if obstacle.Cause != action.CauseSwitched {
 		return true
 	}
@@ -80,6 +81,17 @@ func (m *Decision) checkAction(now clock.Now) (mayClaim bool) {
 		record.HeldUpBy = m.Self
 	}
 	return false
+}
+
+// learnCancellation closes a restored member once another has ended the attempt as cancelled. It cannot vote NO itself, and the
+// route forgets that NO within seconds.
+func (m *Decision) learnCancellation() {
+	if !m.isRestored || m.member.IsClosed() {
+		return
+	}
+	if held, _ := m.action.State().FindAttempt(m.GetID()); held.Status == action.StatusNoGo && held.Endings&action.EndedAsCancelled != 0 && m.member.LearnVeto() {
+		m.Latest.Reason = decision.ReasonRestarted
+	}
 }
 
 func (m *Decision) checkActionBeforeLevels(now clock.Now, obstacle action.Obstacle) (mayClaim bool) {

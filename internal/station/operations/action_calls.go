@@ -10,6 +10,7 @@ import (
 
 	"github.com/pelham-grid/gonogo/internal/base/clock"
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
+	"github.com/pelham-grid/gonogo/internal/domain/fleet"
 	"github.com/pelham-grid/gonogo/internal/overlay/rpc"
 	"github.com/pelham-grid/gonogo/internal/station/action"
 	"github.com/pelham-grid/gonogo/internal/station/actionsync"
@@ -158,11 +159,11 @@ func (c *cancelCall) addCancellation(now clock.Now) (step, error) {
 
 func (c *cancelCall) judge(now clock.Now) (next step, err error) {
 	elapsed := c.service.Actions.GetExtendedElapsed(now, c.round)
-	if c.Cancellation, err = c.round.JudgeCancellation(c.cancellation.ID, c.ID, elapsed); decision.GetErrorCode(err) == decision.CodeTooLate && c.maySilentMemberCancel(now) {
+	if c.Cancellation, err = c.round.JudgeCancellation(c.cancellation.ID, c.ID, elapsed); decision.GetErrorCode(err) == decision.CodeTooLate && c.maySilentMemberCancel() {
 		if elapsed < action.RoundTimeout {
 			return nil, decision.ErrPending
 		}
-		timeout := decision.NewError(decision.CodeTimeout, "", "the members that answer cannot stop attempt %s, since they have restarted or lost their disks, and the others are silent; "+
+		timeout := decision.NewError(decision.CodeTimeout, "", "no member that answers can stop attempt %s any more, so it may switch unless a silent one does; "+
 			"the cancellation is still being sent", c.ID)
 		timeout.Attempt, err = c.ID, timeout
 	}
@@ -174,10 +175,14 @@ func (c *cancelCall) judge(now clock.Now) (next step, err error) {
 	return c.markSubject, err
 }
 
-// maySilentMemberCancel reports whether the subject is open before its commit_at, and has a member that has not replied.
-func (c *cancelCall) maySilentMemberCancel(now clock.Now) bool {
+// maySilentMemberCancel reports whether the subject is open, and a member that has not replied may have voted NO in time: any
+// for a call from before commit_at, and this station, whose NO waits for its disk, for any call.
+func (c *cancelCall) maySilentMemberCancel() bool {
 	subject, _ := c.round.State.FindAttempt(c.ID)
-	return subject.Status == action.StatusOpen && now.Wall.Before(c.ID.CreatedAt().Add(c.spec.CommitAt)) && slices.ContainsFunc(c.round.ListSilent(), subject.HasMember)
+	isEarly := c.cancellation.At.Before(c.ID.CreatedAt().Add(c.spec.CommitAt))
+	return subject.Status == action.StatusOpen && slices.ContainsFunc(c.round.ListSilent(), func(station fleet.StationID) bool {
+		return subject.HasMember(station) && (isEarly || station == c.service.Self.ID)
+	})
 }
 
 // markSubject shows the cancellation in the station's own record. The cancellation holds without that write.

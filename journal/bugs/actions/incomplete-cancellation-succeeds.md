@@ -23,3 +23,6 @@ A restarted member cannot vote no, since it does not know whether it has claimed
 member could still cancel. It now waits for those, and answers `timeout`. The script is "a restarted member alone does not say before commit_at that a cancellation is too late".
 If every member has restarted the answer is still `too_late`, although nothing switches. A proof would need a sync before each first claim.
 The test is `TestKnownIssueCancellationIsTooLateBeforeCommitAtOnceEveryMemberHasRestarted`.
+
+An independent model then found the same answer at a member whose syncs took 1.5 s. It had voted no just before `commit_at`, and the others replied first that they had claimed level 0.
+The call now waits for its own station, and for every member if it began before `commit_at`. The script is "a member with a slow disk can cancel until commit_at".
