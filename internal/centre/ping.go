@@ -79,30 +79,6 @@ func (c *caller) sendPing(ctx context.Context, stations *fleet.Fleet, members []
 	}
 }
 
-// MemberActionState is one member's answer to FetchActionStates.
-type MemberActionState struct {
-	Member fleet.StationID
-	*feed.ActionState
-}
-
-// FetchActionStates returns, in the order of members, the states of the action with the normalized text. It waits for silent
-// members only until the first one has answered and some member is out of position.
-func (c *Centre) FetchActionStates(ctx context.Context, members []fleet.StationID, text string) (states []MemberActionState) {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	round := c.caller.sendPing(ctx, c.GetFleet(), members, feed.Call{Operation: feed.OperationPing, Action: text}, rpc.PriorityUrgent)
-	isOutOfPosition := func(member fleet.StationID) bool {
-		return round.hasAnswered(member) && round.answers[member].ActionState != nil && !round.answers[member].ActionState.IsInPosition
-	}
-	round.collectAnswers(pingTimeout, func() bool { return round.hasAnswered(members[0]) && slices.ContainsFunc(members, isOutOfPosition) })
-	for _, member := range members {
-		if answer := round.answers[member]; answer != nil && answer.ActionState != nil {
-			states = append(states, MemberActionState{member, answer.ActionState})
-		}
-	}
-	return states
-}
-
 // rankInitiators orders the members by ID, so that simultaneous repeats at two centres meet at one member.
 // For a retry, those that know the previous attempt come first.
 func (c *caller) rankInitiators(call *feed.Call) []fleet.StationID {

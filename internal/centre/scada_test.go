@@ -332,7 +332,7 @@ func TestMemberOpensNothingOnAStateThatHasChanged(t *testing.T) {
 	runScadaFleet(t, func(f scadaFleet) {
 		var states []centre.MemberActionState
 		f.runCall(func(ctx context.Context) {
-			states = f.centres[0].FetchActionStates(ctx, []fleet.StationID{1, 2, 3}, "close tie")
+			states, _ = f.centres[0].FetchActionStates(ctx, []fleet.StationID{1, 2, 3}, "close tie")
 		})
 		request := decision.Request{Members: []string{"s1", "s2", "s3"}, Action: "close tie"}
 		f.openDecision(f.centres[1], request)
@@ -372,6 +372,7 @@ func TestTerminationIsNegativeUnlessEveryMemberHasSwitched(t *testing.T) {
 				m.requireResponses(test.expectedRepeat)
 				if test.expectedState == scada.StateFailed {
 					f.resolveDecision(f.nodes[len(f.stations)], f.findLatestDecision().Spec.ID, 0, true)
+					f.runFor(feed.RepeatPeriod)
 					m.sendRequests(newCommand(asdu.DoubleOn, true))
 					m.requireResponses(confirmed)
 					m.requireLastValue(closeState, scada.StateResolved)

@@ -50,6 +50,8 @@ type virtualNode struct {
 	maxEndedCallCount int
 	// result is what the controller reports after each execute.
 	result decision.Result
+	// resultDelay is the time from execute to that report.
+	resultDelay time.Duration
 	// operateEquipment, unless nil, precedes that report.
 	operateEquipment func(now clock.Now, action string)
 	// vote is the answer of the controller to each proposal.
@@ -188,7 +190,11 @@ func (n *virtualNode) handleEvent(event *decision.Event) {
 			if n.engine.ConfirmExecute(now, id); n.operateEquipment != nil {
 				n.operateEquipment(now, action)
 			}
-			n.engine.ReportResult(now, id, n.result)
+			if n.resultDelay == 0 {
+				n.engine.ReportResult(now, id, n.result)
+			} else {
+				n.scheduleInput(n.resultDelay, func(now clock.Now) { n.engine.ReportResult(now, id, n.result) })
+			}
 		})
 	}
 }

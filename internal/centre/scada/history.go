@@ -1,17 +1,16 @@
 package scada
 
 import (
+	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"slices"
-	"strings"
-	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/pelham-grid/gonogo/internal/centre"
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
+	"github.com/pelham-grid/gonogo/internal/domain/fleet"
 	"github.com/pelham-grid/gonogo/internal/station/feed"
 )
 
@@ -35,116 +34,113 @@ func isShown(view *decision.View) bool {
 	return isAttempt(view) || !view.Spec.Test && view.Reason == decision.ReasonRefused
 }
 
-// searchHistory returns the action's decisions in searchPeriod, back to the last that may have switched.
-// otherGoOpenedAt is when the newest GO of another action of the group in that time was opened, or zero.
-func (p *actionPoint) searchHistory(members *group) (found history, otherGoOpenedAt time.Time, err error) {
+func (h history) hasDecision(id decision.ID) bool {
+	return slices.ContainsFunc(h, func(view decision.View) bool { return view.Spec.ID == id })
+}
+
+// isWithinGroup includes a retry without some of members, which switches the same devices of the others.
+func isWithinGroup(view *decision.View, members *group) bool {
+	return !slices.ContainsFunc(view.Spec.Members, func(member fleet.StationID) bool { return !slices.Contains(members.ids, member) })
+}
+
+// searchHistory returns the reported decisions that can affect a command: the incidents of any age, and the action's decisions in
+// searchPeriod back to the last that may have switched, with the GO decisions of other actions since.
+func (p *actionPoint) searchHistory(members *group) ([]decision.View, error) {
 	now := p.server.readClock()
-	for from := (decision.ID{}); ; {
-		views, err := p.server.centre.ListWithHint(centre.Hint{Members: members.ids[:1]}, from, searchBatchSize, true)
+	found, err := p.server.centre.Alarms.ListIncidentViews()
+	for from := (decision.ID{}); err == nil; {
+		var views []decision.View
+		views, err = p.server.centre.ListWithHint(centre.Hint{Members: members.ids[:1]}, from, searchBatchSize, true)
 		for index := range views {
 			switch view := &views[index]; {
 			case now.Sub(view.Spec.ID.CreatedAt()) > searchPeriod:
-				return found, otherGoOpenedAt, nil
-			case !isShown(view) || !slices.Equal(view.Spec.Members, members.ids):
+				return found, nil
+			case !isWithinGroup(view, members):
 			case feed.NormalizeAction(view.Spec.Action) == p.text:
 				if found = append(found, *view); isAttempt(view) && classifyView(view, now).mayHaveSwitched() {
-					return found, otherGoOpenedAt, nil
+					return found, nil
 				}
-			case view.Status == decision.StatusGo && otherGoOpenedAt.IsZero():
-				otherGoOpenedAt = view.Spec.ID.CreatedAt()
+			case view.Status == decision.StatusGo:
+				found = append(found, *view)
 			}
 		}
-		if err != nil || len(views) < searchBatchSize {
-			return found, otherGoOpenedAt, err
+		if len(views) < searchBatchSize {
+			break
 		}
 		from = views[len(views)-1].Spec.ID
 	}
+	return found, err
 }
 
-// fetchHistory is searchHistory once the centre has each of namedIDs, with the present state of the decisions that may still change.
-func (p *actionPoint) fetchHistory(ctx context.Context, members *group, namedIDs []decision.ID) (found history, otherGoOpenedAt time.Time, err error) {
+// fetchFacts asks the members, whose answers hold at a centre that has no report. The reports add what a member has forgotten in a
+// restart, or lacks in release 0.5.0.
+func (p *actionPoint) fetchFacts(ctx context.Context, members *group) (*actionFacts, error) {
+	states, err := p.server.centre.FetchActionStates(ctx, members.ids, p.text)
+	if err != nil {
+		return nil, err
+	}
+	facts := &actionFacts{states: states, members: members}
+	reported, err := p.searchHistory(members)
+	if err != nil {
+		return nil, err
+	}
+	namedIDs := facts.listNamedIDs()
+	var views []decision.View
 	for _, id := range namedIDs {
-		// A member that has lost a decision no longer names it.
-		if view, err := p.server.centre.Get(ctx, id); err != nil || view.Spec.Rounds == 0 && view.Status != decision.StatusExpired {
-			p.namedIDs.Store(new([]decision.ID))
-			return nil, time.Time{}, errors.Join(fmt.Errorf("cannot read decision %s of the action", id), err)
+		view, err := p.server.centre.GetStored(id)
+		if err != nil {
+			return nil, err
+		}
+		views = append(views, view)
+	}
+	views = append(views, slices.DeleteFunc(reported, func(view decision.View) bool { return slices.Contains(namedIDs, view.Spec.ID) })...)
+	slices.SortFunc(views, func(a, b decision.View) int { return decision.CompareIDs(b.Spec.ID, a.Spec.ID) })
+	for _, view := range slices.CompactFunc(views, func(a, b decision.View) bool { return a.Spec.ID == b.Spec.ID }) {
+		isOwn := func() bool { return feed.NormalizeAction(view.Spec.Action) == p.text }
+		// Only a member's answer shows that a decision is still in progress.
+		state, isNamed := classifyView(&view, p.server.readClock()), slices.Contains(namedIDs, view.Spec.ID)
+		if state.isInProgress() && (isNamed || isOwn() && isWithinGroup(&view, members)) || isNamed && state == StateUnknown {
+			// Retention may have deleted an older one, and the reports then have to suffice.
+			if fetched, err := p.server.centre.FetchDecision(ctx, view.Spec.ID, facts.rankMembers(view.Spec.ID)); err == nil {
+				view = fetched
+			} else if p.server.readClock().Sub(view.Spec.ID.CreatedAt()) < searchPeriod {
+				return nil, err
+			}
+		}
+		switch {
+		case !isShown(&view) || !isWithinGroup(&view, members):
+		case isOwn():
+			facts.views = append(facts.views, view)
+		case slices.Equal(view.Spec.Members, members.ids) && view.Confirmation == decision.ConfirmationCompleted && facts.otherSwitchOpenedAt.IsZero():
+			facts.otherSwitchOpenedAt = view.Spec.ID.CreatedAt()
 		}
 	}
-	found, otherGoOpenedAt, err = p.searchHistory(members)
-	// The reports lag behind the members.
-	newestAttemptIndex := slices.IndexFunc(found, func(view decision.View) bool { return isAttempt(&view) })
-	for index := 0; index < len(found) && err == nil; index++ {
-		if index == newestAttemptIndex || classifyView(&found[index], p.server.readClock()) != StateNoGo {
-			found[index], err = p.server.centre.Get(ctx, found[index].Spec.ID)
-		}
-	}
-	return found, otherGoOpenedAt, err
+	return facts, nil
 }
 
-// checkCancellation refuses a command if one of views is a NO-GO of the last repeatPeriod, and was cancelled. It asks a
-// quorum, since a cancellation succeeds before any report has it.
+// checkCancellation reads the saved cancellations of the newest decision, and of those that have changed in feed.RepeatPeriod, if they
+// are NO-GO. It covers the members that have restarted since a cancellation, and those of release 0.5.0.
 func (p *actionPoint) checkCancellation(ctx context.Context, views history) error {
 	reads, ctx := errgroup.WithContext(ctx)
 	reads.SetLimit(maxConcurrentReads)
 	now := p.server.readClock()
 	for index := range views {
 		view := &views[index]
-		if classifyView(view, now) != StateNoGo || now.Sub(view.ChangedAt) >= repeatPeriod {
+		if classifyView(view, now) != StateNoGo || index > 0 && !isInRepeatPeriod(view.ChangedAt, now) {
 			continue
 		}
 		reads.Go(func() error {
-			if status, err := p.server.centre.ReadAction(ctx, view.Spec.ID); err != nil {
+			status, err := p.server.centre.ReadAction(ctx, view.Spec.ID)
+			if err != nil {
 				return fmt.Errorf("cannot tell whether decision %s was cancelled: %w", view.Spec.ID, err)
-			} else if len(status.Cancellations) > 0 {
-				return newCancelledError(view.Spec.ID)
+			}
+			for _, cancellation := range status.Cancellations {
+				if at := cmp.Or(cancellation.At, view.ChangedAt); isInRepeatPeriod(at, now) {
+					return newCancelledError(at)
+				}
 			}
 			return nil
 		})
 	}
 	return reads.Wait()
-}
-
-func newCancelledError(id decision.ID) error {
-	return fmt.Errorf("decision %s was cancelled in the last %v, and this may be a repeat", id, repeatPeriod)
-}
-
-func (h history) hasDecision(id decision.ID) bool {
-	return slices.ContainsFunc(h, func(view decision.View) bool { return view.Spec.ID == id })
-}
-
-// findExecutionTime returns ExecuteAt, or an earlier result. With max_skew, ExecuteAt is only the latest time.
-func findExecutionTime(view *decision.View) time.Time {
-	earliest := view.ExecuteAt()
-	for _, member := range view.Members {
-		if !member.ResultAt.IsZero() && member.ResultAt.Before(earliest) {
-			earliest = member.ResultAt
-		}
-	}
-	return earliest
-}
-
-// evaluateCommand returns the decision that a command joins, or why it is refused. With neither, the command opens a decision.
-func (h history) evaluateCommand(now, otherGoOpenedAt time.Time) (joined *decision.View, refusal error) {
-	for index := range h {
-		view := &h[index]
-		switch state := classifyView(view, now); {
-		case !isAttempt(view):
-		case state.isInProgress() && strings.HasPrefix(view.OpenedBy, callerPrefix):
-			// Of two, the earlier one usually gets the interlocks.
-			joined = view
-		case state.isInProgress():
-			refusal = fmt.Errorf("decision %s, which no master has opened, is in progress", view.Spec.ID)
-		case state.needsResolution():
-			refusal = fmt.Errorf("decision %s has to be resolved first", view.Spec.ID)
-		// An action that was opened before the execution ran beside this one, so it has other devices and cannot have reversed it.
-		case state == StateSwitched && !otherGoOpenedAt.After(findExecutionTime(view)) && now.Sub(view.ExecuteAt()) < repeatPeriod:
-			refusal = fmt.Errorf("decision %s has switched in the last %v, so this may be a repeat", view.Spec.ID, repeatPeriod)
-		case state == StateNoGo && view.CancelledBy != "" && now.Sub(view.ChangedAt) < repeatPeriod:
-			refusal = newCancelledError(view.Spec.ID)
-		}
-	}
-	if joined != nil {
-		return joined, nil
-	}
-	return nil, refusal
 }

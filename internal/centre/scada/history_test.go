@@ -13,10 +13,10 @@ func TestReverseActionCountsBeforeEveryMemberHasReportedItsResultTime(t *testing
 	executeAt := time.Date(2030, 1, 1, 0, 0, 0, 0, time.UTC)
 	switched := history{{
 		Spec: decision.Spec{ID: decision.GetLowestID(executeAt)}, Status: decision.StatusGo, Confirmation: decision.ConfirmationCompleted,
-		Members: []decision.MemberState{{}, {ResultAt: executeAt.Add(-time.Second)}},
+		Members: []decision.MemberState{{}, {ResultAt: executeAt.Add(-time.Second)}}, ChangedAt: executeAt,
 	}}
 	for reverseLead, expectsRefusal := range map[time.Duration]bool{500 * time.Millisecond: false, 1500 * time.Millisecond: true} {
-		_, refusal := switched.evaluateCommand(executeAt.Add(10*time.Second), executeAt.Add(-reverseLead))
+		_, refusal := (&actionFacts{views: switched, otherSwitchOpenedAt: executeAt.Add(-reverseLead)}).evaluateCommand(executeAt.Add(10 * time.Second))
 		require.Equal(t, expectsRefusal, refusal != nil, reverseLead)
 	}
 }

@@ -20,9 +20,6 @@ import (
 const (
 	// searchPeriod is how far back the decisions of an action are sought. It covers any that is in progress.
 	searchPeriod = 2 * decision.MaxDeadline
-	// repeatPeriod after an action has switched or was cancelled, its command is refused even though a device is out of position, as after a
-	// trip. Nothing else tells that repeat from a new order. It exceeds a master's usual timeout and reconnection.
-	repeatPeriod = 30 * time.Second
 	// followInterval is that of the reads of a decision in progress.
 	followInterval = 250 * time.Millisecond
 	// callerPrefix starts the opened_by of each decision that a master has opened.
@@ -37,8 +34,8 @@ type actionPoint struct {
 	server *Server
 	// text is the normalized Action.Action.
 	text string
-	// namedIDs has the decisions that the members last named. Reading them first saves a second question.
-	namedIDs atomic.Pointer[[]decision.ID]
+	// endedIDs has the decisions that the members last named, all of which had ended. It saves the next command a second question.
+	endedIDs atomic.Pointer[[]decision.ID]
 	// turn is held by the one command that looks for the latest decision and opens the next.
 	turn chan struct{}
 	// statePoint is nil if State is 0.
@@ -108,30 +105,23 @@ func (p *actionPoint) planCommand(ctx context.Context, master *Master) (plan com
 	if err != nil {
 		return plan, err
 	}
-	for namedIDs := *p.namedIDs.Load(); ctx.Err() == nil; {
-		views, otherGoOpenedAt, err := p.fetchHistory(ctx, members, namedIDs)
+	for endedIDs := *p.endedIDs.Load(); ctx.Err() == nil; {
+		facts, err := p.fetchFacts(ctx, members)
 		if err != nil {
 			return plan, err
 		}
-		if plan.joined, err = views.evaluateCommand(p.server.readClock(), otherGoOpenedAt); err != nil || plan.joined != nil {
+		if plan.joined, err = facts.evaluateCommand(p.server.readClock()); err != nil || plan.joined != nil {
 			return plan, err
 		}
-		states, judgedIDs := p.server.centre.FetchActionStates(ctx, members.ids, p.text), namedIDs
-		namedIDs = nil
-		for _, state := range states {
-			namedIDs = append(namedIDs, state.Decisions...)
-		}
-		slices.SortFunc(namedIDs, decision.CompareIDs)
-		namedIDs = slices.Compact(namedIDs)
-		p.namedIDs.Store(new(namedIDs))
-		switch {
-		case len(states) == 0:
-			return plan, errors.New("no member whose controller has the action answers")
-		case slices.ContainsFunc(namedIDs, func(id decision.ID) bool { return !slices.Contains(judgedIDs, id) && !views.hasDecision(id) }):
+		namedIDs := facts.listNamedIDs()
+		p.endedIDs.Store(&namedIDs)
+		switch states := facts.states; {
+		case slices.ContainsFunc(namedIDs, func(id decision.ID) bool { return facts.views.hasDecision(id) && !slices.Contains(endedIDs, id) }):
+			endedIDs = namedIDs
 		case !slices.ContainsFunc(states, func(state centre.MemberActionState) bool { return !state.IsInPosition }):
 			return plan, fmt.Errorf("%d of %d members answer, and none has a device out of position, so this may be a repeat", len(states), len(members.ids))
 		default:
-			return commandPlan{request: p.buildRequest(master, members, states[0]), basis: states[0]}, p.checkCancellation(ctx, views)
+			return commandPlan{request: p.buildRequest(master, members, states[0]), basis: states[0]}, p.checkCancellation(ctx, facts.views)
 		}
 	}
 	return plan, errTimedOut

@@ -55,7 +55,7 @@ func New(config Config, served *centre.Centre, readClock func() time.Time, logge
 	}
 	for _, action := range config.Actions {
 		point := &actionPoint{Action: action, server: s, text: feed.NormalizeAction(action.Action), turn: make(chan struct{}, 1)}
-		point.namedIDs.Store(new([]decision.ID))
+		point.endedIDs.Store(new([]decision.ID))
 		s.pointsByCommand[action.getCommandKey()] = point
 		if text := point.text; action.State != 0 {
 			point.statePoint = &statePoint{action: point, wake: make(chan struct{}, 1)}
@@ -74,8 +74,8 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 	taskCtx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	handlers := server.NewMux()
-	handlers.HandleFunc(asdu.C_IC_NA_1, s.route((*session).answerInterrogation))
-	handlers.HandleFunc(asdu.C_TS_TA_1, s.route((*session).answerTest))
+	handlers.HandleFunc(asdu.C_IC_NA_1, s.route(queueSystemRequest((*session).answerInterrogation)))
+	handlers.HandleFunc(asdu.C_TS_TA_1, s.route(queueSystemRequest((*session).answerTest)))
 	handlers.Handle(server.HandlerFunc(s.route((*session).handleCommand)), asdu.C_SC_NA_1, asdu.C_DC_NA_1, asdu.C_SC_TA_1, asdu.C_DC_TA_1)
 	log := newConnectionLog(s.logger)
 	listener = &masterListener{listener, s, log, map[*Master]*semaphore.Weighted{}}

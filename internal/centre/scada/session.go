@@ -19,10 +19,10 @@ const (
 	selectTimeout = 30 * time.Second
 	// maxCommandAge is how far the time tag of a command may be from the centre's clock.
 	maxCommandAge = 10 * time.Second
-	// openTimeout from an execute's arrival, it opens nothing. It is that of an opening call of the API.
+	// openTimeout from a command's arrival, it is refused. It is that of an opening call of the API.
 	openTimeout = 10 * time.Second
-	// maxOperations of one connection await their termination at a time.
-	maxOperations = 1024
+	// maxOperations of one connection await their last response at a time. It covers 300 orders a second of 25 s each.
+	maxOperations = 8192
 	// objectsPerASDU of the largest type, a scaled value with a time tag, fit into one frame.
 	objectsPerASDU = 18
 )
@@ -36,15 +36,21 @@ type session struct {
 	// serverCtx outlasts the connection.
 	serverCtx  context.Context
 	operations *semaphore.Weighted
-	// The goroutine that handles requests owns selections and confirmed.
-	selections map[asdu.IOA]selection
-	// confirmed has a channel for each address, which is closed once its last execute has been confirmed or refused.
-	confirmed map[asdu.IOA]chan struct{}
+	// queues is by the address of a command. The address 0 has all other requests. The library's dispatcher owns the map.
+	queues map[asdu.IOA]*requestQueue
 
 	// mutex keeps an older value from following a newer one.
 	mutex sync.Mutex
 	// sent has the values that the master is assumed to hold.
 	sent map[asdu.IOA]pointValue
+}
+
+// requestQueue keeps the order of the requests of one address.
+type requestQueue struct {
+	// answered is closed once the last request has been confirmed or refused. It is nil before the first.
+	answered chan struct{}
+	// selected belongs to the request that is being answered.
+	selected selection
 }
 
 type selection struct {
@@ -55,7 +61,7 @@ type selection struct {
 func newSession(ctx context.Context, owner *Server, link *server.Session) *session {
 	s := &session{
 		server: owner, link: link, master: owner.findMaster(link.RemoteAddr()), serverCtx: ctx,
-		operations: semaphore.NewWeighted(maxOperations), selections: map[asdu.IOA]selection{}, confirmed: map[asdu.IOA]chan struct{}{},
+		operations: semaphore.NewWeighted(maxOperations), queues: map[asdu.IOA]*requestQueue{},
 	}
 	s.logger = owner.logger.With("master", s.master.Name)
 	s.sent, _ = owner.getValues()
@@ -116,6 +122,42 @@ func (s *session) sendChanges() {
 	}
 }
 
+// queueRequest runs answer after that of the earlier requests of address, and then its result, unless that is nil. The dispatcher must
+// not wait: it alone notices the arrival of a request and the end of the connection.
+func (s *session) queueRequest(request *asdu.ASDU, address asdu.IOA, answer func(*requestQueue) (terminate func())) {
+	if !s.operations.TryAcquire(1) {
+		s.logger.Warn("refused a request", "address", address, "cause", "too many requests of this connection are in progress")
+		_ = s.link.Negative(request) // As in reply.
+		return
+	}
+	if s.queues[address] == nil {
+		s.queues[address] = &requestQueue{}
+	}
+	queue, own := s.queues[address], make(chan struct{})
+	previous := queue.answered
+	queue.answered = own
+	s.server.tasks.Go(func() {
+		defer s.operations.Release(1)
+		if previous != nil {
+			<-previous
+		}
+		terminate := answer(queue)
+		if close(own); terminate != nil {
+			terminate()
+		}
+	})
+}
+
+// queueSystemRequest returns the handler of the requests that answer serves.
+func queueSystemRequest(answer func(*session, *asdu.ASDU)) func(*session, *asdu.ASDU) {
+	return func(s *session, request *asdu.ASDU) {
+		s.queueRequest(request, 0, func(*requestQueue) func() {
+			answer(s, request)
+			return nil
+		})
+	}
+}
+
 func (s *session) answerInterrogation(request *asdu.ASDU) {
 	// The response to the global address has the station's own.
 	own := *request
@@ -165,53 +207,54 @@ func (s *session) checkCommand(request *asdu.ASDU, received command) error {
 }
 
 func (s *session) handleCommand(request *asdu.ASDU) {
-	received := readCommand(request.First())
-	points := s.server.pointsByCommand
-	if request.CommonAddr != asdu.CommonAddr(s.server.config.CommonAddress) {
-		s.reply(request, asdu.CauseUnknownCommonAddr, false)
-		return
-	} else if points[commandKey{received.address, true}] == nil && points[commandKey{received.address, false}] == nil {
-		s.reply(request, asdu.CauseUnknownIOA, false)
-		return
+	received, points := readCommand(request.First()), s.server.pointsByCommand
+	isKnown, address := points[commandKey{received.address, true}] != nil || points[commandKey{received.address, false}] != nil, asdu.IOA(0)
+	if isKnown {
+		address = received.address
 	}
-	// Any command of an address ends its selection.
-	point, selected := points[received.commandKey], s.selections[received.address]
-	delete(s.selections, received.address)
-	if request.Cause == asdu.CauseDeactivation {
-		s.reply(request, asdu.CauseDeactivationCon, selected.point != nil)
-		return
-	}
-	err := s.checkCommand(request, received)
-	// A master that has closed the connection has given the command up, and may since have ordered its reverse at the other centre.
-	ctx, cancel := context.WithTimeout(s.link.Context(), openTimeout)
-	switch {
-	case err != nil:
-	case received.isSelect:
-		if _, err = point.planCommand(ctx, s.master); err == nil {
-			s.selections[received.address] = selection{point, time.Now().Add(selectTimeout)}
+	arrivedAt, invalid := time.Now(), s.checkCommand(request, received)
+	s.queueRequest(request, address, func(queue *requestQueue) (terminate func()) {
+		switch selected := queue.selected; {
+		case request.CommonAddr != asdu.CommonAddr(s.server.config.CommonAddress):
+			s.reply(request, asdu.CauseUnknownCommonAddr, false)
+			return nil
+		case !isKnown:
+			s.reply(request, asdu.CauseUnknownIOA, false)
+			return nil
+		case request.Cause == asdu.CauseDeactivation:
+			s.reply(request, asdu.CauseDeactivationCon, selected.point != nil)
+		case invalid != nil:
+			s.confirmCommand(request, invalid)
+		default:
+			return s.answerCommand(request, queue, arrivedAt)
 		}
-	case !s.operations.TryAcquire(1):
-		err = errors.New("too many commands of this connection are in progress")
-	default:
-		isSelected := selected.point == point && time.Now().Before(selected.expiresAt)
-		previous, own := s.confirmed[received.address], make(chan struct{})
-		s.confirmed[received.address] = own
-		s.server.tasks.Go(func() {
-			defer s.operations.Release(1)
-			if previous != nil {
-				<-previous
-			}
-			started, err := point.startOperation(ctx, s.master, isSelected)
-			cancel()
-			s.confirmCommand(request, err)
-			if close(own); err == nil {
-				s.terminateCommand(request, point, started)
-			}
-		})
-		return
+		queue.selected = selection{}
+		return nil
+	})
+}
+
+// answerCommand confirms or refuses a valid command. For an execute that it has confirmed, it returns the rest of the work.
+func (s *session) answerCommand(request *asdu.ASDU, queue *requestQueue, arrivedAt time.Time) (terminate func()) {
+	received := readCommand(request.First())
+	point, selected := s.server.pointsByCommand[received.commandKey], queue.selected
+	// Any command of an address ends its selection.
+	queue.selected = selection{}
+	// A master that has closed the connection has given the command up, and may since have ordered its reverse at the other centre.
+	ctx, cancel := context.WithDeadline(s.link.Context(), arrivedAt.Add(openTimeout))
+	defer cancel()
+	if received.isSelect {
+		_, err := point.planCommand(ctx, s.master)
+		if err == nil {
+			queue.selected = selection{point, time.Now().Add(selectTimeout)}
+		}
+		s.confirmCommand(request, err)
+		return nil
 	}
-	cancel()
-	s.confirmCommand(request, err)
+	started, err := point.startOperation(ctx, s.master, selected.point == point && arrivedAt.Before(selected.expiresAt))
+	if s.confirmCommand(request, err); err != nil {
+		return nil
+	}
+	return func() { s.terminateCommand(request, point, started) }
 }
 
 // confirmCommand logs the cause of a refusal, which the protocol cannot carry.

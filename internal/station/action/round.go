@@ -124,9 +124,9 @@ func holdsForAll(stations []fleet.StationID, isCounted func(fleet.StationID) boo
 	return countStations(stations, isCounted) == len(stations)
 }
 
-// isQuorum reports whether the members of group for which isCounted holds are more than half, or half with the lowest ID.
+// IsQuorum reports whether the members of group for which isCounted holds are more than half, or half with the lowest ID.
 // Any two quorums share a member. One station is no quorum of a pair, since its disk would hold the only copy.
-func isQuorum(group decision.FirstGroup, isCounted func(fleet.StationID) bool) bool {
+func IsQuorum(group decision.FirstGroup, isCounted func(fleet.StationID) bool) bool {
 	count, size := countStations(group.Members, isCounted), len(group.Members)
 	return 2*count > size || 2*count == size && count > 1 && isCounted(group.Members[0])
 }
@@ -143,9 +143,9 @@ func (r *Round) IsComplete(required State) bool {
 	}
 	return len(r.State.FirstGroups) > 0 && !slices.ContainsFunc(r.State.FirstGroups, func(group decision.FirstGroup) bool {
 		if holdsForAll(group.Members, hasSaved) {
-			return isQuorum(group, hasLostState)
+			return IsQuorum(group, hasLostState)
 		}
-		return group.NeedsAll || !isQuorum(group, isCounted) || r.State.mayLackFirstGroup()
+		return group.NeedsAll || !IsQuorum(group, isCounted) || r.State.mayLackFirstGroup()
 	})
 }
 

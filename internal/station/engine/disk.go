@@ -29,6 +29,9 @@ func (e *Engine) CompleteSync(now clock.Now, err error) {
 	batch, elapsed := e.node.Records.CompleteSync(corrected, err)
 	if err == nil {
 		e.centre.reportRecords(now, batch.Records)
+		if e.centre.station != nil {
+			e.centre.station.ObserveActions(now, batch.Actions)
+		}
 		e.syncProbe.recordSync(now, elapsed)
 	}
 	e.node.Reconciler.CompleteSync(corrected, batch, err)

@@ -110,7 +110,7 @@ func (s *Station) answerPing(now clock.Now, call *Call) *Reply {
 		return describeError(decision.NewError(decision.CodeUnavailable, "", "the clocks of the station and the centre differ by about %v", age.Round(time.Second)))
 	}
 	if len(call.KeyTags) == 0 {
-		return &Reply{IsAvailable: true, ActionState: s.describeAction(call.Action)}
+		return s.describeAction(now, call.Action)
 	}
 	owner, _, err := s.host.FindKeyOwner(call.KeyTags)
 	if err != nil {
@@ -137,7 +137,7 @@ func (s *Station) startOpening(now clock.Now, request rpc.Request, call *Call) {
 		s.sendReply(now, request, &Reply{})
 		return
 	}
-	if call.ActionVersion != 0 && call.ActionVersion != s.actions[call.Request.Action].Version {
+	if call.ActionVersion != 0 && call.ActionVersion != s.actions.getVersion(call.Request.Action) {
 		s.sendReply(now, request, describeError(decision.NewError(decision.CodeConflict, ActionVersionField, "the action has had another decision, or the station has restarted")))
 		return
 	}

@@ -62,10 +62,9 @@ type Station struct {
 	senders []*sender
 	calls   callQueues
 
-	unfinished map[decision.ID]*unfinished
-	equipment  equipmentTable
-	// actions is by the text of each action in equipment.
-	actions     map[string]ActionState
+	unfinished  map[decision.ID]*unfinished
+	equipment   equipmentTable
+	actions     actionTable
 	traffic     *Traffic
 	health      Health
 	healthTimer clock.Timer
@@ -203,8 +202,8 @@ func (s *Station) observeEntry(now clock.Now, entry *Entry, isFinished bool) {
 		state = &unfinished{entry: &Entry{}}
 		state.holdTimer.Fire = func(now clock.Now) { s.offerEntry(now, state.entry.copyWithSpec(nil), priorityBulk) }
 		s.unfinished[entry.ID] = state
-		s.observeDecision(entry.Spec)
 	}
+	s.actions.observeEntry(now, entry, !isKnown)
 	previous := state.entry
 	state.entry, state.hasAlarmed = entry, state.hasAlarmed || entry.IsAlarm() || entry.Resolution != nil
 	isInitiator := entry.ID.Initiator() == s.config.Self
