@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
 	"github.com/pelham-grid/gonogo/internal/domain/fleet"
@@ -59,3 +60,6 @@ func (c *Centre) FetchDecision(ctx context.Context, id decision.ID, peers []flee
 	}
 	return view, nil
 }
+
+// GetConfirmTimeout returns the centre's confirm_timeout.
+func (c *Centre) GetConfirmTimeout() time.Duration { return c.config.Settings.ConfirmTimeout }

@@ -25,6 +25,14 @@ func (f scadaFleet) vetoAtStation(action string) decision.ID {
 	return f.decideAtStation(action)
 }
 
+func (f scadaFleet) restartStations() {
+	for _, station := range f.stations {
+		station.startProcess()
+		station.tripBreaker()
+	}
+	f.runFor(5 * time.Second)
+}
+
 func (f scadaFleet) setResults(result decision.Result) {
 	for _, station := range f.stations {
 		station.result = result
@@ -52,6 +60,15 @@ func TestGuardFollowsWhatTheMembersKnow(t *testing.T) {
 			f.decideAtStation("open tie")
 			f.setResults(decision.ResultSwitched)
 		}, 25 * time.Second},
+		"switch and restart of every member": {func(f scadaFleet) {
+			switchAndTrip(f)
+			f.vetoAtStation("close tie")
+			f.restartStations()
+		}, 24 * time.Second},
+		"cancellation and restart of every member": {func(f scadaFleet) {
+			require.NoError(f.t, f.tryCancel(f.stations[2], f.vetoAtStation("close tie")))
+			f.restartStations()
+		}, 24 * time.Second},
 		"switch and reverse": {func(f scadaFleet) {
 			f.decideAtStation("close tie")
 			f.decideAtStation("open tie")
@@ -139,10 +156,7 @@ func TestIncidentOfAnyAgeRefusesACommand(t *testing.T) {
 			station.stopProcess()
 		}
 		f.runFor(2 * time.Hour)
-		for _, station := range f.stations {
-			station.startProcess()
-			station.tripBreaker()
-		}
+		f.restartStations()
 		f.runFor(30 * time.Second)
 		m := f.connectMaster(f.startServer(0))
 		m.sendRequests(newCommand(asdu.DoubleOn, true))

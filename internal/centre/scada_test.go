@@ -88,7 +88,7 @@ func runScadaFleet(t *testing.T, test func(f scadaFleet)) {
 		for _, station := range f.stations {
 			station.operateEquipment = func(now clock.Now, action string) {
 				if station.result == decision.ResultSwitched && strings.HasSuffix(action, "tie") {
-					station.engine.SetEquipment(now, station.describeBreaker(action))
+					station.engine.SetEquipment(now, station.describeBreaker(feed.NormalizeAction(action)))
 				}
 			}
 			station.scheduleInput(0, func(now clock.Now) { station.engine.SetEquipment(now, station.describeBreaker("")) })
@@ -193,15 +193,16 @@ func (m *master) sendRequests(requests ...*asdu.ASDU) {
 
 const confirmed, refused, terminated, notSwitched = "+activation-con", "-activation-con", "+activation-term", "-activation-term"
 
+func (m *master) countResponses() int {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return len(m.responses)
+}
+
 // requireResponses waits for as many responses as are expected, and a second for further ones.
 func (m *master) requireResponses(expected ...string) {
 	m.fleet.t.Helper()
-	countResponses := func() int {
-		m.mutex.Lock()
-		defer m.mutex.Unlock()
-		return len(m.responses)
-	}
-	for deadline := time.Now().Add(3 * time.Minute); countResponses() < len(expected) && time.Now().Before(deadline); {
+	for deadline := time.Now().Add(3 * time.Minute); m.countResponses() < len(expected) && time.Now().Before(deadline); {
 		m.fleet.runFor(100 * time.Millisecond)
 	}
 	m.fleet.runFor(time.Second)

@@ -27,6 +27,21 @@ The 30 s remain, as a further refusal: a breaker that trips at once is out of po
 On real processes with two centres at 20% loss, repeats after 35 s were refused at both, and at one with a new disk for 25 s from its start. Open, close, open and a reclosure after a trip each switched once.
 So did each of 10 commands that both centres got 0 to 5 s apart, with a positive termination at both.
 
+### What the members remember
+
+The guard first took its history from the centre's reports, and the members named only their last decision. Every gap in the reports was then a gap in the guard, and its
+times were those at which the centre had stored something. For each action of its controller, a member now also keeps the decision that it has executed last, when it saw that complete, and
+the time of the last cancellation. Every command asks, and needs an answer from each quorum. The reports only add to that, for a member of 0.5.0.
+
+| Option | Verdict |
+|---|---|
+| Name every decision of the last 30 s | A burst of NO-GO decisions overflows the reply, and a cancellation can name a decision of any age |
+| Store the history on the member's disk | A new format for a fact that matters for 30 s. A restarted member scans its last 72 minutes of records instead, if it is asked in its first 30 s |
+| Refuse every command for 30 s after a member's start | A restart is when a control room needs its commands |
+| Let only an action that moves this one's devices end the 30 s | A station knows no action's devices, and a trip that is noticed during another action looks the same. Any action that has completed still ends them |
+
+The 30 s compare wall clocks of different nodes, which `max_clock_error` bounds. A time that is over 30 s ahead is ignored at the centre, and a member lowers it to its own.
+
 ### The first design
 
 | Option | Verdict |
@@ -42,7 +57,7 @@ The controllers' interlocks refuse the second decision.
 After the decision has ended, nothing tells a repeat from a new order, such as closing again after a trip. For 30 s the command is refused. Answering it with the first result was rejected:
 a positive termination would say that a breaker is closed which protection has opened since. The same period covers a cancellation, which a repeat would otherwise override.
 
-A request with no answer is not sent again, since it could open the decision long after the command. The server looks for its key for 40 s, and then terminates negatively.
+A request with no answer is not sent again, since it could open the decision long after the command. The server looks for its key until the master's timeout is near, for at most 40 s, and then terminates negatively.
 
 **Found by a test.** Each execute ran on its own goroutine, so a duplicated frame could overtake the first, find no select, and be refused first. Executes of one address now keep their order.
 

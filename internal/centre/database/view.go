@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/pelham-grid/gonogo/internal/domain/alarm"
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
 	"github.com/pelham-grid/gonogo/internal/domain/fleet"
 	"github.com/pelham-grid/gonogo/internal/domain/protocol"
@@ -71,6 +72,7 @@ func (s *Summary) BuildGroupView(now time.Time) decision.View {
 	view.Spec, view.Group = *s.Spec, s.inferGroup()
 	view.OpenedBy, view.CancelledBy, view.AcknowledgedBy, view.ChangedAt = s.OpenedBy, s.CancelledBy, s.AcknowledgedBy, s.ChangedAt
 	view.Resolution, view.ConflictingResultBy = s.Resolution, s.Spec.ListMembers(positions.Conflicting)
+	view.IsResolutionInDoubt = s.Resolution != nil && s.GetOpenAlarms().Without(alarm.Unsaved) != 0
 	if view.Status == decision.StatusGo {
 		view.Lead = s.Lead
 	}

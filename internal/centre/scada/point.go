@@ -130,8 +130,12 @@ func (p *actionPoint) planCommand(ctx context.Context, master *Master) (plan com
 // buildRequest derives the key from a member's state alone, so simultaneous commands at two centres have the same one.
 func (p *actionPoint) buildRequest(master *Master, members *group, basis centre.MemberActionState) decision.Request {
 	digest := sha256.Sum256(fmt.Appendf(nil, "%q %d %d %d", p.text, members.ids, basis.Member, basis.Version))
+	text := p.Action.Action
+	if !basis.HasHistory {
+		text = p.text // Release 0.5.0 finds the version only by the normalized text.
+	}
 	return decision.Request{
-		Members: members.names, Action: p.text, MaxRisk: getValueOrZero(p.MaxRisk), Deadline: getValueOrZero(p.Deadline), VoteTime: getValueOrZero(p.VoteTime), MaxSkew: p.MaxSkew,
+		Members: members.names, Action: text, MaxRisk: getValueOrZero(p.MaxRisk), Deadline: getValueOrZero(p.Deadline), VoteTime: getValueOrZero(p.VoteTime), MaxSkew: p.MaxSkew,
 		Timing: decision.TimingEarliest, Priority: decision.Priority(strings.ToLower(p.Priority)),
 		OpenedBy: callerPrefix + master.Name, IdempotencyKey: fmt.Sprintf("%s%x", callerPrefix, digest[:16]),
 	}
@@ -165,7 +169,8 @@ func (p *actionPoint) startOperation(ctx context.Context, master *Master, mayOpe
 			return operation{}, errTimedOut
 		}
 		started, err := p.openDecision(ctx, &plan)
-		if refusal, isRefused := errors.AsType[*decision.Error](err); !isRefused || refusal.Field != feed.ActionVersionField {
+		// The other centre may have used the key with another spelling of the text, and the next plan joins that decision.
+		if refusal, isRefused := errors.AsType[*decision.Error](err); !isRefused || refusal.Field != feed.ActionVersionField && refusal.Attempt.IsZero() {
 			return started, err
 		}
 	}
@@ -186,31 +191,39 @@ func (p *actionPoint) openDecision(ctx context.Context, plan *commandPlan) (oper
 	return started, nil
 }
 
-// unansweredTimeout is how long the decision of a request with no answer is sought. It covers two heartbeats of its initiator.
-const unansweredTimeout = 40 * time.Second
+const (
+	// unansweredTimeout is how long the decision of a request with no answer is sought at most. It covers two heartbeats of its initiator.
+	unansweredTimeout = 40 * time.Second
+	// terminationMargin plus the default confirm_timeout is just below the documented 15 s from the deadline to the termination.
+	terminationMargin = 4700 * time.Millisecond
+)
 
-// waitForEnd returns the state in which the decision of started ends, or StateUnknown. It never repeats the request, which could open it late.
+// waitForEnd returns the state in which the decision of started ends, or StateUnknown once the master's timeout is near. It never
+// repeats the request, which could open it late.
 func (p *actionPoint) waitForEnd(ctx context.Context, started operation) (decision.ID, State) {
+	confirmedAt, margin := time.Now(), p.server.centre.GetConfirmTimeout()+terminationMargin
+	timeout := min(getValueOrZero(p.Deadline)+margin, unansweredTimeout)
 	for id := started.id; ; {
+		readCtx, cancel := context.WithDeadline(ctx, confirmedAt.Add(timeout))
 		var view decision.View
 		var err error
 		if id.IsZero() {
-			view, err = p.server.centre.GetByKey(ctx, started.key)
+			view, err = p.server.centre.GetByKey(readCtx, started.key)
 		} else {
-			view, err = p.server.centre.GetRecent(ctx, id)
+			view, err = p.server.centre.GetRecent(readCtx, id)
 		}
-		now := p.server.readClock()
+		cancel()
 		isFound := err == nil && view.Spec.Rounds > 0
-		switch state := classifyView(&view, now); {
+		switch state := classifyView(&view, p.server.readClock()); {
 		case isFound && view.Reason == decision.ReasonDuplicate && started.key != "":
 			// The other centre has opened the attempt that counts.
 			id = decision.ID{}
 		case isFound && !state.isInProgress():
 			return view.Spec.ID, state
 		case isFound:
-			id = view.Spec.ID
+			id, timeout = view.Spec.ID, view.Spec.Deadline+margin
 		}
-		if id.IsZero() && now.Sub(started.startedAt) > unansweredTimeout || !id.IsZero() && now.Sub(id.CreatedAt()) > searchPeriod || sleep(ctx, followInterval) != nil {
+		if remaining := timeout - time.Since(confirmedAt); remaining <= 0 || sleep(ctx, min(remaining, followInterval)) != nil {
 			return id, StateUnknown
 		}
 	}

@@ -101,9 +101,11 @@ func (s *session) sendValues(cause asdu.Cause) <-chan struct{} {
 			if s.link.Send(s.link.Context(), asdu.New(cause, asdu.CommonAddr(s.server.config.CommonAddress), chunk...)) != nil {
 				return changed
 			}
+			for _, object := range chunk {
+				s.sent[object.Address()] = values[object.Address()]
+			}
 		}
 	}
-	s.sent = values
 	return changed
 }
 

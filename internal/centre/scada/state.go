@@ -40,6 +40,8 @@ func classifyView(view *decision.View, now time.Time) State {
 	switch {
 	case view.Status == decision.StatusExpired:
 		return StateNone
+	case view.IsResolutionInDoubt:
+		return StateFailed
 	case view.Resolution != nil:
 		return StateResolved
 	case view.Group == protocol.GroupSplit || view.Confirmation == decision.ConfirmationFailed || len(view.MissedBy)+len(view.ConflictingResultBy)+len(view.TimeUnverifiedBy) > 0:

@@ -126,7 +126,8 @@ func (p *statePoint) updateHistory() error {
 		return nil
 	}
 	for _, view := range p.followed {
-		if classifyView(&view, server.readClock()).isInProgress() {
+		// The acknowledgement of an alarm has no event.
+		if classifyView(&view, server.readClock()).isInProgress() || view.IsResolutionInDoubt {
 			p.observed.Store(view.Spec.ID, true)
 		}
 	}

@@ -71,6 +71,8 @@ type View struct {
 	Members        []MemberState
 	ChangedAt      time.Time
 	AcknowledgedBy string
+	// IsResolutionInDoubt means that an alarm has followed Resolution, and is open.
+	IsResolutionInDoubt bool
 }
 
 // ExecuteAt returns this member's time of execution, or the latest possible one until that may be shown.

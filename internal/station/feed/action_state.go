@@ -2,6 +2,7 @@ package feed
 
 import (
 	"cmp"
+	"errors"
 	"math"
 	"slices"
 	"strings"
@@ -22,6 +23,9 @@ const maxListedDecisions = 8
 // RepeatPeriod is how long after an action's last result or cancellation a command without an ID may be a repeat. It exceeds a
 // SCADA master's usual timeout and reconnection.
 const RepeatPeriod = 30 * time.Second
+
+// maxResultDelay after its deadline, a decision can still get a result with the longest confirm_timeout.
+const maxResultDelay = 12 * time.Minute
 
 // ActionVersionField is the field of the conflict that answers a Call.ActionVersion which is out of date.
 const ActionVersionField = "action_version"
@@ -65,7 +69,7 @@ func (a *ActionState) codeFields(c *codec.Coder) {
 	}
 }
 
-// actionHistory is what the present process has seen of an action. Its Decisions has only the one that last changed Version.
+// actionHistory is what the station has seen of an action. Its Decisions has only the one that last changed Version.
 type actionHistory struct {
 	ActionState
 	// executed is the newest entry of ActionState.Executed, or nil.
@@ -78,6 +82,9 @@ type actionTable struct {
 	byText map[string]*actionHistory
 	// cancellations are from the last RepeatPeriod, and are in no actionHistory yet, since only a stored record has their text.
 	cancellations []savedCancellation
+	// addedAt is when byText last gained an action. scanFrom is the next stored record that its history lacks, or zero.
+	addedAt  clock.Now
+	scanFrom decision.ID
 }
 
 type savedCancellation struct {
@@ -87,7 +94,7 @@ type savedCancellation struct {
 }
 
 // replaceActions keeps the history of each action that items still has.
-func (s *Station) replaceActions(items []Item) {
+func (s *Station) replaceActions(now clock.Now, items []Item) {
 	previous := s.actions.byText
 	s.actions.byText = map[string]*actionHistory{}
 	for _, item := range items {
@@ -97,6 +104,7 @@ func (s *Station) replaceActions(items []Item) {
 		history := previous[item.Name]
 		if history == nil {
 			history = &actionHistory{ActionState: ActionState{Version: s.config.Random.Uint64()>>1 + 1, HasHistory: true}}
+			s.actions.addedAt, s.actions.scanFrom = now, decision.GetLowestID(now.Wall.Add(-decision.MaxDeadline-maxResultDelay))
 		}
 		history.IsInPosition = item.IsInPosition
 		s.actions.byText[item.Name] = history
@@ -147,15 +155,46 @@ func (s *Station) ObserveActions(now clock.Now, saved []decision.SavedAction) {
 				latest = at
 			}
 		}
-		t.cancellations = slices.DeleteFunc(append(t.cancellations, savedCancellation{latest, state.Attempts}), func(held savedCancellation) bool {
-			return now.Wall.Sub(held.at) >= RepeatPeriod
-		})
+		t.cancellations = append(t.cancellations, savedCancellation{latest, state.Attempts})
+		t.expireCancellations(now)
 	}
 }
 
-// matchCancellations moves each cancellation to the history of its action. It can return decision.ErrPending.
-func (s *Station) matchCancellations() (err error) {
+// loadHistories adds the stored decisions from before an action was reported, as after a restart, while those can be from the last
+// RepeatPeriod. It returns false while it waits for a read. After an error the centre's reports have to suffice.
+func (s *Station) loadHistories(now clock.Now) (isDone bool) {
 	t := &s.actions
+	for !t.scanFrom.IsZero() && now.Mono-t.addedAt.Mono < RepeatPeriod {
+		records, err := s.host.LoadRecords(t.scanFrom, scanRecordCount)
+		if errors.Is(err, decision.ErrPending) {
+			return false
+		}
+		for index := range records {
+			if history, id := t.findHistory(&records[index].Spec), records[index].Spec.ID; history != nil {
+				if len(history.Decisions) == 0 || decision.CompareIDs(id, history.Decisions[0]) > 0 {
+					history.Decisions = []decision.ID{id}
+				}
+				// A record lacks the time of its completion, and a later one than addedAt has been observed.
+				t.observeEntry(t.addedAt, NewRecordEntry(&records[index], s.config.Self), false)
+			}
+		}
+		if t.scanFrom = (decision.ID{}); len(records) == scanRecordCount {
+			t.scanFrom = records[scanRecordCount-1].Spec.ID.GetNext()
+		}
+	}
+	return true
+}
+
+func (t *actionTable) expireCancellations(now clock.Now) {
+	t.cancellations = slices.DeleteFunc(t.cancellations, func(held savedCancellation) bool {
+		return len(held.attempts) == 0 || now.Wall.Sub(held.at) >= RepeatPeriod
+	})
+}
+
+// matchCancellations moves each cancellation to the history of its action. It can return decision.ErrPending.
+func (s *Station) matchCancellations(now clock.Now) (err error) {
+	t := &s.actions
+	t.expireCancellations(now)
 	for index := range t.cancellations {
 		for held := &t.cancellations[index]; len(held.attempts) > 0; held.attempts = held.attempts[1:] {
 			records, loadErr := s.host.LoadRecords(held.attempts[0].ID, 1)
@@ -169,7 +208,6 @@ func (s *Station) matchCancellations() (err error) {
 			}
 		}
 	}
-	t.cancellations = slices.DeleteFunc(t.cancellations, func(held savedCancellation) bool { return len(held.attempts) == 0 })
 	return err
 }
 
@@ -198,7 +236,9 @@ func (s *Station) describeAction(now clock.Now, text string) *Reply {
 	if history == nil {
 		return &Reply{IsAvailable: true}
 	}
-	if err := s.matchCancellations(); err != nil {
+	if !s.loadHistories(now) {
+		return nil
+	} else if err := s.matchCancellations(now); err != nil {
 		return describeError(err)
 	}
 	state := history.ActionState

@@ -118,7 +118,7 @@ func (s *Station) SetEquipment(now clock.Now, items []Item) {
 		s.equipment.process = s.config.Random.Uint32() | 1
 	}
 	s.equipment.replaceItems(items)
-	s.replaceActions(items)
+	s.replaceActions(now, items)
 	for _, sender := range s.senders {
 		sender.wake(now)
 	}
