@@ -88,6 +88,15 @@ func TestGuardFollowsWhatTheMembersKnow(t *testing.T) {
 			f.vetoAtStation("close tie")
 			require.NoError(f.t, f.tryCancel(f.stations[2], id))
 		}, 29 * time.Second},
+		"cancellation of a pending decision after a later NO-GO": {func(f scadaFleet) {
+			f.stations[0].vote = protocol.VoteNone
+			id := f.openDecision(f.stations[2], decision.Request{Members: []string{"s1", "s2", "s3"}, Action: "close tie", VoteTime: 15 * time.Second})
+			f.runFor(time.Second)
+			f.stations[0].vote = protocol.VoteYes
+			f.vetoAtStation("close tie")
+			require.NoError(f.t, f.tryCancel(f.stations[2], id))
+			f.runFor(5 * time.Second)
+		}, 24 * time.Second},
 		"cancellation long after the NO-GO": {func(f scadaFleet) {
 			id := f.vetoAtStation("close tie")
 			f.vetoAtStation("close tie")
