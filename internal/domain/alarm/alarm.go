@@ -85,8 +85,8 @@ var definitions = [typeCount]Definition{
 	},
 	ConflictingResult: {
 		Code: "conflicting_result", Label: "Conflicting result", Severity: Critical, LogMessage: "a controller has contradicted its result",
-		Cause:  "A controller contradicted the saved result",
-		Advice: "Stop the order. Check this equipment, and look for a second controller.",
+		Cause:  "A controller contradicted the saved result, or two attempts of one order both had GO",
+		Advice: "Stop the order. Check this equipment, and look for a second controller or a second decision with this action.",
 	},
 	ConflictingResolution: {
 		Code: "conflicting_resolution", Label: "Conflicting resolution", Severity: Critical, LogMessage: "a report or another resolution contradicts the resolution",

@@ -13,6 +13,8 @@ let testbed = null;
 // cutFrom is the first station of a cut, while the second is being chosen.
 let cutFrom = null;
 const runningActions = new Set();
+// castVotes holds the votes from this page in the selected decision, by station. The centre hears of them only after seconds.
+let castVotes = { id: null, byStation: new Map() };
 
 async function refreshTestbed() {
   const isFirst = !testbed;
@@ -24,6 +26,13 @@ async function refreshTestbed() {
   renderPage();
 }
 
+function recordVotes({ id, stations, vote }) {
+  if (castVotes.id !== id) castVotes = { id, byStation: new Map() };
+  for (const station of stations) castVotes.byStation.set(station, vote);
+}
+
+const findCastVote = ({ id }, station) => (castVotes.id === id ? castVotes.byStation.get(station) : undefined);
+
 // runAction ignores a repetition while the action runs, as from a double click.
 async function runAction(name, request) {
   const key = JSON.stringify([name, request]);
@@ -31,6 +40,7 @@ async function runAction(name, request) {
   runningActions.add(key);
   try {
     showMessage(await sendRequest(`testbed/${name}`, request));
+    if (name === "vote") recordVotes(request);
   } catch (error) {
     showMessage(error.message, true);
   }
@@ -68,10 +78,12 @@ function describeStationActions({ name, tower }) {
   ];
 }
 
-// listVoters returns the members that are not known to have voted.
+const hasRestartedDuring = (decision, station) => Date.parse(testbed?.restarted_at[station]) > Date.parse(decision.created_at);
+
+// listVoters returns the members that are not known to have voted, and still may.
 function listVoters(decision) {
   const isVoting = testbed && !testbed.auto_vote && decision.outcome === "pending" && Date.parse(decision.vote_by) > getNow();
-  return isVoting ? decision.missing_votes ?? [] : [];
+  return isVoting ? (decision.missing_votes ?? []).filter((station) => !findCastVote(decision, station) && !hasRestartedDuring(decision, station)) : [];
 }
 
 function describeDecisionActions(decision) {
@@ -80,7 +92,8 @@ function describeDecisionActions(decision) {
 }
 
 function describeMemberActions(decision, { station }) {
-  if (!listVoters(decision).includes(station)) return null;
+  if (!decision.missing_votes?.includes(station)) return null;
+  if (!listVoters(decision).includes(station)) return findCastVote(decision, station) ?? (hasRestartedDuring(decision, station) ? "restarted, cannot vote" : null);
   return ["yes", "no"].map((vote) => describeAction(vote.toUpperCase(), "vote", { id: decision.id, stations: [station], vote }, `vote ${vote}`));
 }
 

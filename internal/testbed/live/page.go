@@ -8,6 +8,7 @@ import (
 	"net/http/httputil"
 	"net/url"
 	"slices"
+	"time"
 
 	"github.com/pelham-grid/gonogo/internal/centre/page"
 	"github.com/pelham-grid/gonogo/internal/testbed/runner"
@@ -53,11 +54,16 @@ type pageState struct {
 	AutoVote bool          `json:"auto_vote"`
 	Down     []string      `json:"down"`
 	Network  NetworkStatus `json:"network"`
+	// RestartedAt has the time of the last restart by station name.
+	RestartedAt map[string]time.Time `json:"restarted_at"`
 }
 
 func (s *Server) getPageState(ctx context.Context, _ struct{}) (state pageState, err error) {
-	state = pageState{Centre: s.centre.Name, AutoVote: s.options.AutoVote, Down: []string{}}
+	state = pageState{Centre: s.centre.Name, AutoVote: s.options.AutoVote, Down: []string{}, RestartedAt: map[string]time.Time{}}
 	for _, station := range s.testbed.GetStations() {
+		if restartedAt, hasRestarted := s.restartedAt.Load(station.Name); hasRestarted {
+			state.RestartedAt[station.Name] = restartedAt.(time.Time)
+		}
 		if !station.IsRunning() {
 			state.Down = append(state.Down, station.Name)
 		}

@@ -59,6 +59,8 @@ type Server struct {
 	// stationMutex orders kills and restarts.
 	stationMutex sync.Mutex
 	isKilled     map[int]bool
+	// restartedAt has the time.Time of the last restart by station name. It needs no stationMutex, which a restart holds for seconds.
+	restartedAt sync.Map
 }
 
 // Start begins to serve, and connects a controller to each station if options.RunsStations is set.

@@ -17,7 +17,12 @@ import (
 // startTestServer serves a testbed whose stations have not been started.
 func startTestServer(t *testing.T) (*Server, *Client) {
 	t.Helper()
-	parsed, err := scenario.Parse([]byte("{fleet: {stations: 4, towers: 2, centres: 1}, network: {loss: 0}, load: {group_size: {min: 2, max: 2}}}"))
+	return startServerWithFleet(t, "{stations: 4, towers: 2, centres: 1}")
+}
+
+func startServerWithFleet(t *testing.T, fleetYAML string) (*Server, *Client) {
+	t.Helper()
+	parsed, err := scenario.Parse([]byte("{fleet: " + fleetYAML + ", network: {loss: 0}, load: {group_size: {min: 2, max: 2}}}"))
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -63,6 +63,7 @@ func (s *Server) restartStation(ctx context.Context, request stationRequest) (st
 		return "", fmt.Errorf("station %s is running; kill or drain it first", station.Name)
 	}
 	delete(s.isKilled, station.Index)
+	s.restartedAt.Store(station.Name, time.Now())
 	if err := station.Restart(); err != nil {
 		return "", err
 	}

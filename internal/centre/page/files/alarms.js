@@ -2,8 +2,8 @@ import { sendRequest } from "./api.js";
 import { askConfirmation } from "./dialog.js";
 import { describe, describeButton, getElement, render, showMessage } from "./dom.js";
 import { describeAdvice, describeAlarmBadge, describeFacts } from "./elements.js";
-import { formatCount, formatFailureCauses, formatNames, formatTime, getAlarmText, listEntered } from "./format.js";
-import { findExplainingTower, isPartlySwitched, rankAlarms } from "./incidents.js";
+import { formatCount, formatFailureCauses, formatNames, formatTime, getAlarmText, listUnknownMembers } from "./format.js";
+import { groupByTower, isExplainedByTowers, isPartlySwitched, rankAlarms } from "./incidents.js";
 import { zoomToStations } from "./map.js";
 import { describeResolveButton } from "./resolve.js";
 import { changeDecision, fetchAlarmsOf, showDecision, showStation } from "./selection.js";
@@ -14,23 +14,22 @@ const [shortListLength, longListLength] = [3, 200];
 let isExpanded = false;
 const openedTowers = new Set();
 
-const countAllAlarms = () => Object.values(state.alarms.counts).reduce((sum, count) => sum + count, 0);
+// countAlarmsByType counts a silent tower with its stations as one.
+function countAlarmsByType() {
+  const { counts, alarms } = state.alarms;
+  // The list may be shorter than the count, and the fleet is from another request.
+  const towerStationCount = Math.max(alarms.filter(({ type, tower }) => type === "silent" && tower).length,
+    state.fleet.stations.filter((station) => station.tower_silent && station.alarms?.includes("silent")).length);
+  return { ...counts, silent: Math.max((counts.silent ?? 0) - towerStationCount, 0) };
+}
 
-const countTowerStationAlarms = () => state.fleet.stations.filter((station) => station.tower_silent && station.alarms?.includes("silent")).length;
-
-// countUnlistedTowerAlarms returns the number of silent stations that only their tower's alarm shows.
-const countUnlistedTowerAlarms = (listed) => Math.max(countTowerStationAlarms() - listed.filter((alarm) => alarm.type === "silent" && alarm.tower).length, 0);
-
-// countAlarms counts a silent tower with its stations as one.
-export const countAlarms = () => Math.max(countAllAlarms() - countTowerStationAlarms(), 0);
+// countAlarms is the total of open alarms in the header, the title and the list.
+export const countAlarms = () => Object.values(countAlarmsByType()).reduce((sum, count) => sum + count, 0);
 
 export const fetchAlarms = () => sendRequest(`v1/alarms?limit=${longListLength}`, undefined, "counts");
 
 // listUnknown returns the members with no known position that an alarm of type does not name itself.
-function listUnknown(type, decision) {
-  const entered = [...listEntered(decision, "switched"), ...listEntered(decision, "failed")];
-  return type === "unconfirmed" ? [] : (decision.unreported ?? []).filter((name) => !entered.includes(name));
-}
+const listUnknown = (type, decision) => (type === "unconfirmed" ? [] : listUnknownMembers(decision));
 
 // showAcknowledgement says what the centre has stored, since it also accepts the number of a closed alarm.
 async function showAcknowledgement({ id, action }, number) {
@@ -48,7 +47,9 @@ function acknowledgeAlarm({ type, stations, decision, number }) {
         ["Alarm", [describeAlarmBadge(type), formatNames(stations, Infinity)]],
         ["Position unknown", formatNames(listUnknown(type, decision), Infinity)],
       ]),
-      describe("p", { class: "hint" }, "This closes the alarm at this centre only, under your token’s name. The incident stays listed, and the controllers keep their interlocks, until the decision is resolved."),
+      describe("p", { class: "hint" }, "This closes the alarm at this centre only, under your token’s name. ", decision.resolution
+        ? "The decision already has a resolution, so the alarm then leaves this list, and only the alarm history has it."
+        : "The incident stays listed, and the controllers keep their interlocks, until the decision is resolved."),
     ],
     confirmLabel: "Acknowledge",
     async action() {
@@ -80,14 +81,26 @@ function describeAlarm(alarm) {
       acknowledged_by ? describe("span", { class: "hint line" }, `Acknowledged ${formatTime(alarm.acknowledged_at)} by ${acknowledged_by}`) : describeAdvice(type),
     ], () => (decision ? showDecision(decision) : showStation(station.name)), { class: "entry" }),
     decision?.execute_at && describe("span", { class: "buttons" },
-      describeResolveButton(decision),
+      describeResolveButton(decision, [alarm]),
       hasScope("operate") && !acknowledged_by && describeButton("Acknowledge", () => acknowledgeAlarm(alarm), { class: "acknowledge" })));
 }
 
-// describeTowerAlarm takes the listed alarms that the tower explains.
-function describeTowerAlarm({ type, tower, stations, raised_at }, explained) {
+// hasUnlistedIncidents reports whether the centre has left out alarms about decisions, of which the page then knows only the number.
+function hasUnlistedIncidents() {
+  const { alarms, acknowledged = [], unresolved_count } = state.alarms;
+  return new Set([...alarms, ...acknowledged].flatMap(({ decision }) => (decision?.execute_at ? [decision.id] : []))).size < unresolved_count;
+}
+
+function formatDoubt(towerAlarms, isLowerBound) {
+  const count = new Set(towerAlarms.filter((alarm) => alarm.decision).map((alarm) => alarm.decision.id)).size;
+  if (count === 0) return isLowerBound && "Decisions that are not listed may be in doubt at these stations";
+  return `${isLowerBound ? "At least " : ""}${formatCount(count, "decision")} in doubt at these stations`;
+}
+
+// describeTowerAlarm takes the tower's entry of groupByTower.
+function describeTowerAlarm({ type, tower, stations, raised_at }, explained, isLowerBound) {
   const isOpened = openedTowers.has(tower);
-  const doubtCount = new Set(explained.filter((alarm) => alarm.decision).map((alarm) => alarm.decision.id)).size;
+  const doubtText = formatDoubt(explained, isLowerBound);
   const toggleTower = () => {
     if (!openedTowers.delete(tower)) openedTowers.add(tower);
     renderAlarms();
@@ -102,7 +115,7 @@ function describeTowerAlarm({ type, tower, stations, raised_at }, explained) {
         describeAlarmBadge(type),
         describe("strong", null, tower),
         describe("span", { class: "hint line" }, `${getAlarmText(type).cause}: ${formatCount(stations.length, "station")}, since ${formatTime(raised_at)}`),
-        doubtCount > 0 && describe("span", { class: "advice error line" }, `${formatCount(doubtCount, "decision")} in doubt at these stations`),
+        doubtText && describe("span", { class: "advice error line" }, doubtText),
         describeAdvice(type),
       ], showTower, { class: "entry" }),
       explained.length > 0 && describeButton(isOpened ? "Hide its alarms" : "Its alarms", toggleTower, { class: "tower-toggle", "aria-expanded": String(isOpened) })),
@@ -130,18 +143,28 @@ function describeAcknowledged() {
     more_acknowledged && describe("p", { class: "hint" }, "Older ones are in the alarm history."));
 }
 
+// formatTotal takes the numbers of rows, and of open alarms about decisions that only a tower lists.
+function formatTotal(ranked, rowCount, nestedCount) {
+  const [total, counts] = [countAlarms(), countAlarmsByType()];
+  if (total === 0) return state.alarms.incomplete ? "" : "None.";
+  const types = [...new Set(ranked.map(({ type }) => type))].filter((type) => counts[type] > 0);
+  const shownText = rowCount < total ? `Showing ${rowCount.toLocaleString("en")} of ${total.toLocaleString("en")}: ` : "";
+  const nestedText = nestedCount > 0 ? ` ${nestedCount.toLocaleString("en")} of these ${nestedCount === 1 ? "is" : "are"} under “Its alarms” of a tower.` : "";
+  return `${shownText}${types.map((type) => `${counts[type].toLocaleString("en")} ${getAlarmText(type).label.toLowerCase()}`).join(", ")}.${nestedText}`;
+}
+
 function renderAlarms() {
-  const ranked = rankAlarms(state.alarms.alarms);
-  const towers = new Set(ranked.filter(({ type }) => type === "tower_silent").map(({ tower }) => tower));
-  const byTower = Map.groupBy(ranked, (alarm) => [findExplainingTower(alarm)].find((tower) => towers.has(tower)));
-  const ownAlarms = byTower.get(undefined) ?? [];
-  const shown = shortenList(ownAlarms);
-  const shownCount = shown.length + ranked.length - ownAlarms.length + countUnlistedTowerAlarms(ranked);
-  const counts = Object.keys(Object.groupBy(ranked, ({ type }) => type)).map((type) => `${state.alarms.counts[type].toLocaleString("en")} ${getAlarmText(type).label.toLowerCase()}`);
+  const { alarms, acknowledged = [], incomplete } = state.alarms;
+  const ranked = rankAlarms(alarms);
+  const towersByStation = new Map(alarms.filter(({ type }) => type === "tower_silent").flatMap(({ tower, stations }) => stations.map((name) => [name, tower])));
+  const byTower = groupByTower(rankAlarms([...alarms, ...acknowledged]), towersByStation);
+  const { true: nested = [], false: ownAlarms = [] } = Object.groupBy(ranked, (alarm) => isExplainedByTowers(alarm, towersByStation));
+  const [shown, isLowerBound] = [shortenList(ownAlarms), hasUnlistedIncidents()];
   render(getElement("alarms"),
-    describe("ul", { class: "entries" }, shown.map((alarm) => (alarm.type === "tower_silent" ? describeTowerAlarm(alarm, byTower.get(alarm.tower) ?? []) : describeAlarm(alarm)))),
-    describe("p", { class: "hint row" },
-      shown.length ? `${shownCount < countAllAlarms() ? `Showing ${shownCount.toLocaleString("en")} of ${countAllAlarms().toLocaleString("en")}: ` : ""}${counts.join(", ")}.` : "None.",
+    incomplete && describe("p", { key: "incomplete", id: "alarms-incomplete", class: "error" }, `This list may be incomplete: ${incomplete}.`),
+    describe("ul", { class: "entries" }, shown.map((alarm) => (alarm.type === "tower_silent" ? describeTowerAlarm(alarm, byTower.get(alarm.tower), isLowerBound) : describeAlarm(alarm)))),
+    describe("p", { id: "alarm-total", class: "hint row" },
+      formatTotal(ranked, shown.length, nested.filter((alarm) => alarm.decision).length),
       (isExpanded || shown.length < ownAlarms.length) && describeButton(isExpanded ? "Show fewer" : "Show more", toggleLength)),
     describeAcknowledged());
 }

@@ -111,10 +111,16 @@ function renderHeader() {
   const reportingCount = stations.filter(hasCurrentReport).length;
   const zone = Intl.DateTimeFormat().resolvedOptions().timeZone;
   getElement("centre-name").textContent = `control centre ${centre}`;
-  const counts = `${formatCount(countAlarms(), "open alarm")} · ${reportingCount.toLocaleString("en")} of ${formatCount(stations.length, "station")} in contact`;
+  const contactText = `${reportingCount.toLocaleString("en")} of ${formatCount(stations.length, "station")} in contact`;
+  const [alarmCount, { unresolved_count, incomplete }] = [countAlarms(), state.alarms];
+  const counts = [
+    incomplete && "Alarms may be missing", unresolved_count && formatCount(unresolved_count, "unresolved incident"),
+    (alarmCount || !incomplete) && formatCount(alarmCount, "open alarm"), contactText,
+  ].filter(Boolean).join(" · ");
   getElement("summary").textContent = `${isFleetStale() ? "Alarms and stations unknown" : counts} · times in ${zone}`;
   getElement("token-name").textContent = state.token?.name ?? "";
-  document.title = `${isFleetStale() ? "(?) " : countAlarms() ? `(${countAlarms()}) ` : ""}gonogo ${centre}`;
+  const marks = isFleetStale() ? "?" : [alarmCount, unresolved_count && `${unresolved_count} unresolved`, incomplete && "?"].filter(Boolean).join(", ");
+  document.title = `${marks ? `(${marks}) ` : ""}gonogo ${centre}`;
 }
 
 // A token in the fragment, which a browser never sends, signs in. It must not stay in the history.

@@ -1,7 +1,7 @@
 import { askConfirmation } from "./dialog.js";
 import { describe, describeButton, getElement, render, showMessage } from "./dom.js";
 import { describeAdvice, describeAlarmBadge, describeAlarmTimes, describeBadges, describeFacts, describeNoteField } from "./elements.js";
-import { formatCause, formatDuration, formatNames, formatRisk, formatTime, formatTimeWithCountdown, formatWords, getPosition, listBlockers, listEntered, listResolutions } from "./format.js";
+import { formatCause, formatDuration, formatNames, formatRisk, formatTime, formatTimeWithCountdown, formatWords, getPosition, listBlockers, listEntered, listMissingVotes, listResolutions } from "./format.js";
 import { isSilent } from "./incidents.js";
 import { needsActionState } from "./requests.js";
 import { describeResolveButton } from "./resolve.js";
@@ -56,7 +56,7 @@ function cancelDecision(decision) {
 
 function formatVote(decision, member) {
   if (member.vote) return member.vote;
-  if (decision.missing_votes?.includes(member.station)) return "missing";
+  if (listMissingVotes(decision).includes(member.station)) return "not received yet";
   return member.outcome === "no_go" ? "did not vote" : "not reported";
 }
 
@@ -71,6 +71,7 @@ function describeActionState(decision) {
   if (isProvenNotSwitched(decision)) return `Nothing has switched by this order or its retries, as of ${formatTime(getDataTime(actionState))}`;
   if (actionState.may_switch === undefined) return describe("span", { class: "error" }, "No answer: another attempt may switch or have switched");
   const { attempt = decision.id } = actionState;
+  if (attempt === decision.id && decision.reason === "refused") return describe("span", { class: "error" }, "This attempt was refused, but a repeat of this request can still switch");
   const showAttempt = () => fetchDecision(attempt).then(showDecision, (error) => showMessage(error.message, true));
   return describe("span", { class: "error" }, attempt === decision.id ? "This attempt may have switched"
     : [describeButton("Another attempt", showAttempt, { id: "other-attempt", class: "link" }), " may switch or have switched"]);
@@ -143,7 +144,7 @@ function renderDetail() {
     describe("p", { class: "row" },
       formatCancelLimit(decision) && canOperate() && describeButton("Cancel decision…", () => cancelDecision(decision), { key: "cancel", id: "cancel" }),
       needsActionState(decision) && isProvenNotSwitched(decision) && canOperate() && describeButton("Retry…", () => prepareRetry(decision), { key: "retry", id: "prepare-retry" }),
-      state.selectedAlarms.some((alarm) => !alarm.ended_at) && describeResolveButton(decision),
+      describeResolveButton(decision, state.selectedAlarms),
       hooks.describeDecisionActions(decision),
       describeButton("Close", closeDetail, { key: "close", id: "close-detail" })),
     decision.member_states && describe("table", null,

@@ -42,7 +42,7 @@ export function describePager(tokens, page, isEmpty, reload) {
   }, { key: label });
   return describe("p", { class: "hint row" },
     isEmpty && (page.next_page_token ? "None among those searched so far." : "None."),
-    page.incomplete && describe("span", { key: "incomplete", class: "error" }, `Some may be missing, because ${page.incomplete}.`),
+    page.incomplete && describe("span", { key: "incomplete", class: "advice" }, `Some may be missing, because ${page.incomplete}.`),
     tokens.length > 0 && describePageButton("Previous page", () => tokens.pop()),
     page.next_page_token && describePageButton("Next page", () => tokens.at(-1) === page.next_page_token || tokens.push(page.next_page_token)));
 }

@@ -38,6 +38,12 @@ export const listResolutions = ({ resolution }) => (resolution ? [resolution, ..
 export const listEntered = (decision, result) => [...new Set(listResolutions(decision).flatMap((resolution) => resolution.manual_results ?? [])
   .filter((entered) => entered.result === result).map(({ station }) => station))];
 
+// listUnknownMembers returns those with neither a reported nor an entered position.
+export function listUnknownMembers(decision) {
+  const entered = [...listEntered(decision, "switched"), ...listEntered(decision, "failed")];
+  return (decision.unreported ?? []).filter((name) => !entered.includes(name));
+}
+
 // getResult returns the overall result of a decision when it was fetched: a label, and a tone for its colour.
 export function getResult(decision) {
   const createResult = (label, tone) => ({ label, tone });
@@ -91,10 +97,20 @@ export function formatCause(decision) {
   return [...causes, formatFailureCauses(decision), formatOutcomeCause(decision), lateCancellation].filter(Boolean).join(" · ");
 }
 
+// A relay reports some of the votes only after up to 4 s, and the report takes time to arrive.
+const firstVoteReportMs = 5000;
+
+// listMissingVotes names nobody before a vote that was cast at once can have been reported, and no member that has reported its own.
+export function listMissingVotes(decision) {
+  if (getDataTime(decision) < Date.parse(decision.created_at) + firstVoteReportMs) return [];
+  return (decision.missing_votes ?? []).filter((name) => !decision.member_states?.some(({ station, vote }) => station === name && vote));
+}
+
 function formatOutcomeCause(decision) {
   const note = decision.note ? `: “${decision.note}”` : "";
-  if (decision.missing_votes) return `Waiting for the vote of ${formatNames(decision.missing_votes)}`;
+  if (listMissingVotes(decision).length) return `Waiting for the vote of ${formatNames(listMissingVotes(decision))}`;
   if (decision.unreachable) return `Waiting for contact with ${formatNames(decision.unreachable)}`;
+  if (decision.missing_votes) return "Collecting the votes";
   if (decision.outcome !== "no_go") return "";
   if (decision.reason === "duplicate") return `Another attempt of this action may switch or have switched${note}`;
   if (decision.reason === "cancelled") {

@@ -1,4 +1,5 @@
 // The order and grouping of the open alarms.
+import { listUnknownMembers } from "./format.js";
 import { state } from "./state.js";
 
 // isPartlySwitched reports whether some members are known to have switched, and others known not to have.
@@ -21,11 +22,25 @@ export function rankAlarms(alarms) {
   return incidents.sort((a, b) => getRank(a) - getRank(b)).flatMap((incident) => incident.map((alarm) => ({ ...alarm, rank: getRank(incident) })));
 }
 
-// findExplainingTower returns the silent tower that has every station of a ranked alarm, unless its incident has a worse cause than silence.
-export function findExplainingTower({ type, stations, rank }) {
-  if (rank <= towerRank || !["silent", "unconfirmed", "uncertain"].includes(type)) return undefined;
-  const towers = new Set(stations.map((name) => state.stationsByName.get(name)).map((station) => station?.tower_silent && station.tower));
-  return (towers.size === 1 && [...towers][0]) || undefined;
+const doubtTypes = ["unconfirmed", "uncertain"];
+
+// isExplainedByTowers reports whether every station of a ranked alarm is in towersByStation, and its incident has no worse cause than silence.
+export const isExplainedByTowers = ({ type, stations, rank }, towersByStation) =>
+  rank > towerRank && ["silent", ...doubtTypes].includes(type) && stations.length > 0 && stations.every((name) => towersByStation.has(name));
+
+// listUnheardStations returns the silent station of an alarm, or the members of its decision whose position is in doubt.
+function listUnheardStations({ type, stations, decision }) {
+  if (!decision) return type === "silent" ? stations : [];
+  return doubtTypes.includes(type) ? stations : listUnknownMembers(decision);
+}
+
+// groupByTower lists an alarm under every tower at which it has a silent station or a position in doubt.
+export function groupByTower(alarms, towersByStation) {
+  const byTower = new Map([...towersByStation.values()].map((tower) => [tower, []]));
+  for (const alarm of alarms) {
+    for (const tower of new Set(listUnheardStations(alarm).map((name) => towersByStation.get(name)))) byTower.get(tower)?.push(alarm);
+  }
+  return byTower;
 }
 
 export const isSilent = (station) => station?.tower_silent || station?.alarms?.includes("silent");

@@ -50,5 +50,10 @@ export function renderRetry() {
 // fetchCancellations returns those that a retry must name.
 export const fetchCancellations = async (id) => (await sendRequest(`v1/decisions/${id}/action`, undefined, "may_switch")).cancellations ?? [];
 
-export const describeCancellations = (cancellations) => cancellations.map(({ id, cancelled_by, cancelled_at, note }) =>
-  describe("span", { key: id, class: "line" }, `${cancelled_by || "An unnamed caller"}${cancelled_at ? ` at ${formatTime(cancelled_at)}` : ""}: ${note ? `“${note}”` : "no reason given"}`));
+// A node that has missed a cancellation knows only its ID.
+const formatCancellation = ({ cancelled_by, cancelled_at, note }) => (cancelled_by || cancelled_at || note
+  ? `${cancelled_by || "An unnamed caller"}${cancelled_at ? ` at ${formatTime(cancelled_at)}` : ""}: ${note ? `“${note}”` : "no reason given"}`
+  : "A cancellation whose caller, time and reason are not known here");
+
+export const describeCancellations = (cancellations) => cancellations.map((cancellation) =>
+  describe("span", { key: cancellation.id, class: "line" }, formatCancellation(cancellation)));
