@@ -65,6 +65,21 @@ func TestKnownBays(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) { test.run(startDrawnRun(t, test.traits, 0)) })
 		})
 	}
+	// The last check takes 20 ms, and its command follows.
+	for name, loss := range map[string]struct{ start, duration time.Duration }{
+		"before the last check": {-100 * time.Millisecond, 600 * time.Millisecond}, "before the command": {15 * time.Millisecond, time.Second},
+	} {
+		t.Run("loss at a Modbus server with one connection "+name, func(t *testing.T) {
+			t.Parallel()
+			synctest.Test(t, func(t *testing.T) {
+				r := startDrawnRun(t, bayTraits{acceptsOneConnection: true, responseTime: 10 * time.Millisecond}, 0)
+				requireCompletions(r, 1, drawnFault{run: func(r *drawnRun, _, executeAt time.Time) {
+					time.Sleep(time.Until(executeAt) + loss.start)
+					r.network.losePackets(r.bayAddress, loss.duration)
+				}}, 0, "close 1")
+			})
+		})
+	}
 	t.Run("Modbus server that has been busy during a travel", func(t *testing.T) {
 		t.Parallel()
 		synctest.Test(t, func(t *testing.T) {

@@ -17,10 +17,11 @@ import (
 // This file is the equipment of TestDrawnEquipment: the switches Q1 to Q3, the earthing switch Q4 and a line's meter, behind one server.
 
 const (
-	baySwitchCount = 4
-	earthingSwitch = 4
-	meterUnit      = 5
-	selectTimeout  = 20 * time.Second
+	baySwitchCount        = 4
+	earthingSwitch        = 4
+	meterUnit             = 5
+	selectTimeout         = 20 * time.Second
+	idleConnectionTimeout = 30 * time.Second
 )
 
 // bayTraits are constant.
@@ -31,13 +32,14 @@ type bayTraits struct {
 	// showsTravel means that a travelling switch is in no position, and not in its old one.
 	showsTravel bool
 	// isSerial means that a command is refused while a switch travels.
-	isSerial bool
+	isSerial             bool
+	acceptsOneConnection bool
 	// These apply to Modbus.
 	hasPulse  bool
 	busyShare float64
 	// These apply to IEC 104.
-	isDirect, terminates, acceptsOneConnection, repeatsUnacknowledged bool
-	confirmationDelay                                                 time.Duration
+	isDirect, terminates, repeatsUnacknowledged bool
+	confirmationDelay                           time.Duration
 }
 
 func drawOne[T any](random *rand.Rand, values ...T) T { return values[random.IntN(len(values))] }
@@ -239,7 +241,14 @@ func (b *bay) serve(listener net.Listener) {
 	for connection, err := listener.Accept(); err == nil; connection, err = listener.Accept() {
 		go func() {
 			defer connection.Close()
-			if b.usesIEC104 {
+			var isRefused bool
+			b.update(func() {
+				isRefused, b.connectionCount = b.acceptsOneConnection && b.connectionCount > 0, b.connectionCount+1
+			})
+			defer b.update(func() { b.connectionCount-- })
+			if isRefused {
+				return
+			} else if b.usesIEC104 {
 				b.serveIEC104(connection)
 			} else {
 				b.serveModbus(connection)
@@ -258,6 +267,7 @@ func (b *bay) useBus(answer func()) {
 
 func (b *bay) serveModbus(connection net.Conn) {
 	for frame := make([]byte, 12); ; {
+		_ = connection.SetReadDeadline(time.Now().Add(idleConnectionTimeout))
 		if _, err := io.ReadFull(connection, frame); err != nil {
 			return
 		}
@@ -273,14 +283,9 @@ func (b *bay) serveModbus(connection net.Conn) {
 
 func (b *bay) serveIEC104(connection net.Conn) {
 	var isRefused bool
-	b.update(func() {
-		isRefused, b.connectionCount = b.acceptsOneConnection && b.connectionCount > 0, b.connectionCount+1
-	})
-	defer b.update(func() { b.connectionCount-- })
 	link := &outstationLink{connection: connection}
 	for !isRefused {
-		// As at the end of t3, an idle connection is found dead.
-		_ = connection.SetReadDeadline(time.Now().Add(30 * time.Second))
+		_ = connection.SetReadDeadline(time.Now().Add(idleConnectionTimeout))
 		request, err := link.readRequest()
 		if err != nil {
 			return

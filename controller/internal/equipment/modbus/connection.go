@@ -66,6 +66,8 @@ type request struct {
 	successor *successor
 	// checkPermitted is set for a command, and is called last before it is written.
 	checkPermitted func() error
+	// onWrite follows the write, and is set by sendInTurn.
+	onWrite func(equipment.Socket)
 	// checkTurn, if set, is called once the request has the connection. Its error must wrap equipment.ErrNotExecuted.
 	checkTurn func() error
 	// hasLostConnection means that an earlier attempt has found its connection closed.
@@ -110,7 +112,7 @@ type connection struct {
 	// startedAt is the start of the active request.
 	startedAt time.Time
 	// socket may be nil. idleTimer, unless nil, closes it.
-	socket    equipment.Socket
+	socket    *lingeringSocket
 	idleTimer *time.Timer
 	// isReusable means that the server has lately answered more than one request on a connection.
 	isReusable bool
@@ -129,9 +131,10 @@ func newConnection(dialer *equipment.Dialer) *connection {
 	return &connection{times: &timing.Connection{Address: dialer.Address}, dialer: dialer, wasReusable: true}
 }
 
-func (c *connection) openSocket(ctx context.Context, priority equipment.Priority) (err error) {
-	if c.socket, err = c.dialer.OpenSocket(ctx, priority); err == nil {
-		c.closings.answerCount = 0
+func (c *connection) openSocket(ctx context.Context, priority equipment.Priority) error {
+	socket, err := c.dialer.OpenSocket(ctx, priority)
+	if err == nil {
+		c.socket, c.closings.answerCount = &lingeringSocket{Socket: socket}, 0
 	}
 	return err
 }
@@ -232,6 +235,11 @@ func (c *connection) sendInTurn(ctx context.Context, request request, queued *eq
 	defer cancel(nil)
 	timeout := time.AfterFunc(request.timeout, func() { cancel(context.DeadlineExceeded) })
 	defer timeout.Stop()
+	request.onWrite = func(socket equipment.Socket) {
+		if isCommand {
+			go extendWhileUnacknowledged(ctx, socket, timeout, startedAt.Add(request.timeout), silenceTime+equipment.StallMargin)
+		}
+	}
 	// A request may cross the server's closing of the connection. A command cannot then be repeated, and an urgent request would lose its
 	// turn. So only the first attempt of a background request tests whether the server keeps connections open, unless it did so until now.
 	mayTestReuse := !isCommand && !request.hasLostConnection && (request.priority.Urgency == equipment.UrgencyBackground || c.wasReusable)
@@ -318,6 +326,22 @@ func (c *connection) sendInTurn(ctx context.Context, request request, queued *eq
 	return frame{}, err
 }
 
+// extendWhileUnacknowledged keeps timeout from expiring until responseTime after TCP has delivered a command that it had to retransmit.
+// Only the end of the window, which ends ctx, may discard the command.
+func extendWhileUnacknowledged(ctx context.Context, socket equipment.Socket, timeout *time.Timer, expiresAt time.Time, responseTime time.Duration) {
+	for delay := time.Until(expiresAt) - 2*repeatInterval; ; delay = repeatInterval {
+		select {
+		case <-ctx.Done():
+			return
+		case <-time.After(delay):
+		}
+		if !socket.HasUnacknowledgedData() || !timeout.Stop() {
+			return
+		}
+		timeout.Reset(responseTime)
+	}
+}
+
 // exchangeMessages writes request and reads its response.
 func (c *connection) exchangeMessages(ctx context.Context, request request, wait responseWait) (frame, error) {
 	if c.socket == nil {
@@ -343,9 +367,10 @@ func (c *connection) exchangeMessages(ctx context.Context, request request, wait
 		return frame{}, err
 	}
 	c.transaction++
-	if _, err := socket.Write(request.encodeFrame(c.transaction)); err != nil {
+	if err := socket.writeMessage(request.message, c.transaction); err != nil {
 		return frame{}, err
 	}
+	request.onWrite(socket)
 	response, err := c.units[request.unit].openRequests.readResponse(socket, request.message, c.transaction, wait)
 	if err == nil {
 		err = response.getError()
