@@ -157,7 +157,11 @@ func (c *controller) operateEquipment(ctx context.Context, pending operation, ex
 	pulses.Wait()
 	c.storeCommandHistory()
 	// The reset at a silent device may wait for other windows.
-	defer time.AfterFunc(time.Until(getResetDeadline(devices...).Add(maxEarlyDeferral)), releaseShutdown).Stop()
+	if holdTime := time.Until(getResetDeadline(devices...).Add(maxEarlyDeferral)); holdTime > 0 {
+		defer time.AfterFunc(holdTime, releaseShutdown).Stop()
+	} else {
+		releaseShutdown()
+	}
 	// The other members have switched against this position, whatever it is later.
 	if _, isViolated := errors.AsType[requirementError](checkErr); isViolated {
 		return checkErr

@@ -213,7 +213,7 @@ func (b *bay) answerInterrogation(request rawASDU) []rawASDU {
 func (b *bay) answerCommand(request rawASDU, send func(...rawASDU)) {
 	unit := int(request.address) - 10
 	sendAfter := func(delay time.Duration, cause byte) {
-		time.AfterFunc(delay, func() { send(request.withCause(cause)) })
+		time.AfterFunc(delay+memoryDelay, func() { send(request.withCause(cause)) })
 	}
 	if time.Since(b.selectedAt) > selectTimeout {
 		b.selectedUnit = 0

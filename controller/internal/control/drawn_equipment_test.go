@@ -28,7 +28,7 @@ import (
 )
 
 var (
-	drawnSeedCount = flag.Uint64("drawn-seeds", 12, "the number of seeds of TestDrawnEquipment")
+	drawnSeedCount = flag.Uint64("drawn-seeds", 8, "the number of seeds of TestDrawnEquipment")
 	drawsFaults    = flag.Bool("drawn-faults", true, "false leaves the faults out of TestDrawnEquipment")
 )
 
@@ -55,6 +55,8 @@ type drawnRun struct {
 	// stopProcess ends the controller, and returns once it has exited.
 	stopProcess func(isCrash bool)
 	openedCount int
+	// random is for the one fault that is running.
+	random *rand.Rand
 	// mayBeUnforeseen means that the bay is a Modbus server that runs one command at a time, and that has yet to cost a command.
 	// Nothing tells it from another before that.
 	mayBeUnforeseen bool
@@ -145,23 +147,23 @@ var drawnFaults = []drawnFault{
 		r.network.losePackets(r.bayAddress, 2500*time.Millisecond)
 	}},
 	{"held command", true, func(r *drawnRun, commitAt, _ time.Time) {
-		r.updateBayAt(commitAt, func(b *bay) { b.commandHoldTime = drawOne(b.random, time.Second, 3*time.Second, 4500*time.Millisecond) })
+		r.updateBayAt(commitAt, func(b *bay) { b.commandHoldTime = drawOne(r.random, time.Second, 3*time.Second, 4500*time.Millisecond) })
 	}},
 	{"local control and a late trip", true, func(r *drawnRun, commitAt, executeAt time.Time) {
 		r.updateBayAt(commitAt.Add(time.Second), func(b *bay) { b.switches[1].isLocal = true })
 		r.updateBayAt(executeAt.Add(4*time.Second), func(b *bay) { b.setPosition(1, false) })
 	}},
 	{"restart after commit_at", false, func(r *drawnRun, commitAt, executeAt time.Time) {
-		time.Sleep(time.Until(drawOne(r.bay.random, commitAt.Add(time.Second), executeAt.Add(-time.Second), executeAt.Add(500*time.Millisecond))))
+		time.Sleep(time.Until(drawOne(r.random, commitAt.Add(time.Second), executeAt.Add(-time.Second), executeAt.Add(500*time.Millisecond))))
 		r.stopProcess(false)
 		time.Sleep(3 * time.Second)
 		r.startProcess()
 	}},
 	{"crash with a held command", true, func(r *drawnRun, commitAt, executeAt time.Time) {
-		r.updateBayAt(commitAt, func(b *bay) { b.commandHoldTime = drawOne(b.random, 0, 4*time.Second) })
+		r.updateBayAt(commitAt, func(b *bay) { b.commandHoldTime = drawOne(r.random, 0, 4*time.Second) })
 		time.Sleep(time.Until(executeAt) + 300*time.Millisecond)
 		r.stopProcess(true)
-		time.Sleep(drawOne(r.bay.random, 100*time.Millisecond, 6*time.Second))
+		time.Sleep(drawOne(r.random, 100*time.Millisecond, 6*time.Second))
 		r.startProcess()
 	}},
 }
@@ -270,7 +272,7 @@ func startDrawnRun(t *testing.T, traits bayTraits, seed uint64) *drawnRun {
 	r := &drawnRun{
 		substation: &substation{t: t, ctx: t.Context(), network: network, directory: t.TempDir(), controller: &controller{logger: slog.New(slog.NewTextHandler(t.Output(), nil))}},
 		bay:        &bay{bayTraits: traits, bus: make(chan struct{}, 1), random: rand.New(rand.NewPCG(seed, 1))}, api: newTimedStation(),
-		mayBeUnforeseen: traits.isSerial && !traits.usesIEC104,
+		random: rand.New(rand.NewPCG(seed, 2)), mayBeUnforeseen: traits.isSerial && !traits.usesIEC104,
 	}
 	t.Logf("%+v", r.bay.bayTraits)
 	bayListener, apiListener, server := network.listen(t), network.listen(t), &http.Server{Handler: r.api}

@@ -75,8 +75,11 @@ func (n *memoryNetwork) waitUntil(isDone func() bool) {
 	}
 }
 
+// wakeWaitersAt leaves a past time to update. A timer that is due at once runs in its caller, and two of those in one bubble can crash the race detector.
 func (n *memoryNetwork) wakeWaitersAt(at time.Time) {
-	time.AfterFunc(time.Until(at), func() { n.update(func() {}) })
+	if time.Now().Before(at) {
+		time.AfterFunc(time.Until(at), func() { n.update(func() {}) })
+	}
 }
 
 // listen returns a listener that is closed when the test ends.

@@ -136,6 +136,9 @@ func (c *controller) reportResult(ctx context.Context, pending operation, isLate
 }
 
 func sleep(ctx context.Context, duration time.Duration) error {
+	if duration <= 0 {
+		return ctx.Err()
+	}
 	select {
 	case <-ctx.Done():
 		return ctx.Err()

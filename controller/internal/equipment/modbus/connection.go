@@ -329,7 +329,7 @@ func (c *connection) sendInTurn(ctx context.Context, request request, queued *eq
 // extendWhileUnacknowledged keeps timeout from expiring until responseTime after TCP has delivered a command that it had to retransmit.
 // Only the end of the window, which ends ctx, may discard the command.
 func extendWhileUnacknowledged(ctx context.Context, socket equipment.Socket, timeout *time.Timer, expiresAt time.Time, responseTime time.Duration) {
-	for delay := time.Until(expiresAt) - 2*repeatInterval; ; delay = repeatInterval {
+	for delay := max(time.Until(expiresAt)-2*repeatInterval, time.Millisecond); ; delay = repeatInterval {
 		select {
 		case <-ctx.Done():
 			return
