@@ -18,6 +18,7 @@ import (
 	"github.com/pelham-grid/gonogo/internal/link/clockoffset"
 	"github.com/pelham-grid/gonogo/internal/link/mux"
 	"github.com/pelham-grid/gonogo/internal/link/transport"
+	"github.com/pelham-grid/gonogo/internal/overlay/dissemination"
 	"github.com/pelham-grid/gonogo/internal/overlay/network"
 	"github.com/pelham-grid/gonogo/internal/planning/placement"
 )
@@ -61,7 +62,7 @@ type Host struct {
 	// exclusion is held for reading while a cell runs, and for writing while the engine uses a cell or changes the fields below.
 	exclusion  sync.RWMutex
 	config     Config
-	isDraining bool
+	drainStage dissemination.DrainStage
 
 	mutex sync.Mutex
 	// now is the latest time of any call, so that no node sees time go back, or gets a datagram before its arrival.
@@ -165,9 +166,7 @@ func (h *Host) startCell(now clock.Now, c *cell) {
 		MaxClockError: config.MaxClockError, ToMono: config.ToMono, MayLackOpenDecisions: func() bool { return false },
 		GetStalledShare: h.getStalledShare,
 	})
-	if h.isDraining {
-		c.network.Drain(now)
-	}
+	c.network.AdvanceDrain(now, h.drainStage)
 }
 
 // advanceTime requires h.mutex, and returns the later of now and the time of every earlier call.

@@ -8,6 +8,7 @@ import (
 	"github.com/pelham-grid/gonogo/internal/domain/fleet"
 	"github.com/pelham-grid/gonogo/internal/link/mux"
 	"github.com/pelham-grid/gonogo/internal/link/transport"
+	"github.com/pelham-grid/gonogo/internal/overlay/dissemination"
 	"github.com/pelham-grid/gonogo/internal/overlay/network"
 )
 
@@ -101,13 +102,14 @@ func (h *Host) SetFleet(now clock.Now, self *fleet.Station, f *fleet.Fleet, key 
 	return rekeyed
 }
 
-// Drain hands every cell over, and reports whether any decision depends on one.
-func (h *Host) Drain(now clock.Now) (isRelaying bool) {
+// AdvanceDrain hands every cell over, and reports whether any must stay in stage for a decision.
+func (h *Host) AdvanceDrain(now clock.Now, stage dissemination.DrainStage) (isNeeded bool) {
 	h.exclusion.Lock()
-	h.isDraining = true
+	isNewStage := h.drainStage != stage
+	h.drainStage = stage
 	h.exclusion.Unlock()
-	h.visitCells(now, true, func(now clock.Now, n *network.Network) { isRelaying = n.Drain(now) || isRelaying })
-	return isRelaying
+	h.visitCells(now, isNewStage, func(now clock.Now, n *network.Network) { isNeeded = n.AdvanceDrain(now, stage) || isNeeded })
+	return isNeeded
 }
 
 // AnnouncePause sends the process's clock sample to the members of every cell.

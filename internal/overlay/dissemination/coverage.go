@@ -8,6 +8,11 @@ import (
 
 // This file is when a relay opens a channel to another, and what the opening holds: the offer, seals and the relay's coverage.
 
+// getRequested returns the members that this relay now asks the peer for.
+func (e *peerEdge) getRequested() protocol.MemberSet {
+	return e.requested & (e.relay.failover.missing | e.relay.getLeavingMembers())
+}
+
 // getCoverage returns what this relay should now declare to the peer.
 func (e *peerEdge) getCoverage(now clock.Now) wire.Coverage {
 	r := e.relay
@@ -17,10 +22,10 @@ func (e *peerEdge) getCoverage(now clock.Now) wire.Coverage {
 	if r.isRoot() && e.getAssigned() != 0 {
 		return e.getRootCoverage()
 	}
-	coverage := wire.Coverage{Served: r.getCover(), Requested: e.requested & r.failover.missing}
+	coverage := wire.Coverage{Served: r.getCover(), Requested: e.getRequested()}
 	for index := 0; e.isPartner() && index < len(r.peers); index++ {
 		// A relay reports no levels to its secondary relay until that needs them, here to forward them.
-		coverage.Requested |= r.peers[index].received.Requested & e.received.Served & e.getAssigned()
+		coverage.Requested |= r.peers[index].received.Requested & e.received.Served & e.getAssigned() &^ coverage.Served
 	}
 	requested := e.received.Requested &^ e.received.Served &^ coverage.Served
 	for index := 0; requested != 0 && index < len(r.peers); index++ {
@@ -52,7 +57,7 @@ func (e *peerEdge) needsOffer(now clock.Now) bool {
 	case now.Mono > r.pacer.voteBy && e.getAssigned()&^r.voted != 0 && !r.isResumed:
 		return false // A member that it invited now could no longer vote YES.
 	case e.getAssigned() == 0:
-		return e.requested&r.failover.missing != 0 || e.needsStandbyOffer()
+		return e.getRequested() != 0 || e.needsStandbyOffer()
 	case r.isIdleSecondary():
 		return false
 	case e.isSilent && r.members.served&e.getAssigned() != 0:
@@ -70,7 +75,7 @@ func (e *peerEdge) needsOffer(now clock.Now) bool {
 // or is asked for, until they have voted. A relay normally holds its own members' seals alone.
 func (e *peerEdge) getDueSeals() protocol.MemberSet {
 	r := e.relay
-	return (e.received.Served | e.requested&r.failover.missing) & r.offer.Sealed & r.getAwaited() &^ r.voted &^ e.heldSeals
+	return (e.received.Served | e.getRequested()) & r.offer.Sealed & r.getAwaited() &^ r.voted &^ e.heldSeals
 }
 
 // maintainChannel opens a channel if the peer lacks the offer, a seal or this relay's coverage.
@@ -134,7 +139,7 @@ func (e *peerEdge) mayDeclare(now clock.Now) bool {
 func (e *peerEdge) sendCoverage(now clock.Now, coverage wire.Coverage, isOffer bool) {
 	r := e.relay
 	// Only the distributor can pass a refusal on.
-	opening := wire.Opening{IsConfirmed: r.isConfirmed || !r.isDistributor || e.isSecondary(), IsResumed: r.isResumed}
+	opening := wire.Opening{IsConfirmed: r.isConfirmed || !r.isDistributor || e.isSecondary(), IsResumed: r.isResumed || r.voted == r.all && coverage.Served&coverage.Requested != 0}
 	demand := r.pacer.getStartDemand(r.pacer.RelayFactor, 0)
 	if isOffer {
 		e.heldSeals, e.isRefused, e.offerState = 0, false, offerRefusable

@@ -29,11 +29,13 @@ type failover struct {
 	missingAt time.Duration
 	// probedAt is when the relay last probed the stations that a level was waiting for.
 	probedAt time.Duration
+	// handoverAt is when the relay first asked for a handover, or clock.Never.
+	handoverAt time.Duration
 }
 
 // getCover returns the members that the other relays may rely on this one for.
 func (r *relay) getCover() protocol.MemberSet {
-	if r.node.isDraining {
+	if r.isWithdrawn() {
 		return 0
 	}
 	return r.members.reachable
@@ -73,6 +75,8 @@ func (f *failover) reviewCoverage(now clock.Now) {
 	}
 	f.checkSilence(now)
 	f.releaseDuplicates(now)
+	f.acceptHandover(now)
+	f.requestHandover(now)
 	var covered, forwarded protocol.MemberSet
 	hasLostPeer := false
 	for _, e := range r.peers {
@@ -124,7 +128,7 @@ func (f *failover) handleOrphans(now clock.Now, owner *peerEdge, orphans protoco
 		requestMembers(helpers, 1, orphans)
 	}
 	if owner.isSelf() && attempt > 0 && owner.getRelay().IsCell() {
-		f.requestFromFieldRelays(now, orphans&^r.members.reachable) // A relay that drains still serves the others.
+		f.requestFromFieldRelays(now, orphans&^r.members.reachable) // A relay that has withdrawn still serves the others.
 	}
 	switch {
 	case !isOwnAttemptDue(helpers, owner, orphans, attempt):
@@ -188,14 +192,15 @@ func (f *failover) compareHelpers(owner, a, b *peerEdge) int {
 // listHelpers returns the first relays, this one included, that could serve or forward the members of owner.
 func (f *failover) listHelpers(owner *peerEdge, includesStandbys bool) (helpers []*peerEdge) {
 	r := f.relay
-	if e := owner.partner; e != nil && (e.isSelf() && !r.node.isDraining || e.isUsable()) {
+	if e := owner.partner; e != nil && (e.isSelf() && !r.isWithdrawn() || e.isUsable()) {
 		return []*peerEdge{e}
 	}
 	for _, e := range r.peers {
 		switch {
-		case e.getRelay().GetProcess() == owner.getRelay().GetProcess():
+		case e.getRelay().GetProcess() == owner.getRelay().GetProcess() && (!e.isSelf() || owner.isSelf() || owner.link.IsReachable()):
+		// A process that runs lacks a cell node only if the fleet file has renamed it.
 		case e.isSecondary() && !e.isServing() && !e.isSelf():
-		case e.isSelf() && !r.node.isDraining,
+		case e.isSelf() && !r.isWithdrawn(),
 			e.isUsable() && e.received.Served != 0,
 			e.isUsable() && e.getAssigned() == 0 && includesStandbys:
 			helpers = append(helpers, e)
@@ -301,7 +306,7 @@ func (f *failover) releaseDuplicates(now clock.Now) {
 	for index := range takenOver.Indexes() {
 		owner := r.peers[r.route.FindAssignment(index)]
 		for _, e := range r.peers {
-			if e.isHeard && e.isUsable() && e.received.Served.Has(index) && f.compareHelpers(owner, e, r.peers[r.selfIndex]) < 0 {
+			if e.getRetainedMembers().Has(index) && f.compareHelpers(owner, e, r.peers[r.selfIndex]) < 0 {
 				released |= protocol.OnlyMember(index)
 			}
 		}

@@ -18,12 +18,13 @@ func (n *Node) isFieldRelay(offer *wire.Offer, station fleet.StationID) bool {
 	return !station.IsCell() && slices.ContainsFunc(offer.Spec.Members, func(member fleet.StationID) bool { return slices.Contains(n.host.ListFieldRelays(member), station) })
 }
 
-// ensurePeer adds station to the route if it is the field relay of a member. It returns nil for any other that the route lacks.
+// ensurePeer adds station to the route if it is the field relay of a member, or a cell node: a decision can outlast the fleet file
+// from which its route follows. It returns nil for any other that the route lacks.
 func (r *relay) ensurePeer(station fleet.StationID) *peerEdge {
 	if index := r.route.FindRelay(station); index >= 0 {
 		return r.peers[index]
 	}
-	if !r.node.isFieldRelay(r.offer, station) {
+	if !station.IsCell() && !r.node.isFieldRelay(r.offer, station) {
 		return nil
 	}
 	e := &peerEdge{relay: r, index: len(r.peers)}

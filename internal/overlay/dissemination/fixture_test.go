@@ -126,6 +126,8 @@ func (*station) Relax(*admission.Reservation, float64)                          
 
 func (*station) RecordRoundTrip(clock.Now, *transport.Link, transport.RoundTrip) bool { return false }
 
+func (*station) ListCellNodes(fleet.StationID) []fleet.StationID { return nil }
+
 func (s *station) FindSecondaryRelay(relay fleet.StationID) fleet.StationID {
 	return s.secondaries[relay]
 }

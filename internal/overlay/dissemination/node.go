@@ -11,7 +11,6 @@ package dissemination
 
 import (
 	"errors"
-	"maps"
 	"slices"
 	"time"
 
@@ -52,6 +51,8 @@ type Host interface {
 	ListHelpers(spec *decision.Spec) []fleet.StationID
 	// FindSecondaryRelay returns the cell node that replaces the cell node relay, or zero.
 	FindSecondaryRelay(relay fleet.StationID) fleet.StationID
+	// ListCellNodes returns the primary and the secondary cell node that the current fleet file gives the tower of member.
+	ListCellNodes(member fleet.StationID) []fleet.StationID
 	// ListFieldRelays returns the other stations that would serve member without the wired relays of its tower, in order.
 	ListFieldRelays(member fleet.StationID) []fleet.StationID
 	// ComputeKeyDigest returns the digest of the public keys that this station's fleet has for members.
@@ -106,7 +107,8 @@ type Node struct {
 	activeCount int
 	// guaranteedCount is the number of members whose plan is guaranteed.
 	guaranteedCount int
-	isDraining      bool
+	drainStage      DrainStage
+	hasResigned     bool
 	isolation       isolation
 	notices         []Notice
 }
@@ -209,19 +211,6 @@ func (n *Node) CountActive() int { return n.activeCount }
 
 // HasGuaranteedMember reports whether the station is a member of a live decision with a guaranteed plan.
 func (n *Node) HasGuaranteedMember() bool { return n.guaranteedCount > 0 }
-
-// SetDraining tells the other relays to take this one's members over, or to give them back. It goes on serving them in any case.
-func (n *Node) SetDraining(now clock.Now, isDraining bool) {
-	if n.isDraining == isDraining {
-		return
-	}
-	n.isDraining = isDraining
-	for _, id := range slices.SortedFunc(maps.Keys(n.relays), decision.CompareIDs) {
-		if r := n.relays[id]; r.phase != phaseUnknown {
-			r.update(now)
-		}
-	}
-}
 
 // finishChannel lets c, which may be nil, deliver its value until expiresAt. To a lost peer it sends
 // nothing more, since the values of all ended decisions would crowd out the live ones on its return.

@@ -65,7 +65,7 @@ func (r *relay) setOffer(now clock.Now, offer *wire.Offer, route wire.Route) boo
 	r.pacer.setSpec(spec, createdAt)
 	r.pacer.setLevel(now.Mono, 0)
 	r.isSettling = now.Mono >= r.pacer.settleAt
-	r.members, r.failover = memberTable{relay: r, edges: make([]memberEdge, len(spec.Members))}, failover{relay: r}
+	r.members, r.failover = memberTable{relay: r, edges: make([]memberEdge, len(spec.Members))}, failover{relay: r, handoverAt: clock.Never}
 	edges := make([]peerEdge, len(route))
 	r.peers = make([]*peerEdge, len(route))
 	for index := range edges {
@@ -129,8 +129,11 @@ func (r *relay) start(now clock.Now, sender fleet.StationID, opening *wire.Openi
 	}
 	owner := offer.Route.FindRelay(sender)
 	isFieldHelper := owner >= 0 && sender.IsCell() && offer.Route.FindRelay(r.node.self) < 0 && r.node.isFieldRelay(offer, r.node.self)
-	if isFieldHelper && route.FindRelay(r.node.self) < 0 {
-		route = append(route, wire.Assignment{Relay: r.node.self})
+	for _, node := range [...]fleet.StationID{r.node.self, sender} {
+		// As in ensurePeer.
+		if (node.IsCell() || isFieldHelper) && route.FindRelay(node) < 0 {
+			route = append(route, wire.Assignment{Relay: node})
+		}
 	}
 	if route.FindRelay(sender) < 0 || !r.setOffer(now, offer, route) {
 		return false

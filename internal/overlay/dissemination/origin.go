@@ -21,8 +21,8 @@ type origin struct {
 	channel *transport.Channel
 	// isAnswered means that the engine has its answer, and isDelivered that the distributor has accepted.
 	isAnswered, isDelivered bool
-	// usesSecondary means that the secondary relay of the initiator's relay has become the distributor.
-	usesSecondary bool
+	// distributor is the initiator's relay in the route, until a secondary relay replaces it.
+	distributor fleet.StationID
 	// isForced means that the offer on channel was marked as confirmed.
 	isForced bool
 	// lostAt is when the distributor was found to be unreachable or the helpers' attempts end, and routeHeardAt
@@ -37,43 +37,48 @@ func (n *Node) Originate(now clock.Now, offer *wire.Offer, answerTime time.Durat
 	o := &origin{node: n, offer: offer, pacer: pacer{Pace: offer.Pace}, lostAt: clock.Never}
 	o.pacer.setSpec(&offer.Spec, n.host.ToMono(now, offer.Spec.ID.CreatedAt()))
 	o.pacer.setLevel(now.Mono, 0)
-	o.timer.Fire = o.runTimer
+	o.distributor, o.timer.Fire = o.getRelay(), o.runTimer
 	n.timers.Set(&o.timer, o.pacer.createdAt+answerTime)
 	n.members[offer.Spec.ID].origin = o
 	o.sendOffer(now)
-}
-
-func (o *origin) refreshLink() {
-	if o.link = o.node.transport.EnsureLink(o.getRelay()); o.usesSecondary {
-		o.link = o.node.transport.EnsureLink(o.node.host.FindSecondaryRelay(o.getRelay()))
-	}
 }
 
 func (o *origin) getRelay() fleet.StationID {
 	return o.offer.Route[o.offer.FindRelayIndex(o.node.self)].Relay
 }
 
+// listSecondaries returns the cell nodes that can replace the initiator's relay. If the fleet file has since dropped that one, both
+// of the tower's can.
+func (o *origin) listSecondaries() []fleet.StationID {
+	relay := o.getRelay()
+	if secondary := o.node.host.FindSecondaryRelay(relay); secondary != 0 {
+		return []fleet.StationID{secondary}
+	}
+	return slices.DeleteFunc(o.node.host.ListCellNodes(o.node.self), func(node fleet.StationID) bool { return node == relay || !relay.IsCell() })
+}
+
 // trySecondary sends the offer to the secondary relay, and reports whether there is one that has yet to be tried and may answer.
 func (o *origin) trySecondary(now clock.Now) bool {
-	secondary := o.node.host.FindSecondaryRelay(o.getRelay())
-	if o.usesSecondary || secondary == 0 || !o.node.transport.EnsureLink(secondary).IsReachable() {
-		return false
+	for _, secondary := range o.listSecondaries() {
+		if secondary != o.distributor && o.node.transport.EnsureLink(secondary).IsReachable() {
+			o.distributor, o.lostAt = secondary, clock.Never
+			o.node.timers.Set(&o.timer, o.getEndAt())
+			o.sendOffer(now)
+			return true
+		}
 	}
-	o.usesSecondary, o.lostAt = true, clock.Never
-	o.node.timers.Set(&o.timer, o.getEndAt())
-	o.sendOffer(now)
-	return true
+	return false
 }
 
 // hasOtherRelays reports whether other relays have had the offer, and so watch the distributor.
 func (o *origin) hasOtherRelays() bool {
 	hasPeers := len(o.offer.Route) > 1 && o.offer.Route[len(o.offer.Route)-1].Members != 0
-	return o.isDelivered && (hasPeers || o.node.host.FindSecondaryRelay(o.getRelay()) != 0)
+	return o.isDelivered && (hasPeers || len(o.listSecondaries()) > 0)
 }
 
 func (o *origin) sendOffer(now clock.Now) {
 	o.channel.Close()
-	o.refreshLink()
+	o.link = o.node.transport.EnsureLink(o.distributor)
 	if !o.link.IsReachable() {
 		o.handleReachability(now)
 		return

@@ -27,6 +27,8 @@ type peerEdge struct {
 	opened, accepted *transport.Channel
 	// sent is the coverage of opened and received that of accepted. Without a channel it is the assigned members.
 	sent, received wire.Coverage
+	// leaving is the part of received.Served that the peer asks this relay to take over.
+	leaving protocol.MemberSet
 	// reopenAt is the earliest time at which opened is replaced.
 	reopenAt time.Duration
 
@@ -121,8 +123,10 @@ func (r *relay) attachPeer(now clock.Now, in incoming) (isAccepted bool) {
 		}
 		e.heldSeals |= in.offer.Sealed
 	}
-	if coverage := in.coverage; coverage != nil {
-		e.received = wire.Coverage{Served: coverage.Served & r.all, Forwarded: coverage.Forwarded & r.all, Requested: coverage.Requested & r.all}
+	if e.leaving = 0; in.coverage != nil {
+		coverage := in.coverage
+		e.leaving = coverage.Served & coverage.Requested & r.all
+		e.received = wire.Coverage{Served: coverage.Served & r.all, Forwarded: coverage.Forwarded & r.all, Requested: coverage.Requested & r.all &^ e.leaving}
 	}
 	e.markHeard()
 	e.takeValue(now, c)

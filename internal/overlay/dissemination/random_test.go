@@ -104,7 +104,7 @@ func TestChangingFaultsNeverCreateAnUnclaimedLevel(t *testing.T) {
 			case 0:
 				c.start(c.drawStation(3))
 			case 1:
-				c.stations[c.drawStation(3)].node.SetDraining(c.now, true)
+				c.stations[c.drawStation(3)].node.AdvanceDrain(c.now, DrainHandingOver)
 			case 2:
 				c.stations[c.drawStation(3)].isFull = true
 			case 3:

@@ -40,6 +40,10 @@ type relay struct {
 	hasClockConflict bool
 	// isEnded means that nothing is left to gather, and the relay only answers late channels.
 	isEnded, isFreed bool
+	// precedesDrain means that the node knew of the decision before its drain, and hasLevelClaim that a member's level has counted here.
+	precedesDrain, hasLevelClaim bool
+	// neededUntil is the earliest time at which a draining node may exit for this decision's sake.
+	neededUntil time.Duration
 	// needsReview means that something waits for an attempt timeout or for a link, neither of which causes an event.
 	needsReview bool
 

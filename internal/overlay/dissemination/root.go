@@ -42,7 +42,7 @@ func (r *relay) reviewRoot(now clock.Now) {
 // is asked for. Who serves them does not matter to a leaf that is asked for none, so that causes no message.
 func (e *peerEdge) getRootCoverage() wire.Coverage {
 	r := e.relay
-	served, requested := r.getCover(), e.requested&r.failover.missing
+	served, requested := r.getCover(), e.getRequested()
 	leafMembers := e.received.Served & e.getAssigned()
 	coverage := wire.Coverage{Served: served, Forwarded: r.all &^ served &^ leafMembers &^ requested, Requested: requested}
 	if requested|e.sent.Requested == 0 && getScope(coverage) == getScope(e.sent) {

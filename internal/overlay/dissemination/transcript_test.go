@@ -190,7 +190,7 @@ func (s *script) applyToStation(command string, id fleet.StationID) {
 	case "start":
 		s.start(id)
 	case "drain":
-		s.stations[id].node.SetDraining(s.now, true)
+		s.stations[id].node.AdvanceDrain(s.now, DrainHandingOver)
 	case "fill":
 		s.stations[id].isFull = true
 	case "queue":

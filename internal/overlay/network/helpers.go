@@ -20,6 +20,13 @@ func (h *host) FindSecondaryRelay(relay fleet.StationID) fleet.StationID {
 	return 0
 }
 
+func (h *host) ListCellNodes(member fleet.StationID) (nodes []fleet.StationID) {
+	for _, cell := range h.placement.ListWiredCells(member) {
+		nodes = append(nodes, cell.Relay.ID)
+	}
+	return nodes
+}
+
 func (h *host) ListFieldRelays(member fleet.StationID) (relays []fleet.StationID) {
 	if cell := h.placement.FindFieldCell(member); cell != nil && len(h.placement.ListWiredCells(member)) > 0 {
 		for _, relay := range [...]*fleet.Station{cell.Relay, cell.SecondaryRelay} {

@@ -69,7 +69,6 @@ type Network struct {
 	predictions   predictionCache
 	liveness      livenessReporter
 	startedAt     time.Duration
-	isDraining    bool
 	// hasReplacedKey has the stations whose key a fleet has replaced since the start.
 	hasReplacedKey map[fleet.StationID]bool
 
@@ -142,7 +141,7 @@ func (n *Network) applyPlacement(now clock.Now, p *placement.Placement) {
 	n.scheduler.SetCapacity(p.GetCapacity(self))
 	n.gate.SetFleet(now.Mono, self, n.config.Fleet, p.GetCapacity(self))
 	n.linkState.SetFleet(now, self, p)
-	n.node.SetDraining(now, n.isDraining || p.IsLost(self.ID))
+	n.node.SetResigned(now, p.IsLost(self.ID))
 	if n.cell != nil && n.cell.IsWired() {
 		n.timers.Expedite(&n.liveness.timer, now.Mono+clock.Scale(livenessRetryInterval, n.config.RPCRandom.Float64()))
 	}
@@ -240,11 +239,10 @@ func (n *Network) AddMember(now clock.Now, spec *decision.Spec, createdAt time.D
 	return n.node.AddMember(now, spec, createdAt, owner)
 }
 
-// Drain hands relaying over, and reports whether any decision depends on this station as a relay.
-func (n *Network) Drain(now clock.Now) (isRelaying bool) {
-	n.isDraining = true
-	n.node.SetDraining(now, true)
-	return n.IsRelaying()
+// AdvanceDrain hands relaying over; see dissemination.Node.AdvanceDrain.
+func (n *Network) AdvanceDrain(now clock.Now, stage dissemination.DrainStage) (isNeeded bool) {
+	n.now = now
+	return n.node.AdvanceDrain(now, stage)
 }
 
 // ListNeighbors returns up to count other members that are likely to share decisions with this station.

@@ -5,6 +5,7 @@ import (
 
 	"github.com/pelham-grid/gonogo/internal/base/clock"
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
+	"github.com/pelham-grid/gonogo/internal/overlay/dissemination"
 )
 
 // vetoDeliveryTime is how long a draining station stays up to repeat its NO votes over a lossy link.
@@ -13,13 +14,16 @@ const vetoDeliveryTime = time.Second
 // reportDeliveryTimeout is how long an otherwise drained station stays up for the centres' acknowledgements.
 const reportDeliveryTimeout = 3 * time.Second
 
-// handoverTime is how long a draining relay announces its exit, so that other relays take its members over.
-const handoverTime = 3 * time.Second
+// handoverPollInterval is the time between two checks of a draining station's relayed decisions.
+const handoverPollInterval = 100 * time.Millisecond
 
 type drainState struct {
-	// isLingering means that the station stays up for its peers, until timer fires.
-	isLingering bool
-	timer       clock.Timer
+	// The station stays up for its vetoes until lingerUntil, and for relayed decisions at most until relayUntil.
+	lingerUntil, relayUntil time.Duration
+	stage                   dissemination.DrainStage
+	// isHandedOver means that no decision needs the station as a relay, and none can come to.
+	isHandedOver bool
+	timer        clock.Timer
 	// reportsDueAt is zero until only reports to the centres are left.
 	reportsDueAt time.Duration
 }
@@ -31,20 +35,32 @@ func (e *Engine) Drain(now clock.Now) {
 		return
 	}
 	e.node.IsDraining, e.node.Records.Writer.DrainMark = true, decision.DrainSet
-	var lingerTime time.Duration
-	if hasBusyCells := e.node.Cells != nil && e.node.Cells.Drain(now); e.node.Network.Drain(now) || hasBusyCells {
-		lingerTime = handoverTime
-	}
 	if station := e.centre.station; station != nil {
 		station.Drain(now)
 	}
 	if e.live.VetoForDrain(now) {
-		lingerTime = max(lingerTime, vetoDeliveryTime)
+		d.lingerUntil = now.Mono + vetoDeliveryTime
 	}
-	if d.isLingering = lingerTime > 0; d.isLingering {
-		d.timer.Fire = func(clock.Now) { d.isLingering = false }
-		e.node.Timers.Set(&d.timer, now.Mono+lingerTime)
+	d.stage, d.relayUntil, d.timer.Fire = dissemination.DrainHandingOver, now.Mono+decision.MaxDeadline, e.pollHandover
+	e.pollHandover(now)
+}
+
+// pollHandover relays new decisions for as long as anything else keeps the station up, and then closes.
+func (e *Engine) pollHandover(now clock.Now) {
+	d := &e.drain
+	isNeeded := e.advanceRelayDrain(now)
+	if !isNeeded && d.stage == dissemination.DrainHandingOver && now.Mono >= d.lingerUntil && !e.live.NeedsProcess(now) {
+		d.stage = dissemination.DrainClosing
+		isNeeded = e.advanceRelayDrain(now)
 	}
+	if d.isHandedOver = !isNeeded && d.stage == dissemination.DrainClosing; !d.isHandedOver {
+		e.node.Timers.Set(&d.timer, now.Mono+handoverPollInterval)
+	}
+}
+
+func (e *Engine) advanceRelayDrain(now clock.Now) (isNeeded bool) {
+	hasBusyCells := e.node.Cells != nil && e.node.Cells.AdvanceDrain(now, e.drain.stage)
+	return (e.node.Network.AdvanceDrain(now, e.drain.stage) || hasBusyCells) && now.Mono < e.drain.relayUntil
 }
 
 // IsDrained reports whether the process can exit without affecting any decision, or a centre's record of it.
@@ -63,5 +79,5 @@ func (e *Engine) hasEndedDecisions() bool {
 	isDiskFaulty := e.node.Records.Writer.IsFaulty(e.now)
 	isMarkDue := e.node.Records.Writer.DrainMark != decision.DrainUnchanged && !isDiskFaulty
 	// A reboot or a pause during the check of an execution's time would raise an alarm.
-	return e.node.IsDraining && !e.drain.isLingering && !isMarkDue && !e.node.Reconciler.IsCheckingTime(e.now, !isDiskFaulty) && !e.live.NeedsProcess(e.now)
+	return e.drain.isHandedOver && !isMarkDue && !e.node.Reconciler.IsCheckingTime(e.now, !isDiskFaulty) && !e.live.NeedsProcess(e.now)
 }
