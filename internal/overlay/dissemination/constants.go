@@ -71,6 +71,8 @@ const (
 	// fieldTakeoverTime is how long the field relays need to replace a tower's wired relays. An initiator becomes a relay only
 	// if they have not, or if commit_at is that far off.
 	fieldTakeoverTime = 6 * time.Second
+	// drainAnnouncementTime is how long a tower needs to follow a cell node that resigns for a drain.
+	drainAnnouncementTime = 3 * time.Second
 	// An offer is late after lateOfferLevels level times. It then waits until its link has fewer than
 	// lateOfferBacklog bytes of messages, and its invitations get lateAssurance.
 	lateOfferLevels  = 6

@@ -27,14 +27,20 @@ const (
 
 // AdvanceDrain enters stage, and reports whether the node must stay in it for any decision. Call it until that is false.
 func (n *Node) AdvanceDrain(now clock.Now, stage DrainStage) (isNeeded bool) {
-	if previous := n.drainStage; stage > previous {
+	if stage == NotDraining {
+		return false
+	}
+	isStarting := n.drainStage == NotDraining
+	if isStarting && n.self.IsCell() {
+		n.drainKnownAt = now.Mono + drainAnnouncementTime
+	}
+	if stage > n.drainStage {
 		n.drainStage = stage
-		for _, r := range n.relays {
-			r.precedesDrain = r.precedesDrain || previous == NotDraining
-		}
 		n.updateRelays(now)
 	}
+	isNeeded = now.Mono < n.drainKnownAt
 	for _, r := range n.relays {
+		r.precedesDrain = r.precedesDrain || isStarting || now.Mono < n.drainKnownAt
 		if r.hasDependents(now) {
 			// The other relays need time to hear of a helper, and the members to receive the last value.
 			r.neededUntil = now.Mono + silenceAttempts*r.pacer.getAttemptTimeout()

@@ -108,9 +108,11 @@ type Node struct {
 	// guaranteedCount is the number of members whose plan is guaranteed.
 	guaranteedCount int
 	drainStage      DrainStage
-	hasResigned     bool
-	isolation       isolation
-	notices         []Notice
+	// drainKnownAt is when the members of a cell node have learned of its drain.
+	drainKnownAt time.Duration
+	hasResigned  bool
+	isolation    isolation
+	notices      []Notice
 }
 
 // endpoint is the owner of a channel.

@@ -40,7 +40,7 @@ type relay struct {
 	hasClockConflict bool
 	// isEnded means that nothing is left to gather, and the relay only answers late channels.
 	isEnded, isFreed bool
-	// precedesDrain means that the node knew of the decision before its drain, and hasLevelClaim that a member's level has counted here.
+	// precedesDrain means that the node knew of the decision before its drain was known, and hasLevelClaim that a member's level has counted here.
 	precedesDrain, hasLevelClaim bool
 	// neededUntil is the earliest time at which a draining node may exit for this decision's sake.
 	neededUntil time.Duration

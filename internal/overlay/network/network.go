@@ -241,7 +241,9 @@ func (n *Network) AddMember(now clock.Now, spec *decision.Spec, createdAt time.D
 
 // AdvanceDrain hands relaying over; see dissemination.Node.AdvanceDrain.
 func (n *Network) AdvanceDrain(now clock.Now, stage dissemination.DrainStage) (isNeeded bool) {
-	n.now = now
+	if n.now = now; stage != dissemination.NotDraining {
+		n.linkState.Drain(now)
+	}
 	return n.node.AdvanceDrain(now, stage)
 }
 

@@ -17,6 +17,7 @@ import (
 //   - A relay serves its tower once it has lost every relay of a higher rank. Its adverts then show that. The secondary relay of
 //     a field cell is the last rank, and only measures (secondary_relay.go).
 //   - A primary cell node resigns while it is impaired and the secondary one is not (resignation.go). It then counts as lost.
+//   - A tower's only cell node resigns when it drains.
 //   - A node follows a relay of a lower rank once that serves, and it has lost the one that it has followed. A station that has lost
 //     every wired relay of its tower follows its field relay in any case.
 //   - It follows a relay of a higher rank again once that is steadily reachable, serves and has measured the tower.
@@ -31,6 +32,7 @@ type ranking struct {
 	nextPlacement *placement.Placement
 	// resignedUntil is resignationTime after the node last had a reason to resign.
 	resignedUntil time.Duration
+	isDraining    bool
 }
 
 // service is what a peer's last advert has shown, unless the peer has been unreachable since.
@@ -100,7 +102,7 @@ func (r *ranking) listRelays(rank int) []*fleet.Station {
 
 func (r *ranking) chooseRank(now clock.Now) int {
 	t, current := r.config.Transport, r.getRank()
-	if len(r.wiredCells) > 1 && r.wiredCells[0].Relay.ID == r.self.ID {
+	if len(r.wiredCells) > 0 && r.wiredCells[0].Relay.ID == r.self.ID {
 		if r.hasResigned = r.checkResignation(now.Mono); r.hasResigned {
 			return 1
 		}
@@ -132,7 +134,7 @@ func (r *ranking) chooseRank(now clock.Now) int {
 		for _, candidate := range r.listRelays(rank) {
 			switch last := r.ensurePeer(candidate.ID).service; {
 			case candidate.ID == r.self.ID:
-				if hasResigned && r.self.RelayOnly || confirmLosses(rank) {
+				if hasResigned && rank == current+1 || confirmLosses(rank) {
 					return rank
 				}
 			case last.isServing && (hasResigned || now.Mono-last.advertAt <= relay.GetSilence(now.Mono)),
@@ -258,7 +260,7 @@ func (r *ranking) watchLowerRanks(now clock.Now) (isWatching bool) {
 		if isNeeded && isWatching && l.IsReachable() && l.GetSilence(now.Mono) > returnSilence/2 {
 			l.Probe(now)
 		}
-		isNeeded = isNeeded && !l.IsReachable()
+		isNeeded = isNeeded && (!l.IsReachable() || len(r.wiredCells) == 1 && r.ensurePeer(cell.Relay.ID).service.hasResigned)
 		isWatching = isWatching || isNeeded
 	}
 	for _, relay := range r.listRelays(len(r.wiredCells)) {

@@ -31,8 +31,19 @@ func (r *ranking) measureImpairment(now clock.Now) float64 {
 	return max(stalledShare, min(float64(delay.lastOutlierAt-slowSince)/float64(fullImpairmentTime), 1))
 }
 
-// checkResignation reports whether the secondary cell node should serve in place of this primary one.
+// Drain makes a tower's only cell node resign. It can hand no decision over, so new ones must be planned for the field relays.
+func (s *Monitor) Drain(now clock.Now) {
+	if s.self.RelayOnly && len(s.ranking.wiredCells) == 1 && !s.ranking.isDraining {
+		s.ranking.isDraining = true
+		s.config.Timers.Set(&s.timer, now.Mono)
+	}
+}
+
+// checkResignation reports whether the relay of the next rank should serve in place of this primary cell node.
 func (r *ranking) checkResignation(now time.Duration) bool {
+	if len(r.wiredCells) == 1 {
+		return r.isDraining
+	}
 	secondary := r.wiredCells[1].Relay.ID
 	l, secondaryImpairment := r.config.Transport.EnsureLink(secondary), r.ensurePeer(secondary).advert.Impairment
 	if !l.HasSession() || !l.IsSteady(now) || secondaryImpairment > maxImpairment {

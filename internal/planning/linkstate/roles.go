@@ -139,8 +139,8 @@ func (s *Monitor) SetFleet(now clock.Now, self *fleet.Station, p *placement.Plac
 	}
 	s.config.Timers.Set(&s.timer, now.Mono)
 	for _, l := range t.ListLinks() {
-		// The other cell nodes must hear of a resignation.
-		if l.SetRole(now, transport.Role{HasAdvert: s.hasResigned && l.Peer().ID.IsCell()}); wasRelay && l.GetRole().HasAdvert {
+		// The other cell nodes must hear of a resignation, and so must the members if no secondary one takes over.
+		if l.SetRole(now, transport.Role{HasAdvert: s.hasResigned && (l.Peer().ID.IsCell() || s.ranking.isDraining)}); wasRelay && l.GetRole().HasAdvert {
 			l.Announce(now)
 		}
 	}

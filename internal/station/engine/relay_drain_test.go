@@ -120,7 +120,7 @@ func TestDrainOfRelaysStopsNoRunningDecision(t *testing.T) {
 func TestDrainOfARelayUnderLoadEndsAndCostsNoDecision(t *testing.T) {
 	testutil.SkipIfShort(t)
 	t.Parallel()
-	for _, wiredRelayCount := range []int{0, 2} {
+	for _, wiredRelayCount := range []int{0, 1, 2} {
 		for _, linkKeys := range []string{"delay: 45ms", "delay: 120ms", "delay: 45ms, nat_timeout: 30s"} {
 			t.Run(fmt.Sprintf("%d wired relays, %s", wiredRelayCount, linkKeys), func(t *testing.T) {
 				t.Parallel()

@@ -12,8 +12,10 @@ The relay exits when each member is served by a relay that does not itself ask f
 Under a steady load some decision always depends on the relay. So the drain has a second stage, which begins once nothing else keeps the station up. In it the relay counts no level claim in a decision in which it has counted none so far.
 Such a decision needs a helper, as it would a moment later, and the exit cannot interrupt its levels.
 
+A tower's only cell node resigns when it drains, so that new decisions are planned for the field relays. Otherwise those of the second stage and of the 4 s after the exit failed.
+
 **Not built.** Keeping the empty coverage, and reporting whole seen sets meanwhile, reuses more of the failover. But a helper then cannot tell a drain from a cut, and declares a member before it has answered.
 
-**Cost.** A drain lasts until the end of each decision that no other relay can take: an hour at most. That applies to the only wired relay, to field relays behind NATs, and to helpers that run 0.5.0, which ignore the request.
+**Cost.** A drain lasts until the end of each decision that no other relay can take: an hour at most. That applies to the only wired relay, to field relays behind NATs, and to helpers that run 0.5.0, which ignore the request. An idle wired relay takes 3 s to drain.
 
-**Tests.** `TestDrainOfRelaysStopsNoRunningDecision`, `TestDrainOfARelayUnderLoadEndsAndCostsNoDecision`, and the transcript `drained_relay.txt`, which replaces one that expected the empty coverage.
+**Tests.** `TestDrainOfRelaysStopsNoRunningDecision`, `TestDrainOfARelayUnderLoadEndsAndCostsNoDecision`, `TestDrainOfTheOnlyWiredRelayCostsNoDecision`, and the transcript `drained_relay.txt`, which replaces one that expected the empty coverage.
