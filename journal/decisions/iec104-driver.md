@@ -1,5 +1,7 @@
 # The IEC 104 driver
 
+Timeouts, reconnections and the repeat of a refused command now follow [the rules on evidence](equipment-evidence.md).
+
 **Problem.** Most RTUs speak IEC 60870-5-104 with select-before-operate. The protocol has no transaction IDs, pushes its values, and replays buffered events after a reconnection.
 
 ## Reading

@@ -1,5 +1,7 @@
 # A pulse stayed set after the loss of `state.json`
 
+The controller now also [reads its outputs](stale-pulse-waits-for-station.md) after every start.
+
 **Found by.** An independent model's test of 1f8f3af.
 
 **Symptom.** The restarted controller reported `switched` with the coil set.

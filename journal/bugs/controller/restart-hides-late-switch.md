@@ -1,5 +1,7 @@
 # A restart hid a late switch
 
+The doubts below are replaced by [a proof](switched-without-proof.md), which also covers the open case.
+
 **Found by.** An independent model's test of 6542250.
 
 **Symptom.** After a pause, an outage of the API and a restart, a switch 5 s late completed.
