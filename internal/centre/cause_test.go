@@ -1,14 +1,12 @@
 package centre_test
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/pelham-grid/gonogo/client"
-	"github.com/pelham-grid/gonogo/internal/base/testutil"
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
 	"github.com/pelham-grid/gonogo/internal/domain/fleet"
 	"github.com/pelham-grid/gonogo/internal/domain/protocol"
@@ -42,7 +40,7 @@ func TestShortOutageOfTheInitiatorNamesNoOtherMember(t *testing.T) {
 	})
 }
 
-func TestKnownIssueStationThatIsRestoredToBeforeItsCancellationShowsYes(t *testing.T) {
+func TestStationThatIsRestoredToBeforeItsCancellationShowsNo(t *testing.T) {
 	runVirtualFleet(t, 3, func(f *virtualFleet) {
 		station, id := f.stations[2], f.openDecision(f.stations[0], buildOrder(f.stations...))
 		f.runFor(time.Second)
@@ -58,10 +56,6 @@ func TestKnownIssueStationThatIsRestoredToBeforeItsCancellationShowsYes(t *testi
 		f.runFor(time.Minute)
 		view := f.getView(station, id)
 		require.Equal(t, protocol.GroupAllNoGo, view.Group)
-		var violation error
-		if view.Vote == protocol.VoteYes {
-			violation = fmt.Errorf("the vote is %s after the restore, with the outcome %s and the reason %s", view.Vote, view.Status, view.Reason)
-		}
-		testutil.RequireKnownIssue(t, violation)
+		require.Equal(t, []any{protocol.VoteNo, decision.StatusNoGo}, []any{view.Vote, view.Status})
 	})
 }

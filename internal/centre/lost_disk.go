@@ -27,10 +27,9 @@ func (h recoveryHistory) FindClosedDecision(id decision.ID) (*decision.View, pro
 	if summary == nil || summary.Spec == nil || summary.Threshold == 0 && summary.Resolution == nil {
 		return nil, 0, err
 	}
-	return &decision.View{
-		Spec: *summary.Spec, Lead: summary.Lead, Members: summary.InferStates(),
-		ConflictingResultBy: summary.Spec.ListMembers(summary.Conflicting), TimeUnverifiedBy: summary.Spec.ListMembers(summary.TimeUnverified),
-	}, summary.Threshold, err
+	view := summary.BuildGroupView(time.Time{})
+	view.Lead, view.Members = summary.Lead, summary.InferStates()
+	return &view, summary.Threshold, err
 }
 
 func (h recoveryHistory) ListMemberSpecs(member fleet.StationID, from decision.ID, limit int) (specs []*decision.Spec, err error) {

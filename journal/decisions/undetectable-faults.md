@@ -13,6 +13,9 @@ and [alarms that a restart forgot](../bugs/station/execute-after-unsaved.md).
 | The first answers | As "Rollback", and a third member is dead | That member has its GO, and is cut off | Abstains. Waiting would never end in A |
 | Repeated `execute` | It crashes just before the execution, and restarts inside the window | It executes, and is rolled back before the member that it asks has its result | Executes |
 | Lost outcome | It closes at K-1, and its disk is lost before any report leaves | The same at K | `unknown` |
+| No answer after a restart | It crashes below K, and every other node is out of reach | It reaches K, reports `go`, is rolled back, and every other node is out of reach | `recovering` past the deadline. `abstained` would change an outcome that the group can prove in B |
+| A split and a lost disk | Both members close at K. One loses its disk before any report leaves | That one closes at K-1 | The other raises `unconfirmed` and `uncertain`, and no `split`, which would be false in A |
+| `pending` and a reboot | It reboots before the deadline with a fast clock, and is cut off | It reboots after the deadline with a right clock, and is cut off | `pending`. Any outcome in A would show whether its level has reached K |
 | `unsaved` and a reboot | The sync of K returns, and the machine loses power before it claims K | K reaches the disk, the sync hangs, `unsaved` is shown, and the machine loses power | Executes, if it is back inside the window |
 | `failed` and a reboot | It loses power before another member's `failed` arrives, and is then cut off | It shows that `failed` during a stalled sync, loses power and is cut off | `unconfirmed` |
 | `go` and a reboot | It has K, reboots before the deadline with a fast clock, and is cut off | It has K, shows `go` at the deadline during a stalled sync, reboots with a right clock, and is cut off | `pending`. In A, `go` would reveal K |

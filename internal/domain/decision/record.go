@@ -2,6 +2,8 @@ package decision
 
 import (
 	"cmp"
+	"errors"
+	"fmt"
 	"time"
 
 	"github.com/pelham-grid/gonogo/internal/domain/fleet"
@@ -171,6 +173,13 @@ func (r *Record) MarkCancelled(cancellation *ActionCancellation) (isChanged bool
 	return r.CancelledBy != previousCaller || r.Note != previousNote
 }
 
+// IsUnresolvedIncident reports whether the record leaves equipment in doubt, so that a controller keeps its interlock until a resolution.
+func (r *Record) IsUnresolvedIncident() bool {
+	hasOpenResult := r.Confirmation == ConfirmationFailed || r.Confirmation == ConfirmationUnconfirmed || r.HasConflictingResult || r.Execution == ExecutionMissed
+	hasOpenGroup := r.Outcome == protocol.OutcomeNone || r.Group == protocol.GroupSplit || r.Group == protocol.GroupUncertain
+	return r.Resolution == nil && !r.Spec.Test && (hasOpenResult || hasOpenGroup || r.Missed|r.TimeUnverifiedBy|r.Conflicting != 0)
+}
+
 // LevelUpdate raises Record.Level of a stored, unfinished record.
 type LevelUpdate struct {
 	ID    ID
@@ -229,6 +238,8 @@ type Batch struct {
 	DrainMark  DrainMark
 	// CrashFreeSince goes with DrainSet.
 	CrashFreeSince time.Time
+	// DrainedAt goes with DrainSet too. A crash may lose it although the rest of the batch is saved.
+	DrainedAt time.Time
 }
 
 // Recovered is what a station finds on its disk at start.
@@ -246,9 +257,28 @@ type Recovered struct {
 	WasDrained bool
 	// CrashFreeSince is, if WasDrained, the start since which every process has ended in a drain. Earlier formats leave it zero.
 	CrashFreeSince time.Time
+	// DrainedAt is, if WasDrained, when the last drain was saved. It may be earlier, or zero.
+	DrainedAt time.Time
+	// DroppedUntil is the latest creation time of a record that a damaged block may have held, or zero.
+	DroppedUntil time.Time
 	// PrunedUntil is the latest creation time of a record that retention has deleted, or zero.
 	PrunedUntil time.Time
 }
+
+// ErrRecordsLost means that a damaged block of the archive may have held the requested records.
+var ErrRecordsLost = errors.New("a damaged block of the archive was dropped")
+
+// InvalidRecordError means that a batch was not written because the store cannot take its record or level of ID.
+type InvalidRecordError struct {
+	ID    ID
+	Cause error
+}
+
+func (e *InvalidRecordError) Error() string {
+	return fmt.Sprintf("invalid batch: decision %s: %v", e.ID, e.Cause)
+}
+
+func (e *InvalidRecordError) Unwrap() error { return e.Cause }
 
 // Archive is read access to stored records. A read may return a write whose sync has not completed,
 // so the engine reads only decisions that it does not hold in memory.

@@ -77,6 +77,10 @@ type Entry struct {
 	// Latest is the state to save. While the entry is live, its Durable is current only once the member has closed, and its sets
 	// count the station's own result only once that is saved.
 	Latest decision.Record
+	// UnknownNotBefore postpones GetUnknownTime.
+	UnknownNotBefore time.Duration
+	// isRefused means that the store cannot encode the record. The entry is not written again.
+	isRefused bool
 	// waitingElement is the position in Table.waiting.
 	waitingElement *list.Element
 }
@@ -94,6 +98,11 @@ func (e *Entry) GetPhase() Phase { return e.phase }
 // IsLive reports whether a protocol.Member drives the entry.
 func (e *Entry) IsLive() bool { return e.phase <= PhaseGathering }
 
+// GetUnknownTime returns when an outcome that was lost with a disk is reported as unknown.
+func (e *Entry) GetUnknownTime() time.Duration {
+	return max(e.DueAt+UnknownTimeout, e.UnknownNotBefore)
+}
+
 // GetSaved returns the state on disk, or nil. The caller must not modify or keep it.
 func (e *Entry) GetSaved() *decision.Record { return e.saved }
 
@@ -101,7 +110,7 @@ func (e *Entry) GetSaved() *decision.Record { return e.saved }
 func (e *Entry) MarkDirty() { e.isDirty = true }
 
 // HasPendingWrite reports whether some change that needs a write is not yet on disk.
-func (e *Entry) HasPendingWrite() bool { return e.isDirty || e.isQueued || e.isWriting }
+func (e *Entry) HasPendingWrite() bool { return e.isDirty || e.isQueued || e.isWriting || e.isRefused }
 
 // IsInputSaved reports whether all that callers have added is on disk: a live decision's spec and vote, the result, the
 // conflicting result and the resolution.

@@ -32,6 +32,8 @@ type Origin struct {
 	// suspect the same of a station that is new in an old fleet. Nothing refutes them, since a centre may lack history too.
 	diskOrigin, savedDiskOrigin decision.DiskOrigin
 	isFirstRecordChecked        bool
+	// droppedIDs has the fetched records that may replace one from a dropped block of the archive.
+	droppedIDs map[decision.ID]bool
 }
 
 type writeState uint8
@@ -46,7 +48,7 @@ func newOrigin(now clock.Now, config *Config, reader *Reader) Origin {
 	recovered := &config.Recovered
 	o := Origin{
 		StartedAt: now.Mono, JoinAfter: now.Wall.Add(2 * config.MaxClockError), IsStartProvisional: config.IsStartProvisional,
-		config: config, reader: reader, lostBefore: recovered.LostBefore, diskOrigin: recovered.DiskOrigin, savedDiskOrigin: recovered.DiskOrigin,
+		droppedIDs: map[decision.ID]bool{}, config: config, reader: reader, lostBefore: recovered.LostBefore, diskOrigin: recovered.DiskOrigin, savedDiskOrigin: recovered.DiskOrigin,
 	}
 	if recovered.DiskLost {
 		if o.DeclareLoss(recovered.LostBefore); recovered.LostBefore.IsZero() {
@@ -89,7 +91,22 @@ func (o *Origin) IsLostSinceStart() bool { return o.isLostSinceStart }
 func (o *Origin) IsLossTimeProvisional() bool { return o.IsStartProvisional && o.isLostSinceStart }
 
 // PredatesLoss reports whether the disk may lack writes of id.
-func (o *Origin) PredatesLoss(id decision.ID) bool { return !id.CreatedAt().After(o.lostBefore) }
+func (o *Origin) PredatesLoss(id decision.ID) bool {
+	return !id.CreatedAt().After(o.lostBefore) || o.droppedIDs[id]
+}
+
+// MayBeDropped reports whether an absent record of id may have been in a damaged block of the archive.
+func (o *Origin) MayBeDropped(id decision.ID) bool {
+	return !id.CreatedAt().After(o.reader.droppedUntil)
+}
+
+// NoteFetchedRecord treats record like one from before a disk loss if it has no state of this station, and may replace a dropped
+// one. The station's other records of that time stay trusted, since an unfinished one is never in the archive.
+func (o *Origin) NoteFetchedRecord(record *decision.Record) {
+	if record.Durable == (protocol.Durable{}) && o.MayBeDropped(record.Spec.ID) {
+		o.droppedIDs[record.Spec.ID] = true
+	}
+}
 
 // PredatesStart reports whether, by the wall clock, an earlier process may have voted in id.
 func (o *Origin) PredatesStart(id decision.ID) bool {
@@ -123,7 +140,7 @@ func (o *Origin) GetPrunedUntil(now clock.Now) time.Time {
 
 // MayHaveErasedRecord reports whether the absence of a record of id fails to prove that the station never voted in it.
 func (o *Origin) MayHaveErasedRecord(now clock.Now, id decision.ID) bool {
-	return o.PredatesLoss(id) || o.IsLossTimeProvisional() || o.IsExpired(now, id) || !id.CreatedAt().After(o.reader.droppedUntil)
+	return o.PredatesLoss(id) || o.IsLossTimeProvisional() || o.IsExpired(now, id) || o.MayBeDropped(id)
 }
 
 // MayLackOpenDecisions reports whether a decision that a disk loss erased may still be open.
@@ -145,6 +162,11 @@ func (o *Origin) GetDiskLoss(now clock.Now) (loss decision.DiskLoss) {
 // WasDrainedDuring reports whether only a drain, and no crash, can have kept the station out of a decision from before its start.
 func (o *Origin) WasDrainedDuring(id decision.ID) bool {
 	return o.config.Recovered.WasDrained && id.CreatedAt().After(o.config.Recovered.CrashFreeSince)
+}
+
+// WasRunningDuringVote is WasDrainedDuring for a decision whose votes were due before the last drain began.
+func (o *Origin) WasRunningDuringVote(spec *decision.Spec) bool {
+	return o.WasDrainedDuring(spec.ID) && spec.ID.CreatedAt().Add(spec.VoteBy).Before(o.config.Recovered.DrainedAt)
 }
 
 // HasEarlierDisk reports whether something suggests that the latest loss was not the station's first boot.

@@ -182,7 +182,7 @@ func (t *Table) Describe(now clock.Now, e *Entry) decision.View {
 	case record.Outcome != protocol.OutcomeNone:
 	case t.IsUnsaved(now, e):
 		view.Status = decision.StatusUnsaved
-	case record.Finished || t.Origin.PredatesLoss(e.GetID()) && now.Mono >= e.DueAt+UnknownTimeout:
+	case record.Finished || t.Origin.PredatesLoss(e.GetID()) && now.Mono >= e.GetUnknownTime():
 		view.Reason = decision.ReasonDiskLost
 		if view.Group != protocol.GroupSplit {
 			view.Group = protocol.GroupUncertain

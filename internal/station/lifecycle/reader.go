@@ -110,10 +110,16 @@ func loadResult[T any](r *Reader, q query, fetch func(decision.Archive) (T, erro
 		return value, decision.ErrPending
 	}
 	if err != nil {
-		return value, decision.NewRetryError(decision.CodeUnavailable, "the store cannot be read: %v", err)
+		return value, readError{decision.NewRetryError(decision.CodeUnavailable, "the store cannot be read: %v", err), err}
 	}
 	return value, nil
 }
+
+// readError is the refusal after a failed read, with its cause.
+type readError struct{ refusal, cause error }
+
+func (e readError) Error() string   { return e.refusal.Error() }
+func (e readError) Unwrap() []error { return []error{e.refusal, e.cause} }
 
 // TakeRead returns the reads to run, or nil. CompleteRead must follow before it returns any more.
 func (r *Reader) TakeRead(now clock.Now) *Read {

@@ -8,6 +8,7 @@ package lifecycle
 
 import (
 	"container/list"
+	"errors"
 	"slices"
 	"time"
 
@@ -104,6 +105,7 @@ func New(now clock.Now, config Config) *Table {
 	config.Recovered.Unfinished = nil
 	t := &Table{config: config, entries: map[decision.ID]*Entry{}, unsavedAlarms: newUnsavedAlarms(config.UnsavedAlarms)}
 	t.Reader.start(config.Archive)
+	t.Reader.raiseDroppedUntil(config.Recovered.DroppedUntil)
 	t.Origin = newOrigin(now, &t.config, &t.Reader)
 	if config.Recovered.WasDrained {
 		t.Writer.DrainMark = decision.DrainCleared
@@ -138,6 +140,15 @@ func (t *Table) FindEntry(now clock.Now, id decision.ID) (*Entry, error) {
 		return nil, err
 	}
 	return t.NewEntry(now, *record, true), nil
+}
+
+// FindFetchableEntry is FindEntry for a caller that fetches absent records, and so takes one from a dropped block as absent.
+func (t *Table) FindFetchableEntry(now clock.Now, id decision.ID) (*Entry, error) {
+	e, err := t.FindEntry(now, id)
+	if errors.Is(err, decision.ErrRecordsLost) {
+		return nil, nil
+	}
+	return e, err
 }
 
 func (t *Table) initializeEntry(e *Entry, record *decision.Record, isSaved bool) {

@@ -1,6 +1,7 @@
 package lifecycle
 
 import (
+	"errors"
 	"slices"
 	"time"
 
@@ -71,7 +72,7 @@ func (w *Writer) FindUnsavedKey(key string) decision.ID {
 
 // QueueWrite adds e to the next batch, if it is dirty or its member has a state that no batch holds.
 func (t *Table) QueueWrite(e *Entry) {
-	if !e.isQueued && (e.isDirty || e.IsLive() && !e.isWriting && !e.member.IsSaved()) {
+	if !e.isQueued && !e.isRefused && (e.isDirty || e.IsLive() && !e.isWriting && !e.member.IsSaved()) {
 		e.isQueued, t.Writer.queue = true, append(t.Writer.queue, e)
 	}
 }
@@ -89,9 +90,14 @@ func (t *Table) BuildBatch(now clock.Now) *decision.Batch {
 		return nil
 	}
 	w.batch = decision.Batch{Records: w.batch.Records[:0], Levels: w.batch.Levels[:0], Keys: slices.Clone(w.keys), DrainMark: w.DrainMark}
-	t.Origin.appendWrites(&w.batch)
+	if t.Origin.appendWrites(&w.batch); w.DrainMark == decision.DrainSet {
+		w.batch.DrainedAt = now.Wall
+	}
 	trackedCount := 0
 	w.queue = slices.DeleteFunc(w.queue, func(e *Entry) (isTaken bool) {
+		if e.isRefused {
+			return true
+		}
 		if !e.IsLive() {
 			if trackedCount++; trackedCount > maxBatchRecords {
 				return false
@@ -140,7 +146,8 @@ func (t *Table) StartBatch(now clock.Now) *decision.Batch {
 // as saved, and a later batch has the same state again.
 func (t *Table) CompleteSync(now clock.Now, err error) (batch *decision.Batch, elapsed time.Duration) {
 	w := &t.Writer
-	if batch, w.isOutstanding, w.hasFailed = &w.batch, false, err != nil; err != nil {
+	invalid, isInvalid := errors.AsType[*decision.InvalidRecordError](err)
+	if batch, w.isOutstanding, w.hasFailed = &w.batch, false, err != nil && !isInvalid; err != nil {
 		w.retryAt = now.Mono + WriteRetryDelay
 	} else if w.keys = w.keys[len(batch.Keys):]; batch.DrainMark == w.DrainMark {
 		w.DrainMark = decision.DrainUnchanged
@@ -156,7 +163,8 @@ func (t *Table) CompleteSync(now clock.Now, err error) (batch *decision.Batch, e
 		if e.isWriting = false; err == nil {
 			kind = t.confirmWrite(now, write)
 		} else {
-			e.isDirty = e.isDirty || write.recordIndex >= 0
+			// One record must not stop the writes of all others. Its outcome is reported as unsaved.
+			e.isDirty, e.isRefused = e.isDirty || write.recordIndex >= 0, isInvalid && invalid.ID == e.GetID()
 			t.QueueWrite(e)
 		}
 		if err == nil || e.IsLive() {

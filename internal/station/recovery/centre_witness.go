@@ -1,6 +1,7 @@
 package recovery
 
 import (
+	"cmp"
 	"slices"
 	"sort"
 	"time"
@@ -14,7 +15,7 @@ import (
 	"github.com/pelham-grid/gonogo/internal/station/lifecycle"
 )
 
-// A centre may hold the only copy of what a station has lost with its disk. It answers that station's requests as a member
+// A centre may hold the only reachable copy of what a station has lost with its disk, or of what a silent member has saved. It answers that station's requests as a member
 // would, with the states that the members have reported from their own disks.
 
 // CentreHistory is what a centre knows. Each view has its Members.
@@ -96,6 +97,10 @@ func buildCentreState(view *decision.View, threshold protocol.Level, station fle
 	spec := view.Spec
 	spec.SettleAt, spec.CloseAt = spec.Deadline, spec.Deadline
 	state := memberState{spec: &spec, threshold: threshold, firstCutoff: findFirstCutoff(&spec, threshold, view.Lead)}
+	state.report.Group = view.Group
+	if station == spec.ID.Initiator() {
+		state.openedBy = view.OpenedBy
+	}
 	for index, member := range view.Members {
 		only, t := protocol.OnlyMember(index), &state.memberStateSets
 		t.conflicting |= encodeFlag(slices.Contains(view.ConflictingResultBy, spec.Members[index]), only)
@@ -104,6 +109,9 @@ func buildCentreState(view *decision.View, threshold protocol.Level, station fle
 			t.savedGo |= only
 			t.switched |= encodeFlag(member.Result == decision.ResultSwitched, only)
 			t.failed |= encodeFlag(member.Result == decision.ResultFailed, only)
+			// Without a result, only the member's own report distinguishes a late execution from none.
+			t.missed |= encodeFlag(member.Execution == decision.ExecutionMissed || member.Result != decision.ResultNone && slices.Contains(view.MissedBy, spec.Members[index]), only)
+			t.farBelowThreshold |= encodeFlag(member.WasLate, only) // See Record.AddLateMembers.
 		}
 		// Any other outcome without GO may rest on a disk that lost writes, which only its member can qualify.
 		t.savedNoGo |= encodeFlag(member.Status == decision.StatusNoGo && member.Vote != protocol.VoteNone, only)
@@ -113,7 +121,6 @@ func buildCentreState(view *decision.View, threshold protocol.Level, station fle
 		state.echo = &decision.MemberReport{Durable: protocol.Durable{Vote: member.Vote, Level: member.Level, Outcome: protocol.Outcome(member.Status)}}
 		if member.Status == decision.StatusGo {
 			state.echo.Level, state.echo.Execution = max(member.Level, threshold), member.Execution
-			t.farBelowThreshold |= encodeFlag(member.WasLate, only) // See Record.AddLateMembers.
 		}
 	}
 	if spec.CutoffSpan > 0 && view.Lead == 0 && state.memberStateSets.savedGo == 0 && state.echo == nil {
@@ -152,26 +159,59 @@ func (s *memberState) getFirstCutoff(spec *decision.Spec) time.Duration {
 // SetCentres replaces Config.Centres.
 func (r *Reconciler) SetCentres(centres []fleet.StationID) { r.config.Centres = centres }
 
-// askCentres requests a lost outcome or result that the members have not supplied. The request outlasts the entry.
+// centreQuestions is a set of reasons to ask the centres. Each causes one request to every centre.
+type centreQuestions uint8
+
+const (
+	// questionLostState is an outcome or result of this station that the members have not supplied.
+	questionLostState centreQuestions = 1 << iota
+	// questionCaller is Record.OpenedBy, of which no other member has a copy.
+	questionCaller
+	// questionGroup is a group or confirmation that the members' answers cannot settle.
+	questionGroup
+)
+
+// askCentres requests what the members cannot supply. The request outlasts the entry.
 func (e *trackedEntry) askCentres(now clock.Now) {
-	record := &e.Latest
+	record, isLost := &e.Latest, e.origin.PredatesLoss(e.GetID())
 	isLacking := record.Outcome == protocol.OutcomeNone && (record.Finished || now.Mono >= e.DueAt+lifecycle.AbstainDelay) ||
 		record.Result == decision.ResultNone && record.Confirmation != decision.ConfirmationNone && now.Mono >= e.OverdueAt
-	if !isLacking || e.hasAskedCentres || !e.origin.PredatesLoss(e.GetID()) {
-		return
+	isUnsettled := record.Group == protocol.GroupUncertain || record.Confirmation == decision.ConfirmationUnconfirmed && e.progress.unknown != 0
+	questions := encodeFlag(isLost && isLacking, questionLostState) | encodeFlag(e.isIdle && isUnsettled, questionGroup) |
+		encodeFlag(isLost && record.OpenedBy == "" && e.GetID().Initiator() == e.config.Self, questionCaller)
+	if questions&^e.centreQuestions != 0 {
+		e.centreQuestions |= questions
+		e.queueCentreRequests(now, e.GetID())
 	}
-	e.hasAskedCentres = true
-	e.queueCentreRequests(now, e.GetID())
+}
+
+// askNextCentre adds one centre to a round in which a missing member has long been silent. The centres take turns.
+func (e *trackedEntry) askNextCentre(now clock.Now, missing protocol.MemberSet) {
+	centres := e.config.Centres
+	if len(centres) > 0 && e.Latest.Outcome != protocol.OutcomeNone && now.Mono >= e.askedSince+centreRoundDelay && e.findSilentMembers(missing) != 0 {
+		e.centreRoundCount++
+		e.queueCentreRequest(now, centres[(e.centreRoundCount+int(e.config.Self))%len(centres)], e.GetID())
+	}
+}
+
+// awaitOwnReport reports whether a centre may yet return the outcome that this station had saved before its disk loss. The
+// members prove only that it was not GO, and it may have been an abstention.
+func (e *trackedEntry) awaitOwnReport(now clock.Now) (isAwaiting bool) {
+	if e.askCentresForLostWrites(now); e.centreTimeoutAt == 0 {
+		e.centreTimeoutAt = now.Mono + ownReportTimeout
+	}
+	return now.Mono < e.centreTimeoutAt && slices.ContainsFunc(e.config.Centres, func(centre fleet.StationID) bool { return e.isExpectingAnswer(centre, e.GetID()) })
 }
 
 func (r *Reconciler) receiveCentreAnswer(now clock.Now, answer *item) {
-	if e := r.tracked[answer.id]; e != nil && e.centreTimeoutAt != 0 {
+	id := answer.id
+	if e := r.tracked[id]; e != nil && e.centreTimeoutAt != 0 {
 		r.retainEntry(now, e)
 	}
-	if answer.kind != itemState || !r.origin.PredatesStart(answer.id) || r.records.IsLive(answer.id) {
+	if answer.kind != itemState || r.records.IsLive(id) {
 		return
 	}
-	e, _ := r.findEntry(now, answer.id)
+	e, _ := r.findEntry(now, id)
 	if e == nil || int(answer.state.threshold) > e.Latest.Spec.Rounds {
 		return
 	}
@@ -179,22 +219,39 @@ func (r *Reconciler) receiveCentreAnswer(now clock.Now, answer *item) {
 	for _, set := range state.memberStateSets.listSets() {
 		*set &= e.Others | e.Self
 	}
-	if !r.origin.PredatesLoss(answer.id) {
-		if !provesDiskBehind(record, r.config.Self, state) {
-			return
-		}
-		r.declareDiskLost(now, answer.id.CreatedAt())
+	if r.checkForLostWrites(now, record, state) {
 		r.retainEntry(now, e)
 	}
-	if record.Threshold == 0 {
-		record.Threshold = state.threshold
+	if r.origin.PredatesLoss(id) {
+		r.restoreFromCentre(now, e, state)
 	}
-	r.adoptFirstCutoff(now, e, state.getFirstCutoff(&record.Spec))
-	isRestored := state.echo != nil && restoreFromEcho(record, state.echo)
-	if mergeMemberStateSets(record, &state.memberStateSets) || isRestored {
+	e.addUnverifiedTimerMembers(record.GetUnreported() & (state.memberStateSets.switched | state.memberStateSets.failed))
+	isChanged := mergeMemberStateSets(record, &state.memberStateSets)
+	if lifecycle.IsGroupKnown(state.report.Group) && !lifecycle.IsGroupKnown(record.Group) {
+		record.Group, record.WasUncertain, isChanged = state.report.Group, record.WasUncertain || record.Group == protocol.GroupUncertain, true
+	}
+	if isChanged {
 		e.MarkDirty()
 		e.reopenRecord(now)
-		e.lackOutcome |= encodeFlag(isRestored, e.Others)
+	}
+	if e.HasPendingWrite() {
 		r.retainEntry(now, e)
+	}
+}
+
+// restoreFromCentre fills what a disk loss has removed from the station's own part of the record.
+func (r *Reconciler) restoreFromCentre(now clock.Now, e *trackedEntry, state *memberState) {
+	record := &e.Latest
+	record.Threshold = cmp.Or(record.Threshold, state.threshold)
+	r.adoptFirstCutoff(now, e, state.getFirstCutoff(&record.Spec))
+	if record.OpenedBy == "" && state.openedBy != "" {
+		record.OpenedBy = state.openedBy
+		e.MarkDirty()
+	}
+	if state.echo != nil && restoreFromEcho(record, state.echo) {
+		// Members that know of the group's NO-GO have not waited for this outcome.
+		e.lackOutcome |= encodeFlag(inferGroup(record, e.config.Self) != protocol.GroupAllNoGo, e.Others)
+		e.MarkDirty()
+		e.reopenRecord(now)
 	}
 }

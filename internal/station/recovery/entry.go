@@ -141,12 +141,26 @@ func (r *Reconciler) advanceEntry(now clock.Now, e *trackedEntry) {
 	r.records.Publish(now, e.Entry)
 	isWaiting, recheckAt := e.isWaiting(now), clock.Never
 	switch r.records.SetWaiting(e.Entry, isWaiting); {
+	case e.postponeUnknown(now) || e.isAwaitingOwnReport:
+		recheckAt = now.Mono + minRetryDelay
 	case !isWaiting && !r.records.HasRoom(lifecycle.MaxWaitingEntries):
 		recheckAt = now.Mono + roundDelay // A member may have become silent.
 	case e.alarms.Has(alarm.Unconfirmed):
 		recheckAt = now.Mono + minAlarmLifetime // The record may expire.
 	}
 	r.timers.Set(&e.timer, now.FindNextTime(e.askAt, e.getNextTimeout(now), recheckAt))
+}
+
+// postponeUnknown keeps a lost outcome from being reported as unknown while a centre, or a member that is not silent, has yet
+// to answer. It reports whether that may still be needed.
+func (e *trackedEntry) postponeUnknown(now clock.Now) (isUndecided bool) {
+	if e.Latest.Outcome != protocol.OutcomeNone || !e.origin.PredatesLoss(e.GetID()) || now.Mono >= e.GetUnknownTime() {
+		return false
+	}
+	if e.isAwaitingOwnReport || e.findSilentMembers(e.targets&^e.answered) != e.targets&^e.answered {
+		e.UnknownNotBefore = now.Mono + widenDelay
+	}
+	return true
 }
 
 // isComplete reports whether the record is finished on disk, and needs no entry.
@@ -163,7 +177,7 @@ func (e *trackedEntry) settleRecord(now clock.Now) {
 	record := &e.Latest
 	before := *record
 	record.WasUncertain = record.WasUncertain || record.Group == protocol.GroupUncertain
-	if record.Outcome == protocol.OutcomeNone {
+	if e.isAwaitingOwnReport = false; record.Outcome == protocol.OutcomeNone {
 		e.settleOutcome(now)
 		if record.Outcome != protocol.OutcomeNone {
 			// A process that was paused past AbstainDelay still gets the planned time for the sync.
@@ -181,7 +195,7 @@ func (e *trackedEntry) settleRecord(now clock.Now) {
 	e.settleUnverifiedTimerMembers()
 	e.raiseAlarms(now)
 	e.isIdle = e.getAwaitedMembers(now) == 0 && record.Confirmation != decision.ConfirmationPending && !e.isVerifyingTime(record) &&
-		record.UnverifiedTimerMembers == 0 && (record.Outcome != protocol.OutcomeNone || e.origin.PredatesLoss(e.GetID()))
+		record.UnverifiedTimerMembers == 0 && (record.Outcome != protocol.OutcomeNone || e.origin.PredatesLoss(e.GetID()) && !e.isAwaitingOwnReport)
 	record.Finished = e.isIdle && e.getOpenAlarms(now) == 0
 	if record.Finished {
 		record.Timers = decision.SavedTimers{}
@@ -207,10 +221,12 @@ func (e *trackedEntry) settleOutcome(now clock.Now) {
 			record.Durable = protocol.Durable{Vote: protocol.VoteYes, Level: record.Threshold, Outcome: protocol.OutcomeGo}
 			record.Reason = decision.ReasonRecovered
 		case group == protocol.GroupAllNoGo || t.savedNoGo&e.Self != 0:
-			record.Outcome, record.Reason = protocol.OutcomeNoGo, decision.ReasonRecovered
+			if e.isAwaitingOwnReport = e.awaitOwnReport(now); !e.isAwaitingOwnReport {
+				record.Outcome, record.Reason = protocol.OutcomeNoGo, decision.ReasonRecovered
+			}
 		}
 	case !e.mayCloseWithoutGo(now, group):
-	case e.isFetched && !e.origin.PredatesStart(e.GetID()):
+	case e.isFetched && !e.origin.PredatesStart(e.GetID()), e.origin.WasRunningDuringVote(&record.Spec) && record.Vote == protocol.VoteNone:
 		// By the wall clocks, which prove nothing of the group, the station was running and the proposal never arrived.
 		// An open record on disk is from an earlier process, even if a slow clock dates it after the start.
 		record.Outcome, record.Reason = protocol.OutcomeNoGo, decision.ReasonNoLocalVote

@@ -86,6 +86,11 @@ func (env *environment) hasRequest(station fleet.StationID, id decision.ID) bool
 	return env.requests[stateRequest{station, id}] != 0
 }
 
+// isExpectingAnswer reports whether a request about id is outstanding at a station that answers.
+func (env *environment) isExpectingAnswer(station fleet.StationID, id decision.ID) bool {
+	return env.hasRequest(station, id) && env.config.RPC.IsResponsive(station)
+}
+
 func (env *environment) cancelRequest(station fleet.StationID, id decision.ID) {
 	if key := (stateRequest{station, id}); env.hasRequest(station, id) {
 		env.config.RPC.Cancel(env.requests[key])
@@ -98,8 +103,12 @@ func (env *environment) isBudgetSpent() bool { return env.config.RPC.HasPacket(r
 
 func (env *environment) queueCentreRequests(now clock.Now, id decision.ID) {
 	for _, centre := range env.config.Centres {
-		if len(env.requests) < maxCentreRequests || env.config.RPC.IsResponsive(centre) {
-			env.requestSpec(now, centre, id, specAnswerBytes)
-		}
+		env.queueCentreRequest(now, centre, id)
+	}
+}
+
+func (env *environment) queueCentreRequest(now clock.Now, centre fleet.StationID, id decision.ID) {
+	if len(env.requests) < maxCentreRequests || env.config.RPC.IsResponsive(centre) {
+		env.requestSpec(now, centre, id, specAnswerBytes)
 	}
 }

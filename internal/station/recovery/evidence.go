@@ -35,6 +35,16 @@ func findReport(record *decision.Record, station fleet.StationID) *decision.Memb
 	return nil
 }
 
+// findEcho returns what record shows of the state that station has saved, or nil. A veto that names its author came from that member's disk.
+func findEcho(record *decision.Record, station fleet.StationID) *decision.MemberReport {
+	report := findReport(record, station)
+	isVeto := record.Reason == decision.ReasonVetoed || record.Reason == decision.ReasonCancelled
+	if report == nil && isVeto && record.HeldUpBy != 0 && record.HeldUpBy == lifecycle.GetMember(&record.Spec, station) {
+		return &decision.MemberReport{Durable: protocol.Durable{Vote: protocol.VoteNo, Outcome: protocol.OutcomeNoGo}}
+	}
+	return report
+}
+
 func compareReports(a, b decision.MemberReport) int { return cmp.Compare(a.Station, b.Station) }
 
 // mergeReport stores report and returns whether record changed. A stored outcome is never replaced,

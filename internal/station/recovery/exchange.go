@@ -39,7 +39,7 @@ func (e *trackedEntry) buildStateItem(now clock.Now, receiver fleet.StationID, r
 		return item{id: id, kind: itemLater}
 	}
 	state := memberState{
-		report: buildOwnReport(saved, 0), echo: findReport(saved, receiver), memberStateSets: buildMemberStateSets(saved, e.config.Self),
+		report: buildOwnReport(saved, 0), echo: findEcho(saved, receiver), memberStateSets: buildMemberStateSets(saved, e.config.Self),
 		isLost: e.origin.PredatesLoss(id), hasTimes: request.needsTimes, firstCutoff: saved.FirstCutoff,
 		hasAllVotes:           saved.Reason == decision.ReasonBelowThreshold,
 		hasStartedBeforeClose: e.hasProvenAbstention(now, saved),
@@ -71,7 +71,7 @@ func (r *Reconciler) answerRequest(now clock.Now, from fleet.StationID, request 
 		return answer
 	case e == nil:
 		answer.kind = itemNoRecord
-		if r.origin.IsExpired(now, id) || r.origin.PredatesStart(id) || r.origin.IsLossTimeProvisional() {
+		if r.origin.IsExpired(now, id) || r.origin.PredatesStart(id) || r.origin.IsLossTimeProvisional() || r.origin.MayBeDropped(id) {
 			answer.kind = itemForgotten
 		}
 		if request.kind == itemState && !r.origin.IsExpired(now, id) {
@@ -193,10 +193,7 @@ func (r *Reconciler) receiveState(now clock.Now, e *trackedEntry, from fleet.Sta
 		r.retainEntry(now, e)
 		return
 	}
-	// A wrong clock can date a lost decision after the start, but its record is then a fetched one.
-	if (r.origin.PredatesStart(id) || record.Outcome == protocol.OutcomeNone) && !r.origin.PredatesLoss(id) && provesDiskBehind(record, r.config.Self, state) {
-		r.declareDiskLost(now, id.CreatedAt())
-	}
+	r.checkForLostWrites(now, record, state)
 	if state.echo != nil && r.origin.PredatesLoss(id) && restoreFromEcho(record, state.echo) {
 		e.isRetired = false
 		e.MarkDirty()
@@ -226,6 +223,17 @@ func (r *Reconciler) receiveState(now clock.Now, e *trackedEntry, from fleet.Sta
 	if e.HasPendingWrite() || !record.Finished || r.tracked[id] != nil {
 		r.retainEntry(now, e)
 	}
+}
+
+// checkForLostWrites declares a disk loss if state proves one that is not yet known, and reports whether it did.
+func (r *Reconciler) checkForLostWrites(now clock.Now, record *decision.Record, state *memberState) (isDeclared bool) {
+	id := record.Spec.ID
+	// A wrong clock can date a lost decision after the start, but its record is then a fetched one.
+	isDeclared = (r.origin.PredatesStart(id) || record.Outcome == protocol.OutcomeNone) && !r.origin.PredatesLoss(id) && provesDiskBehind(record, r.config.Self, state)
+	if isDeclared {
+		r.declareDiskLost(now, id.CreatedAt())
+	}
+	return isDeclared
 }
 
 // needsReport is false for a report that only confirms a unanimous group, which saves a write.

@@ -17,7 +17,7 @@ func (r *Reconciler) FetchRecord(now clock.Now, id decision.ID, source fleet.Sta
 // RecoverRecord is FetchRecord for a decision whose spec source has just sent.
 func (r *Reconciler) RecoverRecord(now clock.Now, spec *decision.Spec, source fleet.StationID) {
 	id := spec.ID
-	if held, err := r.records.FindEntry(now, id); held != nil || err != nil || r.origin.IsExpired(now, id) {
+	if held, err := r.records.FindFetchableEntry(now, id); held != nil || err != nil || r.origin.IsExpired(now, id) {
 		return
 	}
 	// The initiator saves a decision before it proposes it, so the disk has lost that write.
@@ -41,7 +41,7 @@ func (r *Reconciler) addFetchedSpec(now clock.Now, from fleet.StationID, state *
 		return false
 	}
 	// The engine may have joined the decision since the lookup started.
-	existing, err := r.records.FindEntry(now, id)
+	existing, err := r.records.FindFetchableEntry(now, id)
 	if err != nil {
 		return false
 	}
@@ -56,6 +56,7 @@ func (r *Reconciler) addFetchedSpec(now clock.Now, from fleet.StationID, state *
 	}
 	e.isFetched = true
 	r.origin.NoteEarlierDisk(r.origin.PredatesLoss(id))
+	r.origin.NoteFetchedRecord(&e.Latest)
 	r.history.noteFetchedID(id)
 	return r.retainEntry(now, e)
 }

@@ -130,7 +130,7 @@ func (f *finder) startClientLookup(now clock.Now, id decision.ID, sources []flee
 			f.addSource(now, l, source)
 		}
 	}
-	if !l.isFleetWide && (id.Initiator() == f.config.Self || f.origin.PredatesLoss(id)) {
+	if !l.isFleetWide && (id.Initiator() == f.config.Self || f.origin.PredatesLoss(id) || f.origin.MayBeDropped(id)) {
 		f.searchFleet(now, l)
 	}
 	l.expireAt = max(l.expireAt, now.Mono+clientLookupTimeout)
@@ -184,9 +184,7 @@ func (f *finder) countResponsiveSources(l *lookup) (count int) {
 // isQueuedAtResponsiveSource reports whether l only waits behind other requests. A wider search would
 // lengthen that backlog.
 func (f *finder) isQueuedAtResponsiveSource(l *lookup) bool {
-	return slices.ContainsFunc(l.sources, func(station fleet.StationID) bool {
-		return f.config.RPC.IsResponsive(station) && f.hasRequest(station, l.id)
-	})
+	return slices.ContainsFunc(l.sources, func(station fleet.StationID) bool { return f.isExpectingAnswer(station, l.id) })
 }
 
 // isSearching reports whether the station may still get a record of id.
@@ -253,7 +251,7 @@ func (f *finder) extendSearch(now clock.Now, l *lookup) time.Duration {
 			f.addSource(now, l, l.id.Initiator())
 		}
 		for _, centre := range f.config.Centres {
-			if f.origin.PredatesStart(l.id) { // Every member may have been rolled back.
+			if f.origin.PredatesStart(l.id) || f.origin.MayBeDropped(l.id) { // Every member may have been rolled back.
 				f.addSource(now, l, centre)
 			}
 		}
@@ -327,7 +325,7 @@ func (f *finder) describeMissing(now clock.Now, id decision.ID, sources []fleet.
 		view.Status = decision.StatusExpired
 		return view, nil
 	}
-	if !f.origin.PredatesStart(id) && !f.origin.IsLossTimeProvisional() {
+	if !f.origin.PredatesStart(id) && !f.origin.IsLossTimeProvisional() && !f.origin.MayBeDropped(id) {
 		if f.isFetchingUninvited(id) {
 			return view, nil
 		}
@@ -341,11 +339,11 @@ func (f *finder) describeMissing(now clock.Now, id decision.ID, sources []fleet.
 	switch {
 	case l.isForeign:
 		return decision.View{}, notFound
-	case f.origin.PredatesLoss(id):
+	case f.origin.PredatesLoss(id) || f.origin.MayBeDropped(id):
 		l.awaitedUntil = now.Mono + clientLookupTimeout
 		f.timers.Expedite(&l.timer, now.Mono)
-		// A request that waits in this station's own queue shows nothing about the members.
-		if isSilent && (l.isWidened || !f.isQueuedAtResponsiveSource(l)) || f.isExhausted(l) {
+		// An outstanding request to a station that answers shows nothing about the members.
+		if isSilent && !f.isQueuedAtResponsiveSource(l) || f.isExhausted(l) {
 			view.Status, view.Reason = decision.StatusUnknown, decision.ReasonDiskLost
 		}
 	case f.origin.IsLossTimeProvisional():

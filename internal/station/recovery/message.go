@@ -73,6 +73,8 @@ type memberState struct {
 	threshold protocol.Level
 	// firstCutoff tells a member that never heard of level 1 when the decision ended.
 	firstCutoff time.Duration
+	// openedBy is Record.OpenedBy, from a centre to the initiator.
+	openedBy string
 }
 
 // listing is a request for, or a page of, the IDs of recent decisions that include the requester.
@@ -165,6 +167,9 @@ func (s *memberState) code(c *codec.Coder, id decision.ID) {
 	}
 	if hasFirstCutoff {
 		c.Milliseconds(&s.firstCutoff, decision.MaxDeadline)
+	}
+	if hasSpec && isSpecFromCentre(s.spec) && (s.openedBy != "" || c.HasInput()) {
+		c.Text(&s.openedBy, decision.MaxCallerBytes)
 	}
 }
 

@@ -18,7 +18,7 @@ func (r *Reconciler) Get(now clock.Now, id decision.ID) (decision.View, error) {
 		return decision.View{}, err
 	case e == nil:
 		return r.finder.describeMissing(now, id, r.history.listRelayOnlySources(id))
-	case !e.Latest.Finished && r.tracked[id] == nil && r.evicted[id] == nil:
+	case !e.Latest.Finished && r.tracked[id] == nil && (r.evicted[id] == nil || e.hasDeadline()):
 		r.retainEntry(now, e)
 	}
 	return r.records.Describe(now, e.Entry), nil
@@ -30,7 +30,7 @@ func (r *Reconciler) ReportResult(now clock.Now, id decision.ID, result decision
 	if err != nil {
 		return err
 	}
-	switch e, err := r.records.FindEntry(now, id); {
+	switch e, err := r.records.FindFetchableEntry(now, id); {
 	case e != nil:
 		return r.records.ReportResult(now, e, result)
 	case err != nil:
@@ -50,7 +50,7 @@ func (r *Reconciler) Resolve(now clock.Now, id decision.ID, resolution *decision
 	} else if err != nil {
 		return err
 	}
-	switch e, err := r.records.FindEntry(now, id); {
+	switch e, err := r.records.FindFetchableEntry(now, id); {
 	case e != nil && (e.GetSaved() != nil || e.IsLive()):
 		return r.records.Resolve(e, resolution)
 	case err != nil:

@@ -25,9 +25,13 @@ type rounds struct {
 	// owesResult means that members may have stopped asking for this station's result.
 	owesResult bool
 	// lackOutcome members may have stopped asking for the outcome that a centre has restored.
-	lackOutcome     protocol.MemberSet
-	hasAskedCentres bool
-	// hasAskedForLostWrites is hasAskedCentres for a disk with no known loss. An abstention waits for them until centreTimeoutAt.
+	lackOutcome protocol.MemberSet
+	// centreQuestions have been asked, and centreRoundCount rounds have included a centre.
+	centreQuestions  centreQuestions
+	centreRoundCount int
+	// isAwaitingOwnReport is the last result of awaitOwnReport, while there is no outcome.
+	isAwaitingOwnReport bool
+	// hasAskedForLostWrites means that the centres were asked before an outcome without GO. That waits for them until centreTimeoutAt.
 	hasAskedForLostWrites bool
 	centreTimeoutAt       time.Duration
 	// lackGroup members have yet to save the result of proveOwnAbstention.
@@ -50,6 +54,7 @@ func (e *trackedEntry) getMissingMembers(now clock.Now) (missing protocol.Member
 	t := buildMemberStateSets(record, e.config.Self)
 	switch {
 	case !isActive && (record.Outcome != protocol.OutcomeNone || e.origin.PredatesLoss(e.GetID()) || e.origin.IsExpired(now, e.GetID())):
+	case e.isAwaitingOwnReport:
 	case record.Outcome == protocol.OutcomeNone:
 		// Any member may hold the only proof. One that is itself recovering holds none that the others lack.
 		missing = e.Others &^ (e.final | e.lost)
@@ -157,6 +162,7 @@ func (e *trackedEntry) advanceRounds(now clock.Now) {
 		return
 	}
 	e.targets = direct | e.chooseTargets(now, missing)
+	e.askNextCentre(now, missing)
 	e.askAt = now.Mono + e.addJitter(min(max(now.Mono-e.askedSince, e.getRoundDelay()), maxRoundDelay))
 }
 

@@ -13,6 +13,7 @@ func (r *Reconciler) Track(now clock.Now, record decision.Record) {
 	if r.records.GetEntry(record.Spec.ID) != nil {
 		return
 	}
+	r.origin.NoteFetchedRecord(&record)
 	e := r.wrapEntry(r.records.NewEntry(now, record, true))
 	// The alarms that the live decision raised stay counted without a gap.
 	e.raiseAlarms(now)
@@ -53,7 +54,7 @@ func (r *Reconciler) findEntry(now clock.Now, id decision.ID) (*trackedEntry, er
 	if e := r.tracked[id]; e != nil {
 		return e, nil
 	}
-	entry, err := r.records.FindEntry(now, id)
+	entry, err := r.records.FindFetchableEntry(now, id)
 	if entry == nil {
 		return nil, err
 	}

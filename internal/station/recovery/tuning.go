@@ -29,6 +29,10 @@ const (
 	initiatorTime = 6 * time.Second
 	// targetCount members are asked in a round, whatever the size of the group.
 	targetCount = 3
+	// centreRoundDelay of rounds precede the first one with a centre, so that short outages cause the centres no load.
+	centreRoundDelay = 10 * time.Second
+	// ownReportTimeout limits the wait for a centre that answers other requests, which a catch-up can have queued for as long.
+	ownReportTimeout = 30 * time.Second
 	// exchangeTimeout ends the requests for a decision that is not unconfirmed.
 	exchangeTimeout = 24 * time.Hour
 )

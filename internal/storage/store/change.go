@@ -88,7 +88,7 @@ func newChange(batch *decision.Batch) (change, error) {
 	for i := range batch.Records {
 		encoded, err := encodeEntry(&batch.Records[i])
 		if err != nil {
-			return change{}, fmt.Errorf("invalid batch: %w", err)
+			return change{}, &decision.InvalidRecordError{ID: batch.Records[i].Spec.ID, Cause: err}
 		}
 		result.entries = append(result.entries, encoded)
 	}

@@ -14,7 +14,7 @@ import (
 )
 
 // ErrRecordsLost means that a damaged block of the archive may have held the requested records.
-var ErrRecordsLost = errors.New("a damaged block of the archive was dropped")
+var ErrRecordsLost = decision.ErrRecordsLost
 
 // maxCreationLead is how far a decision's creation time can be ahead of the clock of a station that joins it.
 const maxCreationLead = time.Minute

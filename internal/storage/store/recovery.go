@@ -7,6 +7,7 @@ import (
 	"os"
 	"slices"
 	"syscall"
+	"time"
 
 	"github.com/pelham-grid/gonogo/internal/base/durable"
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
@@ -27,7 +28,10 @@ func (s *Store) recoverState() (decision.Recovered, error) {
 	s.recoverHistoryGap()
 	working := s.working
 	unfinished, err := working.decodeEntries(func(e *entry) bool { return !e.isFinished })
+	var drainedAt time.Time
+	_ = s.files.readJSON(drainTimeName, &drainedAt) // The time may be zero.
 	return decision.Recovered{
+		DrainedAt: drainedAt, DroppedUntil: s.GetDroppedUntil(),
 		Unfinished: unfinished, DiskLost: working.isDiskLost, LostBefore: working.lostBefore, DiskOrigin: working.diskOrigin,
 		WasDrained: working.wasDrained, CrashFreeSince: working.crashFreeSince, PrunedUntil: s.archive.Get().getPrunedUntil(),
 	}, err

@@ -33,7 +33,7 @@ func (s *Store) pruneExpired(ctx context.Context) (count int, err error) {
 }
 
 // deleteRecords deletes up to pruneBatchRecords records in span that were archived before the uptime
-// archivedBefore, and their index entries.
+// archivedBefore, and their index entries. An unresolved incident stays, since its resolution needs the record.
 func (a *archive) deleteRecords(ctx context.Context, span Span, archivedBefore time.Duration) (int, error) {
 	var deleted []decision.ID
 	err := a.db.Write(func(batch *pebble.Batch) error {
@@ -43,8 +43,12 @@ func (a *archive) deleteRecords(ctx context.Context, span Span, archivedBefore t
 			} else if value.archivedAt >= archivedBefore {
 				return ctx.Err()
 			}
+			record, err := value.decodeRecord()
+			if err != nil || record.IsUnresolvedIncident() {
+				return err
+			}
 			deleted = append(deleted, value.id)
-			return a.deleteRecord(batch, value)
+			return a.deleteRecord(batch, &record)
 		})
 		if pruned, readErr := a.getValue([]byte(prunedKey)); readErr == nil && len(deleted) > 0 {
 			_ = batch.Set([]byte(prunedKey), []byte(max(string(pruned), string(deleted[len(deleted)-1][:]))), nil)
@@ -58,19 +62,18 @@ func (a *archive) deleteRecords(ctx context.Context, span Span, archivedBefore t
 	return len(deleted), a.db.Compact(ctx, pebble.KeyRange{Start: makeRecordKey(deleted[0]), End: makeRecordKey(getNextID(deleted[len(deleted)-1]))})
 }
 
-func (a *archive) deleteRecord(batch *pebble.Batch, value *archiveValue) error {
-	record, err := value.decodeRecord()
-	if err == nil && record.IdempotencyKey != "" {
+func (a *archive) deleteRecord(batch *pebble.Batch, record *decision.Record) (err error) {
+	if record.IdempotencyKey != "" {
 		// A later decision may have taken the key over.
 		var owner decision.ID
-		if owner, _, err = a.findIdempotencyKey(record.IdempotencyKey); owner == value.id {
+		if owner, _, err = a.findIdempotencyKey(record.IdempotencyKey); owner == record.Spec.ID {
 			_ = batch.Delete(makeIdempotencyKey(record.IdempotencyKey), nil)
 		}
 	}
-	for _, tag := range ListIndexTags(&record) {
-		_ = batch.Delete(makeTagKey(tag, value.id), nil)
+	for _, tag := range ListIndexTags(record) {
+		_ = batch.Delete(makeTagKey(tag, record.Spec.ID), nil)
 	}
-	_ = batch.Delete(makeRecordKey(value.id), nil)
+	_ = batch.Delete(makeRecordKey(record.Spec.ID), nil)
 	return err
 }
 

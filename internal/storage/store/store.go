@@ -27,6 +27,9 @@ import (
 // FormatVersion is the version of the data directory that this build writes. Open migrates earlier ones.
 const FormatVersion = 5
 
+// drainTimeName is decision.Recovered.DrainedAt in JSON.
+const drainTimeName = "DRAIN_TIME"
+
 // maxUnarchivedRecords bounds the working set while the archive cannot be written.
 const maxUnarchivedRecords = 16_384
 
@@ -141,6 +144,9 @@ func (s *Store) Write(batch *decision.Batch) error {
 		s.historyGap.unsaved.Store(&savedHistoryGap{LostBefore: batch.LostBefore, HistoryGap: *batch.HistoryGap})
 		s.requestMaintenance()
 	}
+	if err == nil && !batch.DrainedAt.IsZero() {
+		_ = s.files.writeJSON(drainTimeName, batch.DrainedAt) // An absent or earlier time only attributes more NO-GO to a drain.
+	}
 	return err
 }
 
@@ -175,7 +181,7 @@ func (s *Store) encodePayload(c *change) (isCheckpoint bool, err error) {
 		return false, errors.Join(fmt.Errorf("%d finished records wait for the archive, which is the limit", s.working.countUnarchived()), s.archiveErr)
 	}
 	if err := s.working.checkLevels(c.levels); err != nil {
-		return false, fmt.Errorf("invalid batch: %w", err)
+		return false, err
 	}
 	if s.payload = c.appendChange(s.payload[:0]); s.log.hasRoom(len(s.payload)) {
 		return false, nil

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -63,7 +64,7 @@ func (w *workingSet) replayChange(reader *codec.Reader, format payloadFormat) {
 func (w *workingSet) checkLevels(levels []decision.LevelUpdate) error {
 	for _, update := range levels {
 		if entry := w.entries[update.ID]; entry == nil || entry.isFinished {
-			return fmt.Errorf("level update for %s, which is not a stored, unfinished record", update.ID)
+			return &decision.InvalidRecordError{ID: update.ID, Cause: errors.New("a level update needs a stored, unfinished record")}
 		}
 	}
 	return nil

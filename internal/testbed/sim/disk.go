@@ -18,15 +18,15 @@ var errDiskFull = errors.New("no space left on the simulated disk")
 type disk struct {
 	records map[decision.ID]storedRecord
 	// ids is in increasing order.
-	ids            []decision.ID
-	idByKey        map[string]decision.ID
-	tagged         map[decision.Tag][]decision.ID
-	actions        map[decision.ActionID][]byte
-	isLost         bool
-	lostBefore     time.Time
-	diskOrigin     decision.DiskOrigin
-	wasDrained     bool
-	crashFreeSince time.Time
+	ids                       []decision.ID
+	idByKey                   map[string]decision.ID
+	tagged                    map[decision.Tag][]decision.ID
+	actions                   map[decision.ActionID][]byte
+	isLost                    bool
+	lostBefore                time.Time
+	diskOrigin                decision.DiskOrigin
+	wasDrained                bool
+	crashFreeSince, drainedAt time.Time
 	// snapshot is the last published revision that the station has accepted, or nil.
 	snapshot *fleetsync.Snapshot
 }
@@ -89,7 +89,7 @@ func (d *disk) applyBatch(batch *decision.Batch) error {
 	}
 	d.wasDrained = batch.DrainMark.Apply(d.wasDrained)
 	if batch.DrainMark != decision.DrainUnchanged {
-		d.crashFreeSince = batch.CrashFreeSince
+		d.crashFreeSince, d.drainedAt = batch.CrashFreeSince, batch.DrainedAt
 	}
 	if !batch.LostBefore.IsZero() {
 		d.isLost, d.lostBefore, d.diskOrigin = false, batch.LostBefore, batch.DiskOrigin
@@ -98,7 +98,7 @@ func (d *disk) applyBatch(batch *decision.Batch) error {
 }
 
 func (d *disk) recoverState() (decision.Recovered, error) {
-	recovered := decision.Recovered{DiskLost: d.isLost, LostBefore: d.lostBefore, DiskOrigin: d.diskOrigin, WasDrained: d.wasDrained, CrashFreeSince: d.crashFreeSince}
+	recovered := decision.Recovered{DiskLost: d.isLost, LostBefore: d.lostBefore, DiskOrigin: d.diskOrigin, WasDrained: d.wasDrained, CrashFreeSince: d.crashFreeSince, DrainedAt: d.drainedAt}
 	for _, id := range d.ids {
 		if d.records[id].isFinished {
 			continue

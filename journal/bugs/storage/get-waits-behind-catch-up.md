@@ -23,6 +23,8 @@ The runs lost other stations' disks, so they are only roughly comparable. The wa
 
 Before, 1 of 138 delayed decisions read `unknown` and later `go`. After, 2 of 140 read `unknown`, both rightly: their groups were `uncertain`, so no member had the proof.
 
-**What remains.** From reading: a search beyond the first source, as for a station's own decision, still counts its time in the queue. With over 50 requests at once it could read `unknown` for a while.
+**The wider search.** It still counted its time in the queue. With 256 requests at once for a station's own decisions, a simulated station read `unknown`, although a member had each outcome.
+`unknown` now needs 5 s and no outstanding request to a node that answers. Excusing only the time in which the budget was spent failed the same test after 19 s.
+The cost is that `recovering` lasts until the search of the fleet ends, if every member is down.
 
-**Tests.** `TestRequestedDecisionDoesNotWaitBehindTheCatchUp`, `TestPollingClientDoesNotKeepALookupAtADeadInitiator`.
+**Tests.** `TestRequestedDecisionDoesNotWaitBehindTheCatchUp`, `TestPollingClientDoesNotKeepALookupAtADeadInitiator`, `TestQueuedLookupsOfOwnDecisionsAreNotUnknown`.

@@ -72,7 +72,8 @@ func listFields(d client.Decision) table {
 }
 
 func formatExecuteAt(d client.Decision) string {
-	if d.ExecutionMode == client.ExecutionEarliest && d.Outcome != client.OutcomeGo {
+	isSkewLost := d.MaxSkew > 0 && d.Reason == client.ReasonRecovered
+	if d.ExecutionMode == client.ExecutionEarliest && d.Outcome != client.OutcomeGo || isSkewLost {
 		return formatTime(d.ExecuteAt) + " or earlier"
 	}
 	return formatTime(d.ExecuteAt)
