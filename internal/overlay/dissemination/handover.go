@@ -45,7 +45,7 @@ func (n *Node) AdvanceDrain(now clock.Now, stage DrainStage) (isNeeded bool) {
 			// The other relays need time to hear of a helper, and the members to receive the last value.
 			r.neededUntil = now.Mono + silenceAttempts*r.pacer.getAttemptTimeout()
 		}
-		isNeeded = isNeeded || now.Mono < r.neededUntil && (r.precedesDrain || stage == DrainClosing && r.hasLevelClaim)
+		isNeeded = isNeeded || now.Mono < r.neededUntil && (r.precedesDrain || stage == DrainClosing && !r.isClosed())
 	}
 	return isNeeded
 }
@@ -67,7 +67,9 @@ func (n *Node) updateRelays(now clock.Now) {
 }
 
 // isClosed reports whether the levels of the decision must not come to depend on this relay, which is about to exit.
-func (r *relay) isClosed() bool { return r.node.drainStage == DrainClosing && !r.hasLevelClaim }
+func (r *relay) isClosed() bool {
+	return r.node.drainStage == DrainClosing && r.state == protocol.State{}
+}
 
 // isWithdrawn reports whether the other relays must not rely on this one.
 func (r *relay) isWithdrawn() bool {

@@ -49,12 +49,17 @@ func (r *relay) advancePhase(now clock.Now, next phase) (isNew bool) {
 	return true
 }
 
+// getLevelScope returns the members that hold the level of value, if its sender speaks for scope.
+func getLevelScope(value wire.Value, scope protocol.MemberSet) protocol.MemberSet {
+	if value.Kind == wire.KindState {
+		return value.Members
+	}
+	return scope
+}
+
 // mergeLevel is takeValue for wire.KindLevel and wire.KindState. It creates the next level if value completes the current one.
 func (r *relay) mergeLevel(now clock.Now, value wire.Value, scope protocol.MemberSet) (isNew bool) {
-	if value.Kind == wire.KindState {
-		scope = value.Members
-	}
-	merged := r.state.Merge(protocol.State{Level: value.Level, Seen: scope & r.all})
+	merged := r.state.Merge(protocol.State{Level: value.Level, Seen: getLevelScope(value, scope) & r.all})
 	if merged == r.state || int(merged.Level) > r.offer.Spec.Rounds+1 || r.phase == phaseVetoed {
 		return false
 	}

@@ -192,10 +192,9 @@ func (e *memberEdge) receiveValue(now clock.Now, c *transport.Channel) {
 		}
 	}
 	// A member of another area checks its clock against that area, whose relay need not be on the route.
-	if value.Kind == wire.KindLevel && (r.isClosed() || value.Level == 0 && r.node.host.IsClockSkewed(now, r.offer.Spec.Members[e.index])) {
+	if value.Kind == wire.KindLevel && value.Level == 0 && r.node.host.IsClockSkewed(now, r.offer.Spec.Members[e.index]) {
 		value = wire.Value{Kind: wire.KindVoted}
 	}
-	r.hasLevelClaim = r.hasLevelClaim || value.Kind == wire.KindLevel
 	// A member speaks for itself alone.
 	value.Members, value.Failed = value.Members&member, value.Failed&member
 	if r.takeValue(now, value, member) && (value.Kind != wire.KindLevel || r.needsUpdate()) {

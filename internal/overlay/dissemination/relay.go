@@ -40,8 +40,8 @@ type relay struct {
 	hasClockConflict bool
 	// isEnded means that nothing is left to gather, and the relay only answers late channels.
 	isEnded, isFreed bool
-	// precedesDrain means that the node knew of the decision before its drain was known, and hasLevelClaim that a member's level has counted here.
-	precedesDrain, hasLevelClaim bool
+	// precedesDrain means that the node knew of the decision before its drain was known.
+	precedesDrain bool
 	// neededUntil is the earliest time at which a draining node may exit for this decision's sake.
 	neededUntil time.Duration
 	// needsReview means that something waits for an attempt timeout or for a link, neither of which causes an event.
@@ -132,7 +132,9 @@ func (r *relay) takeValue(now clock.Now, value wire.Value, scope protocol.Member
 	r.isExecutingEarly = r.isExecutingEarly || value.ShowsAllGo() && r.pacer.schedule.MaxSkew > 0
 	switch value.Kind {
 	case wire.KindLevel, wire.KindState:
-		if r.mergeLevel(now, value, scope) && r.state.Level != before.state.Level {
+		if r.isClosed() {
+			r.voted |= getLevelScope(value, scope) & r.all
+		} else if r.mergeLevel(now, value, scope) && r.state.Level != before.state.Level {
 			r.recordLevelTime(now)
 			// A level that another relay has already collected from its members is late.
 			if r.state.Seen != 0 {

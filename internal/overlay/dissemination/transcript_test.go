@@ -36,6 +36,7 @@ var shouldRewrite = flag.Bool("rewrite", false, "replace the output in testdata 
 //	cut 1 3, learn-cut 1 3         drops datagrams both ways; learn-cut also waits until both ends suspect it
 //	isolate 34, reconnect 34       cuts or restores every path of stations 3 and 4
 //	stop 3, start 3, drain 3       act on a process
+//	close 3                        starts the second stage of a drain
 //	fill 3                         makes relay 3 refuse reservations
 //	veto 4                         makes member 4 vote NO
 //
@@ -189,6 +190,8 @@ func (s *script) applyToStation(command string, id fleet.StationID) {
 		s.stations[id] = nil
 	case "start":
 		s.start(id)
+	case "close":
+		s.stations[id].node.AdvanceDrain(s.now, DrainClosing)
 	case "drain":
 		s.stations[id].node.AdvanceDrain(s.now, DrainHandingOver)
 	case "fill":

@@ -9,7 +9,7 @@ the session of an earlier process. Behind a NAT, or if it drains too, it never t
 **Fix.** `overlay/dissemination/handover.go`. The relay keeps its coverage, and requests the members that it serves, which no other state does, so the wire format is unchanged. A helper invites a member once that has answered a probe.
 The relay exits when each member is served by a relay that does not itself ask for a handover, or the decision has ended. A cell node hands over only to another cell node: a field station was too slow for levels that had been planned for a wired relay.
 
-Under a steady load some decision always depends on the relay. So the drain has a second stage, which begins once nothing else keeps the station up. In it the relay counts no level claim in a decision in which it has counted none so far.
+Under a steady load some decision always depends on the relay. So the drain has a second stage, which begins once nothing else keeps the station up. In it the relay merges no level of a decision of which it has merged none so far. A first version ignored only its own members' claims, and a root then still forwarded the others'.
 Such a decision needs a helper, as it would a moment later, and the exit cannot interrupt its levels.
 
 A tower's only cell node resigns when it drains, so that new decisions are planned for the field relays. Otherwise those of the second stage and of the 4 s after the exit failed.
@@ -18,4 +18,4 @@ A tower's only cell node resigns when it drains, so that new decisions are plann
 
 **Cost.** A drain lasts until the end of each decision that no other relay can take: an hour at most. That applies to the only wired relay, to field relays behind NATs, and to helpers that run 0.5.0, which ignore the request. An idle wired relay takes 3 s to drain.
 
-**Tests.** `TestDrainOfRelaysStopsNoRunningDecision`, `TestDrainOfARelayUnderLoadEndsAndCostsNoDecision`, `TestDrainOfTheOnlyWiredRelayCostsNoDecision`, and the transcript `drained_relay.txt`, which replaces one that expected the empty coverage.
+**Tests.** `TestDrainOfRelaysStopsNoRunningDecision`, `TestDrainOfARelayUnderLoadEndsAndCostsNoDecision`, `TestDrainOfTheOnlyWiredRelayCostsNoDecision`, and the transcripts `closed_root.txt` and `drained_relay.txt`, which replaces one that expected the empty coverage.
