@@ -56,16 +56,23 @@ func (c Capacity) GetCellRate() float64 {
 	}
 }
 
+// maxDeferral lets a narrow link send a handshake to each member of a large group in the gaps between its levels.
+const maxDeferral = 4 * time.Second
+
 // Flow is one link's position in the schedule.
 type Flow struct {
 	// Send is called at the link's transmit opportunity.
 	Send func(now clock.Now)
 	// IsUnpaced means that the link crosses no tower, so it waits for no budget.
 	IsUnpaced bool
-	timer     clock.Timer
-	dueAt     time.Duration
-	spacing   time.Duration
-	isReady   bool
+	// IsDeferrable, unless nil, reports whether the next frame has no reservation, and so waits for up to maxDeferral behind the others.
+	IsDeferrable func() bool
+	timer        clock.Timer
+	dueAt        time.Duration
+	spacing      time.Duration
+	// deferral is zero, or maxDeferral if IsDeferrable held when the flow became ready.
+	deferral time.Duration
+	isReady  bool
 }
 
 // traffic counts the bytes of one control period.
@@ -184,7 +191,9 @@ func (s *Scheduler) Schedule(flow *Flow, dueAt, spacing time.Duration) {
 				flow.dueAt = clock.Never
 				flow.Send(now)
 			} else {
-				flow.isReady, s.ready = true, append(s.ready, flow)
+				if flow.isReady, flow.deferral, s.ready = true, 0, append(s.ready, flow); flow.IsDeferrable != nil && flow.IsDeferrable() {
+					flow.deferral = maxDeferral
+				}
 			}
 		}
 	}
@@ -227,7 +236,7 @@ func (s *Scheduler) Run(now clock.Now) (wakeAt time.Duration) {
 		}
 		first := 0
 		for index, flow := range s.ready {
-			if flow.dueAt-s.ready[first].dueAt < s.ready[first].spacing-flow.spacing {
+			if flow.dueAt-s.ready[first].dueAt+flow.deferral-s.ready[first].deferral < s.ready[first].spacing-flow.spacing {
 				first = index
 			}
 		}

@@ -60,6 +60,8 @@ const (
 	wiredProbeSpacing = 20 * time.Millisecond
 	// probeLifetime is how long one request to probe a peer lasts.
 	probeLifetime = 4 * time.Second
+	// silentTurnBytes is five handshakes with their headers.
+	silentTurnBytes = 550
 	// initiationInterval is the time between handshakes with a silent peer that may have restarted.
 	initiationInterval = time.Second
 	// A link that uses SourceRouted tries SourceFleet with one frame, which may be lost, at intervals that double within these limits.

@@ -94,7 +94,7 @@ type exchange struct {
 
 func newLink(t *Transport, peer *fleet.Station) *Link {
 	l := &Link{transport: t}
-	l.pacer = pacer{station: &t.pacing, paths: &l.paths, flow: scheduler.Flow{Send: l.transmit}, lastSentAt: distantPast, loadAt: distantPast, spacing: minSpacing}
+	l.pacer = pacer{station: &t.pacing, paths: &l.paths, flow: scheduler.Flow{Send: l.transmit, IsDeferrable: l.isDeferrable}, lastSentAt: distantPast, loadAt: distantPast, spacing: minSpacing}
 	l.liveness = liveness{pacer: &l.pacer, silentSince: clock.Never, overdueAt: clock.Never, initiatedAt: distantPast, heardAt: distantPast, returnedAt: distantPast}
 	l.setPeer(peer)
 	l.startExchange()

@@ -27,6 +27,8 @@ type liveness struct {
 	// startAt delays its first handshake.
 	probeUntil, startAt time.Duration
 	probeCounter        uint64
+	// turnAt is the result of takeSilentTurn, or zero once the peer has answered.
+	turnAt time.Duration
 	// measurementCount is the number of frames left to send for the first estimates. They go alone until
 	// delaySampleTarget round trips are measured.
 	measurementCount, delaySampleTarget int
@@ -149,7 +151,7 @@ func (l *Link) getProbeAt(now time.Duration) time.Duration {
 		if !isNeeded && v.isSuspected {
 			spacing = max(spacing, min((now-v.silentSince)/2, max(idleProbeInterval, l.role.Keepalive)))
 		}
-		probeAt = max(v.overdueAt, pacer.getSlot(spacing))
+		probeAt = max(v.overdueAt, pacer.getSlot(spacing), v.turnAt)
 	case now < v.probeUntil:
 		probeAt = pacer.getSlot(pacer.getProbeSpacing())
 	case l.role.Keepalive > 0:
@@ -160,6 +162,25 @@ func (l *Link) getProbeAt(now time.Duration) time.Duration {
 		probeAt = min(probeAt, pacer.getSlot(v.getMeasurementSpacing()))
 	}
 	return probeAt
+}
+
+// isUnplanned reports whether the link is silent, has no role, and leads from a member of a cell to another field station. No ledger counts
+// its handshakes and probes. A relay's scheduler does, and its failovers need them.
+func (l *Link) isUnplanned() bool {
+	t := l.transport
+	return l.isSilent() && l.role.Keepalive == 0 && l.peer.CanBeMember() && t.self.CanBeMember() && t.pacing.homeRelay != nil
+}
+
+// isDeferrable is false under loss, where guarantees are rare and a failover is worth as much as a level.
+func (l *Link) isDeferrable() bool {
+	return l.isUnplanned() && l.pacer.redundancy.Probability < rareLoss
+}
+
+// takeSilentTurn follows a repeated first handshake on a link that isUnplanned, and returns the earliest time of the next. All such links
+// share a fifth of the station's link, however many stations of a dark tower a decision names.
+func (t *Transport) takeSilentTurn(now time.Duration) time.Duration {
+	t.silentTurnAt = max(t.silentTurnAt, now) + t.self.Link.GetSendTime(silentTurnBytes)
+	return t.silentTurnAt
 }
 
 // expectAck records a frame that the peer must acknowledge within ackDelay of its arrival.
@@ -191,6 +212,7 @@ func (v *liveness) confirm(now time.Duration, largest uint64, hasUnackedItem boo
 }
 
 func (l *Link) confirmAlive(now time.Duration, largest uint64) {
+	l.liveness.turnAt = 0
 	if l.liveness.confirm(now, largest, l.outbox.hasUnackedItem()) {
 		l.transport.emit(Event{Kind: EventReachability, Link: l})
 	}

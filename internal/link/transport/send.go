@@ -38,7 +38,9 @@ func (l *Link) transmit(now clock.Now) {
 		if ackDelay != clock.Never && l.sharesStationOutage() {
 			t.silentSince = min(t.silentSince, now.Mono+ackDelay)
 		}
-		l.pacer.lastSentAt = now.Mono
+		if l.pacer.lastSentAt = now.Mono; l.isUnplanned() && !l.HasSession() && l.liveness.unansweredCount > 0 {
+			l.liveness.turnAt = t.takeSilentTurn(now.Mono)
+		}
 		sendAt, spacing = l.updateSendAt(now.Mono, isEstablished)
 	}
 	if p, kind, dueAt := l.findPathProbe(now.Mono); dueAt <= now.Mono+earlySend {

@@ -118,6 +118,8 @@ type Transport struct {
 	uplinks    [fleet.UplinkCount]uplinkState
 	// searchedAt is that of Link.getSearchedAt.
 	searchedAt time.Duration
+	// silentTurnAt is the last result of takeSilentTurn.
+	silentTurnAt time.Duration
 
 	// silentSince is since when the station has waited for an acknowledgement and received nothing on any
 	// primary path. outageEndAt is when such a silence last ended that was an outage.

@@ -16,7 +16,9 @@ const (
 	MaxSampleCount = 255
 	// MaxAnomalies and MaxLostRelays keep an advert within half of a frame.
 	MaxLostRelays, MaxSaturatedRelays = 8, 4
-	MaxAnomalies                      = 12
+	// Only an advert without classes and anomalies has detached stations, so they add nothing to MaxAdvertBytes.
+	MaxDetachedStations = MaxAnomalies
+	MaxAnomalies        = 12
 	// MaxDownLinks is several times the number of dark towers that one area has in a hurricane.
 	MaxDownLinks   = 12
 	MaxAdvertBytes = 27 + 4*MaxClasses + 4*MaxLostRelays + 7*MaxSaturatedRelays + 13*MaxAnomalies + 4*MaxDownLinks
@@ -36,7 +38,8 @@ type ClassDelay struct {
 type Anomaly struct {
 	Station fleet.StationID
 	// IsCellWide means that Station is a relay, and that the anomaly applies to every station of its cell.
-	// IsReplaced means that it is a relay whose cell works without it, so new routes take the secondary relay.
+	// IsReplaced means that it is a relay whose cell works without it, so new routes take the secondary relay. For a member
+	// of a wired cell it means that a field relay hears the member, and no wired one does.
 	IsCellWide, IsReplaced, IsUnreachable bool
 	// IsSummary means that Station is a relay, and that Delay and Sync bound those of its members that the advert omits.
 	IsSummary bool
@@ -118,7 +121,9 @@ type Advert struct {
 	LostRelays []fleet.StationID
 	// SaturatedRelays is the relays whose budget for urgent control messages is running out: the sender, and for members its peers too.
 	SaturatedRelays []fleet.StationID
-	Anomalies       []Anomaly
+	// DetachedStations, from a field relay that serves no cell, is the stations that it hears and that have lost their wired relays.
+	DetachedStations []fleet.StationID
+	Anomalies        []Anomaly
 	// DownLinks says which stations with a backup link have only one that works.
 	DownLinks []DownLink
 	// ReservedShare is the part of its tower share that the relay's guaranteed decisions need. It is zero unless the tower carries

@@ -15,6 +15,7 @@ const (
 	tagReservedShare
 	tagImpairment
 	tagSaturatedRelays
+	tagDetachedStations
 )
 
 func (a *Advert) encodeFields() codec.Fields {
@@ -29,17 +30,18 @@ func (a *Advert) encodeFields() codec.Fields {
 		downLinks = binary.AppendUvarint(downLinks, uint64(link.Station)<<2|packFlags(link.Uplink == fleet.Backup, link.IsTowerWide))
 	}
 	add(tagRelayFlags, byte(packFlags(a.IsDroppingControl, a.ReportsLiveness, a.IsIdle, a.WasHostBusy, a.HasResigned)))
-	add(tagLostRelays, encodeRelays(a.LostRelays, MaxLostRelays)...)
+	add(tagLostRelays, encodeStations(a.LostRelays, MaxLostRelays)...)
 	add(tagDownLinks, downLinks...)
 	add(tagReservedShare, compressShare(a.ReservedShare))
 	add(tagImpairment, compressShare(a.Impairment))
-	add(tagSaturatedRelays, encodeRelays(a.SaturatedRelays, MaxSaturatedRelays)...)
+	add(tagSaturatedRelays, encodeStations(a.SaturatedRelays, MaxSaturatedRelays)...)
+	add(tagDetachedStations, encodeStations(a.DetachedStations, MaxDetachedStations)...)
 	return fields
 }
 
-func encodeRelays(relays []fleet.StationID, maxCount int) (encoded []byte) {
-	for _, relay := range relays[:min(len(relays), maxCount)] {
-		encoded = binary.AppendUvarint(encoded, uint64(relay))
+func encodeStations(stations []fleet.StationID, maxCount int) (encoded []byte) {
+	for _, station := range stations[:min(len(stations), maxCount)] {
+		encoded = binary.AppendUvarint(encoded, uint64(station))
 	}
 	return encoded
 }
@@ -54,20 +56,22 @@ func (a *Advert) decodeField(tag codec.FieldTag, value []byte) error {
 		}
 		return key
 	}
-	readRelays := func(maxID fleet.StationID, maxCount int) (relays []fleet.StationID) {
-		for reader.Len() > 0 && len(relays) < maxCount {
-			relays = append(relays, fleet.StationID(readStationKey(maxID, 0)))
+	readStations := func(maxID fleet.StationID, maxCount int) (stations []fleet.StationID) {
+		for reader.Len() > 0 && len(stations) < maxCount {
+			stations = append(stations, fleet.StationID(readStationKey(maxID, 0)))
 		}
-		return relays
+		return stations
 	}
 	switch tag {
 	case tagRelayFlags:
 		flags := reader.ReadUint8()
 		a.IsDroppingControl, a.ReportsLiveness, a.IsIdle, a.WasHostBusy, a.HasResigned = flags&1 != 0, flags&2 != 0, flags&4 != 0, flags&8 != 0, flags&16 != 0
 	case tagLostRelays:
-		a.LostRelays = readRelays(fleet.MaxStationID, MaxLostRelays)
+		a.LostRelays = readStations(fleet.MaxStationID, MaxLostRelays)
 	case tagSaturatedRelays:
-		a.SaturatedRelays = readRelays(fleet.MaxNodeID, MaxSaturatedRelays)
+		a.SaturatedRelays = readStations(fleet.MaxNodeID, MaxSaturatedRelays)
+	case tagDetachedStations:
+		a.DetachedStations = readStations(fleet.MaxStationID, MaxDetachedStations)
 	case tagDownLinks:
 		for reader.Len() > 0 && len(a.DownLinks) < MaxDownLinks {
 			key := readStationKey(fleet.MaxStationID, 2)

@@ -28,6 +28,10 @@ func makeLargestAdvert() Advert {
 	}
 }
 
+func TestAdvertOfAMemberCarriesDetachedStations(t *testing.T) {
+	requireAdvertRoundTrip(t, Advert{DetachedStations: slices.Repeat([]fleet.StationID{fleet.MaxStationID}, MaxDetachedStations), LostRelays: []fleet.StationID{1}})
+}
+
 func requireAdvertRoundTrip(t *testing.T, advert Advert) {
 	t.Helper()
 	var decoded Advert

@@ -14,7 +14,7 @@ import (
 // Plan returns the best plan for request, without reserving anything.
 func (n *Network) Plan(now clock.Now, request planner.Request) (planner.Plan, error) {
 	request.MayNeedWakeup, request.UnusedVoteTime = n.linkState.MayNeedWakeup(now.Mono), n.voteTimes.GetUnusedTime(now.Mono)
-	return n.planner.PlanOrAwaitLinks(request, n.linkState.GetConditions())
+	return n.planner.PlanOrAwaitLinks(request, n.linkState.GetPlanningConditions(request.Members))
 }
 
 // MeetsMinGo reports whether the plan of start still reaches its min_go under the current conditions.

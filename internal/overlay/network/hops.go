@@ -31,9 +31,14 @@ func (r *controlRouter) listRelays(node fleet.StationID) []*fleet.Station {
 
 // listEntryRelays is listRelays for a message that has yet to pass one of them. Like a new decision, it avoids a relay that has been replaced.
 func (r *controlRouter) listEntryRelays(node *fleet.Station) []*fleet.Station {
-	relays := r.listRelays(node.ID)
-	if len(relays) > 1 && relays[0].ID != node.ID && r.linkState.GetConditions().ChooseRelay(node) == relays[1] {
-		relays[0], relays[1] = relays[1], relays[0]
+	relays, conditions := r.listRelays(node.ID), r.linkState.GetConditions()
+	if conditions.IsTowerDetached(node.ID) {
+		return removeWiredHops(relays)
+	}
+	if len(relays) > 1 && relays[0].ID != node.ID {
+		if index := findHop(relays, conditions.ChooseRelay(node).ID); index > 0 {
+			relays[0], relays[index] = relays[index], relays[0]
+		}
 	}
 	return relays
 }
@@ -59,6 +64,9 @@ func (r *controlRouter) listOwnHops(now clock.Now, destination *fleet.Station) [
 		// This node has replaced the relays of lower ranks.
 		if index := findHop(hops, self.ID); index >= 0 {
 			hops = hops[:index]
+		}
+		if r.linkState.GetConditions().IsTowerDetached(destination.ID) {
+			hops = removeWiredHops(hops)
 		}
 		// The relays of higher ranks may answer this node, and still be cut off from destination.
 		if path := r.ensureControlPath(destination.ID); now.Mono-path.heardAt < controlLifetime && path.lastHop != destination.ID {
@@ -95,6 +103,10 @@ func (r *controlRouter) listForwardingHops(source, sender fleet.StationID, desti
 
 func findHop(hops []*fleet.Station, id fleet.StationID) (index int) {
 	return slices.IndexFunc(hops, func(hop *fleet.Station) bool { return hop.ID == id })
+}
+
+func removeWiredHops(hops []*fleet.Station) []*fleet.Station {
+	return slices.DeleteFunc(hops, func(hop *fleet.Station) bool { return hop.RelayOnly })
 }
 
 func removeHop(hops []*fleet.Station, id fleet.StationID) []*fleet.Station {

@@ -46,6 +46,9 @@ func (s *Monitor) listOwnAnomalies() (anomalies []wire.Anomaly) {
 			anomalies = append(anomalies, anomaly)
 		}
 	}
+	if s.cell.IsWired() {
+		return s.addDetachedAnomalies(anomalies)
+	}
 	return anomalies
 }
 

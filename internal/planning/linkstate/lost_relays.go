@@ -17,6 +17,7 @@ import (
 //   - A relay serves its tower once it has lost every relay of a higher rank. Its adverts then show that. The secondary relay of
 //     a field cell is the last rank, and only measures (secondary_relay.go).
 //   - A primary cell node resigns while it is impaired and the secondary one is not (resignation.go). It then counts as lost.
+//     So does one that has lost more wired relays than the secondary one, while both serve.
 //   - A tower's only cell node resigns when it drains.
 //   - A node follows a relay of a lower rank once that serves, and it has lost the one that it has followed. A station that has lost
 //     every wired relay of its tower follows its field relay in any case.
@@ -114,12 +115,12 @@ func (r *ranking) chooseRank(now clock.Now) int {
 		hasRelayStopped = last.advertAt > 0 && !last.isServing
 	}
 	for rank, cell := range r.wiredCells[:current] {
-		if l := t.EnsureLink(cell.Relay.ID); r.hasReturned(now.Mono, l) || hasRelayStopped && l.IsReachable() {
+		if l := t.EnsureLink(cell.Relay.ID); r.hasReturned(now.Mono, l) && (rank > 0 || !r.isPrimaryIsolated()) || hasRelayStopped && l.IsReachable() {
 			return rank
 		}
 	}
 	relay := t.EnsureLink(r.home.Relay.ID)
-	hasResigned := r.ensurePeer(r.home.Relay.ID).service.hasResigned
+	hasResigned := r.ensurePeer(r.home.Relay.ID).service.hasResigned || current == 0 && r.isPrimaryIsolated()
 	if current == len(r.wiredCells) || relay.IsReachable() && !hasResigned {
 		return current
 	}
@@ -144,6 +145,16 @@ func (r *ranking) chooseRank(now clock.Now) int {
 		}
 	}
 	return current
+}
+
+// isPrimaryIsolated reports whether both wired relays serve this station, and the primary one has lost more of the others. Its
+// routes would then name relays that the stations of other towers do not follow.
+func (r *ranking) isPrimaryIsolated() bool {
+	if r.self.RelayOnly || len(r.wiredCells) < 2 {
+		return false
+	}
+	primary, secondary := r.ensurePeer(r.wiredCells[0].Relay.ID), r.ensurePeer(r.wiredCells[1].Relay.ID)
+	return secondary.service.isServing && len(primary.advert.LostRelays) > len(secondary.advert.LostRelays)
 }
 
 func isConnected(l *transport.Link) bool { return l.IsReachable() && l.HasSession() }

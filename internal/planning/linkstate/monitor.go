@@ -133,6 +133,9 @@ func (s *Monitor) ReceiveAdvert(now clock.Now, l *transport.Link, encoded []byte
 		return false
 	}
 	s.ranking.recordService(now, l, &advert)
+	if s.cell != nil && !slices.Equal(advert.DetachedStations, s.ensurePeer(l.Peer().ID).advert.DetachedStations) {
+		s.endQuietPeriod()
+	}
 	if s.cell != nil && !slices.Equal(advert.DownLinks, s.ensurePeer(l.Peer().ID).advert.DownLinks) {
 		s.config.Timers.Set(&s.timer, now.Mono) // As in HandleUplinks.
 	}
@@ -190,7 +193,8 @@ func (s *Monitor) updateMember(now clock.Now) {
 	if s.home.IsWired() && !s.self.RelayOnly {
 		s.updateWiredRoles(now)
 	}
-	if s.ranking.reviewLostRelays(now) || isWatching {
+	s.updateDetachedPeers(now)
+	if s.ranking.reviewLostRelays(now) || isWatching || len(s.publisher.detached) > 0 {
 		s.config.Timers.Set(&s.timer, now.Mono+monitorPeriod)
 	}
 }

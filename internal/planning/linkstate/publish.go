@@ -29,6 +29,8 @@ type publisher struct {
 	// secondaryRelayReport is the advert of an acting secondary relay for other relays, or nil.
 	secondaryRelayReport *wire.Advert
 	hasReportBacklog     bool
+	// detached and lostRelays are those of the advert of a member.
+	detached, lostRelays []fleet.StationID
 }
 
 // GetAdvert implements transport.Host.
@@ -73,6 +75,7 @@ func (u *publisher) publishMemberAdvert() {
 		return
 	}
 	advert := wire.Advert{Sync: u.sync.mean, HasDiskFault: u.sync.isFaulty, IsQueueing: u.hasReportBacklog, Impairment: u.impairment, HasResigned: u.hasResigned}
+	advert.DetachedStations, advert.LostRelays = u.detached, u.lostRelays
 	if p := &u.forPeers; u.self.RelayOnly && hasLoadChanged(&advert, &p.versioned) {
 		p.version, p.versioned = p.version+1, advert
 	}

@@ -207,6 +207,12 @@ func (l *layout) ListWiredCells(node fleet.StationID) []*Cell {
 	return nil
 }
 
+// HasLostWiredRelays reports whether the tower of member has a wired relay, and lostRelays has each one.
+func (l *layout) HasLostWiredRelays(member fleet.StationID, lostRelays []fleet.StationID) bool {
+	cells := l.ListWiredCells(member)
+	return len(cells) > 0 && !slices.ContainsFunc(cells, func(cell *Cell) bool { return !slices.Contains(lostRelays, cell.Relay.ID.GetProcess()) })
+}
+
 // ListCellRelays returns the cell nodes that a wired relay runs, primary and secondary. The caller must not modify the result.
 func (l *layout) ListCellRelays(process fleet.StationID) []*fleet.Station {
 	return l.cellRelays[process]

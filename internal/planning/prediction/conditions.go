@@ -156,6 +156,9 @@ func (c *Conditions) GetCapacityShare(station fleet.StationID) float64 {
 // ChooseRelay returns the station that relays new decisions for a member.
 func (c *Conditions) ChooseRelay(member *fleet.Station) *fleet.Station {
 	cell := c.Placement.FindAreaCell(member.ID)
+	if relay := c.findFieldRelay(member.ID); relay != nil && cell.IsWired() {
+		return relay
+	}
 	if cell.SecondaryRelay != nil && c.GetAnomaly(cell.Relay.ID).IsReplaced {
 		return cell.SecondaryRelay
 	}

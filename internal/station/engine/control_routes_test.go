@@ -30,17 +30,24 @@ type routeFleet struct {
 	cuts map[[2]int]bool
 }
 
-func startRouteFleet(t *testing.T, seed int, fleetKeys string) *routeFleet {
-	const link = "{class: a, share: 1, delay: 20ms, jitter: 1ms, rate: 1Mbit, nat_timeout: 30s}"
+func startRouteFleet(t *testing.T, fleetKeys string) *routeFleet {
+	return startRouteFleetWith(t, fleetKeys, "30s", nil)
+}
+
+// startRouteFleetWith has no NAT for a natTimeout of 0s. configure is that of startFleet.
+func startRouteFleetWith(t *testing.T, fleetKeys, natTimeout string, configure func(int, *engine.Config)) *routeFleet {
+	link := "{class: a, share: 1, delay: 20ms, jitter: 1ms, rate: 1Mbit, nat_timeout: " + natTimeout + "}"
 	f := &routeFleet{cuts: map[[2]int]bool{}, testFleet: newTestFleet(t, fmt.Sprintf(
-		"seed: %d\nnetwork: {loss: 0}\nfleet: {centres: 1, links: [%s], %s}", seed, link, fleetKeys), nil)}
+		"seed: 1\nnetwork: {loss: 0}\nfleet: {centres: 1, links: [%s], %s}", link, fleetKeys), configure)}
 	require.NoError(t, f.EnablePublishing(fleet.SigningKey{1}))
 	f.advance(3 * time.Second)
 	f.waitUntilReady(listIndexes(f.world.Scenario.Fleet.Stations)...)
 	f.centre = len(f.world.Stations) - 1
 	f.target = f.findMember(func(int) bool { return true })
 	f.peer = f.findMember(func(station int) bool {
-		return !slices.Contains(f.listTower(f.target), station) && (len(f.listWiredRelays(station)) == 0 || f.listWiredRelays(station)[0] != f.listWiredRelays(f.target)[0])
+		relays := f.listWiredRelays(station)
+		return !slices.Contains(f.listTower(f.target), station) &&
+			(len(relays) == 0 || !slices.Contains(f.listWiredRelays(f.target)[:f.world.Scenario.Fleet.WiredRelays-1], relays[0]))
 	})
 	f.dropDatagrams(func(datagram sim.Datagram) bool { return f.cuts[[2]int{datagram.From, datagram.To}] })
 	return f
@@ -189,10 +196,14 @@ func TestCallsReportsAndRevisionsWorkWheneverDecisionsDo(t *testing.T) {
 			f.setFleet(editFleet(f.t, f.GetFleet(), func(rows []fleet.Station) []fleet.Station { return slices.Delete(rows, removed, removed+1) }),
 				slices.DeleteFunc(listIndexes(len(f.world.Stations)), func(station int) bool { return station == removed || station == lagging })...)
 		}},
+		"station cut from both wired relays": {wired, func(f *routeFleet) { f.cutBothWays([]int{f.target}, f.listWiredRelays(f.target)) }},
+		"one of three wired relays cut from the others": {"stations: 36, towers: 6, wired_relays: 3", func(f *routeFleet) {
+			f.cutBothWays(f.listWiredRelays(f.peer)[:1], f.listWiredRelays(f.target))
+		}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			f := startRouteFleet(t, 1, test.fleetKeys)
+			f := startRouteFleet(t, test.fleetKeys)
 			peerRetry, targetRetry := f.openVetoed(f.peer, f.target), f.openVetoed(f.target, f.peer)
 			f.advance(20 * time.Second)
 			test.applyFault(f)

@@ -29,7 +29,7 @@ func TestOnlyStationOfATowerTestsItsLinks(t *testing.T) {
 
 func TestStatusShowsAStoppedWiredRelayAsUnreachable(t *testing.T) {
 	t.Parallel()
-	f := startRouteFleet(t, 1, "stations: 12, towers: 2, wired_relays: 2")
+	f := startRouteFleet(t, "stations: 12, towers: 2, wired_relays: 2")
 	stopped := f.listWiredRelays(f.target)[0]
 	f.Kill(stopped, time.Hour, scenario.DiskKeep)
 	f.advance(time.Minute)
