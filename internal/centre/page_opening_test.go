@@ -43,6 +43,7 @@ func (f *pageFixture) requireTickBeforeOpening(t *testing.T, warning string) {
 	f.page.WaitForText("#confirmation", warning)
 	require.Zero(t, f.countOpened(), "decisions without the tick")
 	f.page.RequireNoOverflow()
+	require.Equal(t, 1, f.countElements("#related:required:not(:checked)"), "required ticks")
 	f.page.Click("#related")
 	f.page.Click("#confirm")
 	f.page.WaitForText("#message", "Opened “")
@@ -53,7 +54,7 @@ func TestPageRetriesWithTheTermsOfTheFirstAttempt(t *testing.T) {
 		t.Run(fmt.Sprint("fixed=", isFixed), func(t *testing.T) {
 			f := startPageFixture(t, browsertest.Desktop)
 			spec := newPairSpec("close tie", time.Now().Truncate(time.Second))
-			spec.Rounds, spec.VoteBy, spec.CommitAt, spec.SettleAt, spec.CloseAt, spec.Deadline = 1000, 5200*time.Millisecond, 2*time.Minute, 9*time.Minute, 599*time.Second, 10*time.Minute
+			spec.Rounds, spec.VoteBy, spec.CommitAt, spec.SettleAt, spec.CloseAt, spec.Deadline = 1000, 8*time.Minute, 2*time.Minute, 9*time.Minute, 599*time.Second, 10*time.Minute
 			if !isFixed {
 				spec.CutoffSpan = time.Minute
 			}
@@ -65,7 +66,8 @@ func TestPageRetriesWithTheTermsOfTheFirstAttempt(t *testing.T) {
 			f.page.WaitForText("#message", "Opened “close tie”")
 			request := f.lastRequest.Load()
 			require.InDelta(t, 0.001, request.MaxRisk, 1e-12, "max_risk")
-			require.Equal(t, 5*time.Second, request.VoteTime, "vote_time")
+			// A plan puts vote_by as late as it can, so a vote_time that long would not fit again.
+			require.Equal(t, time.Second, request.VoteTime, "vote_time")
 			require.GreaterOrEqual(t, *request.CancelTime, 2*time.Minute, "cancel_time")
 			if isFixed {
 				require.WithinDuration(t, spec.ID.CreatedAt().Add(spec.Deadline), request.ExecuteAt, 0, "execute_at")
@@ -204,8 +206,8 @@ func TestPageRepeatsTheRefusalOfASecondRetry(t *testing.T) {
 
 func TestPageTakesTextAsAnOperatorMeansIt(t *testing.T) {
 	f := startPageFixture(t, browsertest.Desktop)
-	f.completeDecision(new(newPairSpec("close \u202e21 eit", time.Now())))
-	f.page.WaitForText("#decisions", "close \ufffd21 eit")
+	f.completeDecision(new(newPairSpec("close \u202e21 eit \u200f3 4", time.Now())))
+	f.page.WaitForText("#decisions", "close \ufffd21 eit \ufffd3 4")
 
 	f.page.TypeText("#filter-station", "STATION <11>\r")
 	f.page.WaitForText("#history-list", "None.")

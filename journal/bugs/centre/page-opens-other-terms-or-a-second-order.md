@@ -20,3 +20,19 @@ Ended orders are searched at two members only. A decision does not hold its prio
 **Cost.** Four list requests before each opening from the page, and one round if the latest order with that text is a NO-GO.
 
 **Tests.** `page_opening_test.go`. `TestPageTakesAClockTimeAndWarnsOfAnotherOperatorsDecision` and `TestPageKeepsTheKeyOfARefusedRequest` now tick the warning, and the fixture's faults spare the new search, which has its own test.
+
+## A second model's test of the fix
+
+On real processes, every case above passed but the first. These failed, and are fixed. The tests are in `page_related_test.go`.
+
+| Symptom | Cause | Fix |
+|---|---|---|
+| The retry of an order for a fixed time was `infeasible` 20 s later. With earliest execution, its predicted GO fell from 99.99% to 94% | The retry took `vote_by` for the requested `vote_time`, but a plan puts it as late as it can. The scripted station had returned an early one | The form keeps its own time to vote if that fits. The test now has a late `vote_by` |
+| An order that was ticked while in progress, and cancelled before the confirmation, was overridden with no word of the cancellation | The tick was for the order's ID | It lapses at a cancellation |
+| A retry did not name an older order that had switched, or been cancelled, after the retried attempt was opened | "Since" compared IDs, and only the newest order was checked for a cancellation | It compares the time of execution, and takes the newest cancellation that no switch has followed |
+| **Repeat** of a lost request switched a second time, after another browser's order had | A repeat made no search | It searches if the centre has no decision with its key, or only a refused one |
+| A group that was picked on the map, or typed without Enter, was replaced or extended by the catalogue's. Picking an action for any group emptied it | Only **Add to group** marked it as the operator's | All three keep it |
+| U+200F still reversed two numbers | The list had only overrides and isolates | Every `Bidi_Control` is marked |
+
+**What remains.** A repeat makes no search if the lookup of its key fails, since the page could not tell its own decision from another. The search ignores a
+list's `incomplete`, which any two silent stations set, so a centre that is refilling can miss an order.

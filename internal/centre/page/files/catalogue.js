@@ -18,10 +18,13 @@ const fetchEquipment = (name) => sendRequest(`v1/equipment?station=${encodeURICo
 
 const fillGroup = (action, members) => Object.assign(state, { group: new Set(members), groupAction: normalizeAction(action) });
 
+// hasOperatorGroup includes names that are still in their field, if no group has been filled in that they extend.
+const hasOperatorGroup = () => Boolean(state.retriedDecision || (state.group.size > 0 ? state.groupAction === null : getElement("member").value.trim()));
+
 // completeGroup gives the form the action's group, if the controllers give it exactly one. It keeps a group that was typed, or filled in for this action.
 export async function completeGroup() {
   const action = getElement("action").value;
-  const isOwnGroup = () => state.retriedDecision || (state.group.size > 0 && [null, normalizeAction(action)].includes(state.groupAction));
+  const isOwnGroup = () => hasOperatorGroup() || (state.group.size > 0 && state.groupAction === normalizeAction(action));
   if (isOwnGroup()) return;
   const { actions: entries, incomplete } = action.trim() ? await fetchAction(action) : { actions: [] };
   if (action !== getElement("action").value || isOwnGroup()) return;
@@ -57,7 +60,7 @@ async function refreshSuggestions() {
 
 function chooseAction(action, members) {
   getElement("action").value = action;
-  fillGroup(action, members);
+  if (members.length > 0 || !hasOperatorGroup()) fillGroup(action, members);
   renderPage();
   revealElement("action");
   refreshSuggestions();

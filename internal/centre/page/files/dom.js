@@ -6,7 +6,7 @@ export const describe = (tag, attributes, ...children) => ({ tag, attributes: at
 export const describeButton = (label, onclick, attributes) => describe("button", { type: "button", onclick, ...attributes }, label);
 
 // removeBidiControls marks the characters that would reorder a text, so that "21" cannot read as "12".
-const removeBidiControls = (text) => String(text).replace(/[\u202a-\u202e\u2066-\u2069]/g, "\ufffd");
+const removeBidiControls = (text) => String(text).replace(/\p{Bidi_Control}/gu, "\ufffd");
 
 // render makes the children of parent match descriptions. It keeps the elements that remain, by their
 // key attribute or else their position, so that focus and a click in progress survive a refresh.

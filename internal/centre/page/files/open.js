@@ -1,13 +1,14 @@
 import { sendRequest } from "./api.js";
 import { completeGroup, fetchLackingMember, fetchWarnings } from "./catalogue.js";
+import { describeConsent, hasConsent } from "./consent.js";
 import { askConfirmation } from "./dialog.js";
 import { describe, describeButton, getElement, handleSubmit, render, showMessage } from "./dom.js";
 import { describeBadges, describeFacts } from "./elements.js";
 import { formatDuration, formatNames, formatRisk, formatTime, formatTimeWithCountdown, parseSeconds } from "./format.js";
-import { describeRelatedOrders, newRelatedOrders } from "./related.js";
+import { describeRelatedOrders, newRelatedOrders, requireRelatedConsent } from "./related.js";
 import { deleteRequest, hasEnded } from "./requests.js";
 import { describeCancellations, fetchCancellations, renderRetry } from "./retry.js";
-import { askRepetition, createRequest, findUnanswered, listAlreadyOpened, sendOpening } from "./send.js";
+import { askRepetition, createRequest, findUnanswered, listAlreadyOpened, newRepetition, sendOpening } from "./send.js";
 import { canOperate, findOutage, findStation, getNow, hasScope, renderers, renderPage, state } from "./state.js";
 import { buildBody, findNearestTime, formatSeconds, getCancelSeconds, planTerms } from "./terms.js";
 
@@ -112,13 +113,6 @@ function describePlan(terms) {
   ]);
 }
 
-// describeConsent asks for the tick again whenever subjects changes.
-const describeConsent = (id, subjects, warning, details, label) => subjects.length > 0 && describe("div", { key: `${id} ${subjects}` },
-  describe("p", { class: "error" }, warning), details,
-  describe("label", { class: "check" }, describe("input", { id, type: "checkbox", required: true, value: subjects.join() }), label));
-
-const hasConsent = (id, subjects) => !subjects.length || document.querySelector(`#${id}:checked`)?.value === subjects.join();
-
 const describeAlreadyOpened = (keys) => describeConsent("open-again", keys, "An earlier request has already opened this action:",
   keys.map((key) => state.followed.get(key)).map((decision) =>
     describe("p", null, describeBadges(decision), `${formatTime(decision.created_at)} · ${formatNames(decision.members ?? [])}`)),
@@ -128,8 +122,6 @@ const listIds = (cancellations) => cancellations.map(({ id }) => id);
 
 const describeOverride = (cancellations) => describeConsent("override", listIds(cancellations), "This action has been cancelled:",
   describe("p", null, describeCancellations(cancellations)), "Override this, and let the action switch");
-
-const describeRelated = (orders) => describeConsent("related", listIds(orders), "Another order has this text:", describeRelatedOrders(orders), "Open this one too, and let it switch");
 
 function askOpening(form, terms, cancellations, related, fetchRelated) {
   // unanswered and earlierKeys last for this dialog, even if another tab shows their decisions and deletes the requests.
@@ -143,18 +135,18 @@ function askOpening(form, terms, cancellations, related, fetchRelated) {
   // The tick for an earlier request covers its decision.
   const listRelated = () => related.filter(({ id }) => ![...listEarlierKeys(), sentKey].some((key) => state.followed.get(key)?.id === id));
   async function openDecision() {
-    if (unanswered) return sendOpening(unanswered, true);
+    if (unanswered) return unanswered.send();
     if (findUnanswered(form)) throw new Error("An earlier request for this action may have opened a decision. Repeat that request unchanged to find out, or dismiss it.");
     related = await fetchRelated();
     const earlier = listEarlierKeys();
-    if (!hasConsent("related", listIds(listRelated()))) throw new Error("Nothing was sent: see the other order above.");
+    requireRelatedConsent(listRelated());
     if (!hasConsent("open-again", earlier)) throw new Error("Nothing was sent: see the earlier request above.");
     if (!hasConsent("override", listIds(cancellations))) throw new Error("Nothing was sent: see the cancellation above.");
     const request = createRequest({ ...buildBody(terms), after_cancellations: cancellations.length ? listIds(cancellations) : undefined }, form, sentKey);
     sentKey = request.key;
     const ended = earlier.filter((key) => hasEnded(state.followed.get(key)));
     const afterClose = await sendOpening(request, false).catch((error) => {
-      if (error.isRefusal === false) unanswered = request;
+      if (error.isRefusal === false) unanswered = newRepetition(request);
       if (error.cancellations?.length) {
         cancellations = [...cancellations, ...error.cancellations.filter(({ id }) => !listIds(cancellations).includes(id))];
         sentKey = undefined;
@@ -166,7 +158,8 @@ function askOpening(form, terms, cancellations, related, fetchRelated) {
   }
   askConfirmation({
     title: form.test ? "Open this test?" : `${form.retry_of ? "Retry" : "Open"} this switching action?`,
-    describeBody: () => [describePlan(terms), !unanswered && [describeAlreadyOpened(listEarlierKeys()), !findUnanswered(form) && describeRelated(listRelated()), describeOverride(cancellations)]],
+    describeBody: () => [describePlan(terms), unanswered ? unanswered.describeWarnings()
+      : [describeAlreadyOpened(listEarlierKeys()), !findUnanswered(form) && describeRelatedOrders(listRelated()), describeOverride(cancellations)]],
     confirmLabel: form.test ? "Open the test" : "Open the decision",
     action: openDecision,
   });

@@ -1,5 +1,6 @@
 // The other orders with a request's text. The stations take each for another action, so only the operator can keep both from switching.
 import { sendRequest } from "./api.js";
+import { describeConsent, hasConsent } from "./consent.js";
 import { describe } from "./dom.js";
 import { describeBadges } from "./elements.js";
 import { formatNames, formatTime } from "./format.js";
@@ -34,21 +35,28 @@ async function fetchOrders({ action, members }) {
 
 const maySwitch = (order) => order.group !== "all_no_go";
 
+const isCancelled = (order) => order.reason === "cancelled" || Boolean(order.cancelled_by);
+
 // newRelatedOrders returns a function that fetches the orders which the operator must see before form is sent. Those are the ones in
-// progress, those that may have switched since the retried attempt or the function's first call, and the latest one if it was cancelled.
-export function newRelatedOrders(form, retried) {
-  let endedIds, latestCancellations;
+// progress, those that may have switched since the function's first call or the created_at of earlier, and the latest cancelled one that
+// no order has switched after. earlier is the retried attempt or the repeated request, if there is one.
+export function newRelatedOrders(form, earlier) {
+  let endedIds, asked;
+  const isSinceEarlier = (order) => Date.parse(order.execute_at) > Date.parse(earlier?.created_at);
   async function fetchRelated() {
     const orders = await fetchOrders(form);
-    const others = orders.filter((order) => !retried || order.action_id !== retried.action_id);
-    endedIds ??= new Set(others.filter((order) => !isInProgress(order) && !(retried && order.id > retried.id)).map(({ id }) => id));
+    const others = orders.filter((order) => !earlier || order.action_id !== earlier.action_id);
+    endedIds ??= new Set(others.filter((order) => !isInProgress(order) && !isSinceEarlier(order)).map(({ id }) => id));
     const related = others.filter((order) => isInProgress(order) || (maySwitch(order) && !endedIds.has(order.id)));
-    const latest = orders.find((order) => !["refused", "duplicate"].includes(order.reason));
-    if (!others.includes(latest) || maySwitch(latest)) return related;
-    // The members may be silent for seconds, so they are asked once.
-    if (latestCancellations?.id !== latest.id) latestCancellations = { id: latest.id, cancellations: await fetchCancellations(latest.id).catch(() => undefined) };
-    const { cancellations } = latestCancellations;
-    return cancellations?.length === 0 && !latest.cancelled_by ? related : [...related, { ...latest, isEnded: true, cancellations }];
+    const unswitched = orders.slice(0, orders.some(maySwitch) ? orders.findIndex(maySwitch) : undefined);
+    // The centre may lack a cancellation that followed a NO-GO, so the members of the latest order are asked.
+    const latest = unswitched.find((order) => others.includes(order) && isCancelled(order)) ?? unswitched.find((order) => !["refused", "duplicate"].includes(order.reason));
+    if (!others.includes(latest)) return related;
+    // The members may be silent for seconds, so they are asked again only after a change.
+    const version = `${latest.id} ${isCancelled(latest)}`;
+    if (asked?.version !== version) asked = { version, cancellations: await fetchCancellations(latest.id).catch(() => undefined) };
+    const { cancellations } = asked;
+    return cancellations?.length === 0 && !isCancelled(latest) ? related : [...related, { ...latest, isEnded: true, cancellations }];
   }
   return () => (form.test ? Promise.resolve([]) : fetchRelated().catch(() => [unknownOrders]));
 }
@@ -56,12 +64,22 @@ export function newRelatedOrders(form, retried) {
 function formatState(order) {
   if (isInProgress(order)) return "is in progress";
   if (!order.isEnded) return "has switched or may have";
-  return order.cancellations || order.cancelled_by ? "was cancelled" : "may have been cancelled, and its members do not answer";
+  return order.cancellations || isCancelled(order) ? "was cancelled" : "may have been cancelled, and its members do not answer";
 }
 
-export const describeRelatedOrders = (orders) => orders.map((order) => describe("p", { key: order.id },
+const describeOrder = (order) => describe("p", { key: order.id },
   order === unknownOrders ? "The centre could not say whether there is one." : [
     describeBadges(order),
     `This order ${formatState(order)}: opened ${formatTime(order.created_at)}${order.opened_by ? ` by ${order.opened_by}` : ""} at ${order.initiator} · ${formatNames(order.members)}`,
     describeCancellations(order.cancellations ?? []),
-  ]));
+  ]);
+
+// listSubjects makes a tick for an order in progress lapse when that order is cancelled.
+const listSubjects = (orders) => orders.map(({ id, isEnded }) => (isEnded ? `${id} cancelled` : id));
+
+export const describeRelatedOrders = (orders) =>
+  describeConsent("related", listSubjects(orders), "Another order has this text:", orders.map(describeOrder), "Open this one too, and let it switch");
+
+export function requireRelatedConsent(orders) {
+  if (!hasConsent("related", listSubjects(orders))) throw new Error("Nothing was sent: see the other order above.");
+}

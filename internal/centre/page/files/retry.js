@@ -9,14 +9,15 @@ import { getNow, renderPage, state } from "./state.js";
 function fillTerms(decision) {
   const getSecondsUntil = (time) => (Date.parse(time) - Date.parse(decision.created_at)) / 1000;
   const keepsClockTime = decision.execution_mode === "fixed" && Date.parse(decision.execute_at) > getNow();
+  const voteSeconds = keepsClockTime ? (Date.parse(decision.vote_by) - getNow()) / 1000 : getSecondsUntil(decision.vote_by);
   const valuesById = {
     risk: 100 / decision.rounds,
     execution: decision.execution_mode,
     deadline: Math.ceil(getSecondsUntil(decision.execute_at)),
     "clock-time": keepsClockTime ? new Date(decision.execute_at).toTimeString().slice(0, 8) : "",
     "max-skew": parseSeconds(decision.max_skew ?? "0s"),
-    // These two include the time that the proposal took.
-    "vote-time": Math.max(Math.floor(getSecondsUntil(decision.vote_by)), 1),
+    // A plan puts vote_by as late as it can, whatever vote_time was requested, and the decision does not hold that. The form's stays if it fits.
+    "vote-time": getElement("vote-time").valueAsNumber < voteSeconds ? getElement("vote-time").value : getElement("vote-time").defaultValue,
     "cancel-time": keepsClockTime ? 0 : Math.floor(getSecondsUntil(decision.commit_at)),
   };
   for (const [id, value] of Object.entries(valuesById)) getElement(id).value = value;

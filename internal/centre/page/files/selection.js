@@ -45,12 +45,14 @@ export async function changeDecision(id, operation, body) {
 
 export const fetchDecision = (id) => sendRequest(`v1/decisions/${id}`, undefined, "outcome");
 
+export const fetchDecisionByKey = (key) => sendRequest(`v1/decision-by-key?idempotency_key=${key}`, undefined, "outcome");
+
 export const fetchAlarmsOf = async (id) => (await sendRequest(`v1/decisions/${id}/alarms`, undefined, "alarms")).alarms;
 
 // lookUpRequest finds the decision of a request whose answer was lost, or one that may switch despite a NO-GO with the same key.
 async function lookUpRequest({ key }) {
   if (state.followed.has(key) && !needsActionState(state.followed.get(key))) return;
-  const decision = await sendRequest(`v1/decision-by-key?idempotency_key=${key}`, undefined, "outcome");
+  const decision = await fetchDecisionByKey(key);
   if (state.followed.get(key)?.id === decision.id) return;
   state.followed.set(key, decision);
   storeDecision(decision);

@@ -4,8 +4,9 @@ import { askConfirmation } from "./dialog.js";
 import { describe, describeButton, getElement, render, showMessage } from "./dom.js";
 import { describeBadges, describeFacts } from "./elements.js";
 import { formatNames, formatTime, formatTimeWithCountdown, normalizeAction } from "./format.js";
+import { describeRelatedOrders, newRelatedOrders, requireRelatedConsent } from "./related.js";
 import { deleteRequest, hasEnded, isInProgress, isOnlyRefused, isShown, listSavedRequests, saveRequest } from "./requests.js";
-import { showDecision } from "./selection.js";
+import { fetchDecisionByKey, showDecision } from "./selection.js";
 import { canOperate, getNow, renderers, renderPage, state } from "./state.js";
 
 const listSameAction = ({ action, test }) => listSavedRequests().filter(({ body }) => normalizeAction(body.action) === normalizeAction(action) && body.test === test);
@@ -70,15 +71,30 @@ const listRequestFacts = ({ body, sentAt, sentBy }) => [
   [body.test ? "Test" : "Action", body.action], ["Retry of", body.retry_of], ["Stations", formatNames(body.members, Infinity)], ["Sent", `${formatTime(sentAt)} by ${sentBy}`],
 ];
 
+// newRepetition repeats an unanswered request. If that has opened nothing, the repeat is an opening, and other orders need a tick first.
+export function newRepetition(request) {
+  const fetchRelated = newRelatedOrders(request.body, { created_at: new Date(request.sentAt).toISOString() });
+  let related = [];
+  async function send() {
+    const isUnopened = await fetchDecisionByKey(request.key).then(({ reason }) => reason === "refused", ({ code }) => code === "not_found");
+    related = isUnopened ? await fetchRelated() : [];
+    requireRelatedConsent(related);
+    return sendOpening(request, true);
+  }
+  return { send, describeWarnings: () => describeRelatedOrders(related) };
+}
+
 export function askRepetition(request) {
+  const repetition = newRepetition(request);
   askConfirmation({
     title: "Repeat the unanswered request?",
     describeBody: () => [
       describeFacts([...listRequestFacts(request), ["Executes", request.body.execute_at ? formatTimeWithCountdown(request.body.execute_at) : "as soon as possible"]]),
       describe("p", { class: "hint" }, "If it has opened a decision, this shows that one. Otherwise it opens the decision now, as first reviewed."),
+      repetition.describeWarnings(),
     ],
     confirmLabel: "Repeat the request",
-    action: () => sendOpening(request, true),
+    action: repetition.send,
   });
 }
 

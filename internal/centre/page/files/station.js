@@ -9,6 +9,7 @@ import { canOperate, findOutage, findStation, hooks, renderers, renderPage, stat
 
 function toggleMember(name) {
   if (!state.group.delete(name)) state.group.add(name);
+  state.groupAction = null;
   renderPage();
 }
 
