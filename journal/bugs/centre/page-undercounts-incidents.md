@@ -19,4 +19,5 @@ nothing after the acknowledgements. The new one showed 11 and 17 both times.
 **Not done.** The centre could ask every member for its vote. That would put a call per member and poll on the links that carry the levels, to gain 4 s on a display.
 
 **Tests.** `internal/centre/page_incidents_test.go`. `internal/testbed/live/page_outage_test.go` runs real processes, and also checks through the page
-the last contact behind a wired relay, the alarms after both wired relays die, and the search for a tower's alarm. It takes 35 s, for which it mostly waits.
+the last contact behind a wired relay, the alarms after both wired relays die, and the search for a tower's alarm. It mostly waits, for about 65 s.
+5ae720cf fails the last two. It passes the first, since a late last contact needs the long keepalives that follow minutes without traffic. `TestIdleFleetShowsTheTrueLastContactAndNoTowerSilentWithoutItsRelays` has those, on the virtual clock.
