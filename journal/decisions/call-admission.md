@@ -53,3 +53,19 @@ copies. A message waits for a frame at each of six hops, which exceeds the 300 m
 The column of refusals alone had somewhat earlier thresholds than the final ones.
 
 **Cost.** A request that a failed relay has swallowed is repeated after 0.5 to 1.2 s, and no longer after 0.3 s. Cancellations keep the short interval.
+
+## GO rates
+
+Simulated on the same seeds, with the fixes to the routes of [calls](../bugs/network/calls-lack-failover.md) and [plans](../bugs/network/plans-for-stations-without-wired-relays.md). The fleets and durations are
+reduced, and each scenario has one seed, so a difference of half a point is within the noise. No run broke a promise.
+
+| Scenario or family | 5ae720cf | After |
+|---|---|---|
+| `wired`, `storm-wired`, `storm-16s`: 400 stations, 20 s | 100% | 100% |
+| `overload`: 200 stations, 30 s | 73.01% | 73.01% |
+| `regional-storm`: 1,000 stations, 30 s | 86.42% | 86.30% |
+| `hurricane`: 200 stations, 100 s | 87.96% | 87.46% |
+| `extreme`, seeds 20001 to 20040 | 64.38% | 64.35% |
+| `incident`, 20001 to 20016 | 93.59% | 93.83% |
+| `faults`, 20001 to 20013 | | Each seed within 0.9 points, and 9 equal |
+| `lossless` and `field`, 20001 to 20003 | | Equal |

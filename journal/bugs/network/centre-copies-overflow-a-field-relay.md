@@ -10,4 +10,13 @@ A cancellation is charged and never left out. [Admission](../../decisions/call-a
 
 **Result.** The same load admitted 713 decisions, all with GO, and no queue dropped a datagram.
 
+**The same cause on a narrow tower.** `TestControlMessagesLeaveRoomForGuaranteedDecisions` failed now and then with its urgent checks. Two centres spend their bursts for all stations of a tower at once, and the copies crossed it again.
+Simulated on towers of 400 kbit/s:
+
+| | Longest backlog offered to a tower, 8 seeds | Seeds with a NO-GO |
+|---|---|---|
+| Before | 0.49 to 0.74 s, and the longest had the NO-GO | 1 of 45 |
+| Copies charged | 0.28 to 0.32 s | 0 of 45 |
+| That, and a centre's burst spread like a station's (not kept: 7% more bytes) | 0.21 to 0.28 s | 0 of 8 |
+
 **Test.** `TestCopiesOfACentresCallsFitTheFieldRelay`.
