@@ -27,7 +27,7 @@ A node has caught up once it has compared with one that has. Some node must be t
 | A majority of all nodes | One tower is the majority of a small fleet, and nobody can count a large one |
 
 **Chosen.** All centres, or a majority of a few witnesses that fail independently. A majority that has missed a revision, and is cut off from all who have it, still starts without it.
-`publish` has then listed those nodes as lagging.
+`publish` has then listed those nodes as lagging. Where the centres are half of the witnesses, [all the others suffice](../bugs/station/small-fleet-never-starts-without-centres.md).
 
 **An isolated tower that restarts as a whole stays out.** Its stations see the same whether or not a key was revoked while they were off, so any rule that starts them in one run starts them
 in the other. An operator can tell the runs apart. A reload counts as that word only if `fleet_file` was written since the start, because reloads also serve tokens and certificates.

@@ -87,7 +87,7 @@ losses and keepalives, so the tail overstates the cost. It was not separated, an
 With the patch in the announcement, the same pair of runs gave a mean of 651 bytes, a median of 631, 1,349 at the 90th percentile and 2,235 at the 99th. 2,272 of the 2,308 stations were under 2 kB.
 Every node had the revision after 2 s, and the GO rate was 0.9997 without and 0.9998 with it. The 1st percentile was -703 bytes, so chance alone spreads the difference by about 1.3 kB each way.
 In traces of 400 idle stations, the tail was the link's repeats during a fade, of keepalives as well as of the revocation's packets. A station's next 300 bytes are the secondary relay's announcement. It stays, since it is what
-defeats a relay that withholds a revision from some members. Counting all bytes in the announcements' seconds was tried as an upper bound, and mostly counted the traffic that follows a start.
+defeats a relay that withholds a revision from some members. (Behind a field relay, [a centre now does that](../bugs/network/revision-is-costly-with-field-relays.md).) Counting all bytes in the announcements' seconds was tried as an upper bound, and mostly counted the traffic that follows a start.
 
 One removal in such a trace cost a tenth of the stations about 5 kB for a new measurement of their links, apparently those of the removed station's tower. That was not traced further.
 

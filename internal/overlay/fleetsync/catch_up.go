@@ -12,7 +12,7 @@ import (
 // with a node that has caught up. After a start of the whole fleet there is none, so these catch up without one:
 //
 //   - a centre that has compared with all other centres, since revisions are published there;
-//   - a node of a witness that has compared with a majority of the witnesses, its own included;
+//   - a node of a witness that has compared with a majority of the witnesses, its own included, or with all that are no centre;
 //   - a node whose sources all take no part in publishing;
 //   - a node whose revision an operator has confirmed.
 
@@ -89,13 +89,17 @@ func (n *Node) canCompleteStart() bool {
 	case f.FindByID(self).IsCentre && !slices.ContainsFunc(f.ListCentres(), func(centre *fleet.Station) bool { return !hasAnswered(centre.ID) }):
 		return true
 	}
-	witnesses, answeredCount := n.listWitnesses(), 0
+	witnesses, answeredCount, silentCentreCount := n.listWitnesses(), 0, 0
 	for _, nodes := range witnesses {
 		if slices.ContainsFunc(nodes, hasAnswered) {
 			answeredCount++
+		} else if f.FindByID(nodes[0]).IsCentre {
+			silentCentreCount++
 		}
 	}
-	return 2*answeredCount > len(witnesses)
+	// In a small fleet the centres are half of the witnesses. A single witness never confirms itself.
+	otherCount := len(witnesses) - len(f.ListCentres())
+	return 2*answeredCount > len(witnesses) || otherCount > 1 && answeredCount+silentCentreCount == len(witnesses)
 }
 
 // listWitnesses returns the nodes of each witness, or nil if this node belongs to none.
@@ -106,7 +110,8 @@ func (n *Node) listWitnesses() [][]fleet.StationID {
 	return nil
 }
 
-// chooseWitnesses returns groups of nodes that fail independently: each centre and wired relay, and then towers up to minWitnessCount.
+// chooseWitnesses returns groups of nodes that fail independently: each centre and wired relay, and then towers up to minWitnessCount,
+// and until the centres are a minority.
 // A station with no tower is a group of its own, and so is each one of a fleet that would otherwise have a single group.
 func chooseWitnesses(f *fleet.Fleet) (witnesses [][]fleet.StationID) {
 	stations := f.Stations()
@@ -123,7 +128,7 @@ func chooseWitnesses(f *fleet.Fleet) (witnesses [][]fleet.StationID) {
 		case !station.CanBeMember():
 		case found:
 			witnesses[witness] = append(witnesses[witness], station.ID)
-		case len(witnesses) < minWitnessCount:
+		case len(witnesses) < max(minWitnessCount, 2*len(f.ListCentres())+1):
 			if station.Tower.Name != "" && !isSingleTower {
 				indexByTower[station.Tower.Name] = len(witnesses)
 			}

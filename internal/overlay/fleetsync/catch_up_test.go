@@ -31,3 +31,14 @@ func TestCentreWithAnotherFileOfTheSameSerialNumberHasAnotherRevision(t *testing
 	revision, isKnown := n.GetCentreRevision(stations[0].ID)
 	require.Equal(t, []any{own.GetRevision() + 1, true}, []any{revision, isKnown})
 }
+
+func TestCentresAreAMinorityOfTheWitnesses(t *testing.T) {
+	const centreCount = 3
+	stations := append([]fleet.Station(nil), newSnapshot(t, 12).Fleet.Stations()...)
+	for index := range stations {
+		stations[index].IsCentre, stations[index].RelayOnly, stations[index].Tower = index < centreCount, false, fleet.Tower{}
+	}
+	f, err := fleet.New(stations)
+	require.NoError(t, err)
+	require.Len(t, chooseWitnesses(f), 2*centreCount+1)
+}

@@ -7,6 +7,7 @@ import (
 	"github.com/pelham-grid/gonogo/internal/base/clock"
 	"github.com/pelham-grid/gonogo/internal/domain/fleet"
 	"github.com/pelham-grid/gonogo/internal/overlay/rpc"
+	"github.com/pelham-grid/gonogo/internal/planning/placement"
 )
 
 // The topology follows from the fleet file, whereas decisions fail over to any path that works. So a node also compares, once for each
@@ -20,7 +21,11 @@ type contactTable struct {
 	heardAfter time.Duration
 	// reported has, at a centre, the revision in each station's last report.
 	reported map[fleet.StationID]fleet.Revision
-	timer    clock.Timer
+	// hasRevision has the peers that have last named at least this node's serial number.
+	hasRevision map[fleet.StationID]bool
+	// isFirstScanDue leaves the first request between two stations to the lower ID, since both usually take a revision at the same time.
+	isFirstScanDue bool
+	timer          clock.Timer
 }
 
 // resetContacts makes every peer due for a comparison at the next scan.
@@ -29,6 +34,7 @@ func (n *Node) resetContacts() {
 		n.config.RPC.Cancel(call)
 	}
 	n.contacts.calls, n.contacts.reported = map[fleet.StationID]rpc.CallID{}, map[fleet.StationID]fleet.Revision{}
+	n.contacts.hasRevision = map[fleet.StationID]bool{}
 }
 
 // restartContacts follows a new revision. The first scan leaves time for the announcements, and at a centre also for the reports.
@@ -39,7 +45,7 @@ func (n *Node) restartContacts(now clock.Now) {
 	case self.IsCentre:
 		delay *= 2
 	case self.CanBeMember() && n.start.isComplete:
-		n.contacts.heardAfter = now.Mono
+		n.contacts.heardAfter, n.contacts.isFirstScanDue = now.Mono, true
 		for _, centre := range f.ListCentres() {
 			n.setCompared(centre.ID, true) // The station's next report has the revision.
 		}
@@ -70,6 +76,15 @@ func (n *Node) isCompared(peer fleet.StationID) bool {
 	return found && call == 0
 }
 
+// isServed reports whether peer needs no secondary announcement. A centre hears the members of a field relay directly,
+// so once both have the revision, that relay cannot withhold it.
+func (n *Node) isServed(peer fleet.StationID) bool {
+	f, hasRevision := n.snapshot.Fleet, n.contacts.hasRevision
+	cell := placement.Get(f).FindAreaCell(peer)
+	return n.isCompared(peer) || cell != nil && !cell.IsWired() && hasRevision[cell.Relay.ID] &&
+		slices.ContainsFunc(f.ListCentres(), func(centre *fleet.Station) bool { return hasRevision[centre.ID] })
+}
+
 // recordReply takes the answer to a poll, an announcement or a contact's request.
 func (n *Node) recordReply(event *rpc.Event, answer *reply) {
 	switch state := answer.status.state; {
@@ -92,8 +107,9 @@ func (n *Node) scanContacts(now clock.Now) {
 	peers := slices.DeleteFunc(n.config.ListHeardPeers(max(now.Mono-contactLifetime, n.contacts.heardAfter)), func(peer fleet.StationID) bool {
 		_, found := n.contacts.calls[peer]
 		station := n.snapshot.Fleet.FindByID(peer)
-		return found || station == nil || isRevisionRecent && station.RelayOnly
+		return found || station == nil || isRevisionRecent && station.RelayOnly || n.contacts.isFirstScanDue && station.CanBeMember() && peer < n.config.Self
 	})
+	n.contacts.isFirstScanDue = false
 	slices.Sort(peers)
 	for _, peer := range peers[:min(len(peers), maxContactsPerScan)] {
 		call := rpc.Call{Peers: []fleet.StationID{peer}, Priority: n.getComparisonPriority(), Timeout: contactTimeout, IsDirect: true, Owner: &n.contacts}

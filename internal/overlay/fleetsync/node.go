@@ -103,9 +103,9 @@ func (n *Node) SetSnapshot(now clock.Now, snapshot *Snapshot) {
 	isFetched := n.verifying != nil
 	n.snapshot, n.verifying = snapshot, nil
 	maps.DeleteFunc(n.downloads, func(_ fleet.StationID, d download) bool { return now.Mono-d.askedAt > maxPageTimeouts*pageTimeout })
+	n.restartContacts(now)
 	n.restartTransfers()
 	n.announceRevision(now, previous)
-	n.restartContacts(now)
 	// A poll passes a copied file on to the sources, and shows whether the revision has cut this node off.
 	if !isFetched || slices.ContainsFunc(append(slices.Clone(n.listSources()), n.config.Self), func(id fleet.StationID) bool {
 		before := previous.Fleet.FindByID(id)
@@ -207,7 +207,7 @@ func (n *Node) announceRevision(now clock.Now, previous *Snapshot) {
 	}
 	if later := slices.Concat(after.secondaryDependents[self], before.secondaryDependents[self]); len(later) > 0 {
 		n.announcementTimer.Fire = func(now clock.Now) {
-			announce(now, request{}, slices.DeleteFunc(later, n.isCompared), secondaryTimeout, true)
+			announce(now, request{}, slices.DeleteFunc(later, n.isServed), secondaryTimeout, true)
 		}
 		n.timers.Expedite(&n.announcementTimer, now.Mono+secondaryDelay)
 	}

@@ -69,6 +69,7 @@ func (n *Node) removeTransfer(t *transfer) {
 
 // compareSerial takes in that peer claims to have serial.
 func (n *Node) compareSerial(peer fleet.StationID, serial fleet.Serial) {
+	n.contacts.hasRevision[peer] = serial >= n.snapshot.Fleet.GetSerial()
 	if t := n.findTransfer(peer); t != nil {
 		t.serial = serial
 	} else if serial > n.snapshot.Fleet.GetSerial() && (len(n.transfers) < maxTransfers || slices.Contains(n.listSources(), peer)) {
@@ -89,6 +90,10 @@ func (n *Node) restartTransfers() {
 	for _, t := range previous {
 		if n.config.RPC.Cancel(t.call); n.snapshot.Fleet.FindByID(t.peer) != nil {
 			n.compareSerial(t.peer, t.serial)
+			// The source of the revision needs no comparison, unless its state may complete the start.
+			if n.start.isComplete && t.serial == n.snapshot.Fleet.GetSerial() && slices.Contains(n.listSources(), t.peer) {
+				n.setCompared(t.peer, true)
+			}
 		}
 	}
 }
