@@ -1,7 +1,9 @@
 package api
 
 import (
+	"bytes"
 	"context"
+	"io"
 	"net/http"
 	"runtime"
 	"sync"
@@ -24,6 +26,8 @@ const (
 	// maxLargeRequests bounds those of all tokens.
 	maxLargeRequests = 16
 	maxTurnWait      = 5 * time.Second
+	// prefetchBytesPerToken bounds the bodies of one token that are read before their turns.
+	prefetchBytesPerToken = 2 << 20
 )
 
 // requestClass says which limits apply to an operation.
@@ -48,7 +52,7 @@ var classByOperation = map[string]requestClass{
 }
 
 // tokenTurns keeps one token's requests from delaying those of another.
-type tokenTurns struct{ decoding, large *semaphore.Weighted }
+type tokenTurns struct{ decoding, large, prefetchedBytes *semaphore.Weighted }
 
 // admission is what an admitted request holds. Only the request's goroutine may end it.
 type admission struct {
@@ -62,7 +66,7 @@ type admission struct {
 func (s *server) serveIfAdmitted(writer http.ResponseWriter, request *http.Request, operationID string, serve func()) {
 	from := getCaller(request.Context())
 	defer from.admission.end()
-	if err := s.admitRequest(request.Context(), from, operationID); err != nil {
+	if err := s.admitRequest(request, from, operationID); err != nil {
 		from.admission.end()
 		s.describeError(err).write(writer)
 		return
@@ -70,8 +74,8 @@ func (s *server) serveIfAdmitted(writer http.ResponseWriter, request *http.Reque
 	serve()
 }
 
-func (s *server) admitRequest(ctx context.Context, from *caller, operationID string) error {
-	scope, class := scopeByOperation[operationID], classByOperation[operationID]
+func (s *server) admitRequest(request *http.Request, from *caller, operationID string) error {
+	ctx, scope, class := request.Context(), scopeByOperation[operationID], classByOperation[operationID]
 	isController := from.grant != nil && from.grant.HasScope(access.ScopeControl)
 	if operationID == "events" && from.request.URL.Query().Get("role") == string(client.RoleController) {
 		if err := s.requireScope(ctx, access.ScopeControl, "the controller role"); err != nil {
@@ -105,10 +109,37 @@ func (s *server) admitRequest(ctx context.Context, from *caller, operationID str
 		}
 		from.admission.connection = connection
 	}
-	if from.admission.class = class; class != classCritical && !s.acquireTurns(ctx, from) {
+	if from.admission.class = class; class == classCritical {
+		return nil
+	}
+	// No turn waits for a slow or broken link, while the token's budget has room for the body.
+	if budget, size := s.getTokenTurns(from.grant).prefetchedBytes, getPrefetchSize(request); size > 0 && budget.TryAcquire(size) {
+		defer budget.Release(size)
+		if err := prefetchBody(request, size); err != nil {
+			return decision.NewRetryError(decision.CodeUnavailable, "cannot read the request body: %v", err)
+		}
+	}
+	if !s.acquireTurns(ctx, from) {
 		return describeOverload(from.request, "other requests have occupied the node for "+maxTurnWait.String())
 	}
 	return nil
+}
+
+func getPrefetchSize(request *http.Request) int64 {
+	if request.ContentLength < 0 {
+		return maxBodyBytes
+	}
+	return min(request.ContentLength, maxBodyBytes)
+}
+
+// prefetchBody moves up to size bytes of the request's body into memory.
+func prefetchBody(request *http.Request, size int64) error {
+	content, err := io.ReadAll(io.LimitReader(request.Body, size))
+	request.Body = struct {
+		io.Reader
+		io.Closer
+	}{io.MultiReader(bytes.NewReader(content), request.Body), request.Body}
+	return err
 }
 
 func describeOverload(request *http.Request, cause string) error {
@@ -154,7 +185,7 @@ func (s *server) getTokenTurns(grant *access.Grant) tokenTurns {
 	if known, isKnown := s.turnsByGrant.Load(grant); isKnown {
 		return known.(tokenTurns)
 	}
-	turns, isKnown := s.turnsByGrant.LoadOrStore(grant, tokenTurns{semaphore.NewWeighted(turnsPerToken), semaphore.NewWeighted(turnsPerToken)})
+	turns, isKnown := s.turnsByGrant.LoadOrStore(grant, tokenTurns{semaphore.NewWeighted(turnsPerToken), semaphore.NewWeighted(turnsPerToken), semaphore.NewWeighted(prefetchBytesPerToken)})
 	if !isKnown && grant != nil {
 		context.AfterFunc(grant.Revoked, func() { s.turnsByGrant.Delete(grant) })
 	}
