@@ -31,7 +31,8 @@ func TestReloadOfACopiedFileStartsAStationThatIsFetching(t *testing.T) {
 		return string(output)
 	}
 	testutil.WaitUntil(t, "the node listens for reloads", func() bool {
-		sockets, err := os.ReadFile("/proc/net/unix")
+		// /proc/net follows the main thread, which another test may have left in a network namespace of its own.
+		sockets, err := os.ReadFile("/proc/" + strconv.Itoa(f.processes["hazel"].Process.Pid) + "/net/unix")
 		return err == nil && strings.Contains(string(sockets), "@gonogo/reload/"+strconv.Itoa(f.processes["hazel"].Process.Pid)+"\n")
 	})
 	require.Contains(t, reload(), "goes on fetching")
