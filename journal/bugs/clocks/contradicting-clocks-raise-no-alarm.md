@@ -12,7 +12,7 @@ But `time_unverified` says only that the time cannot be shown, which is true in 
 followed a member to a time that a quorum of wall clocks denies, or if a relay has reported a pause that the timers ignored because no wall clock confirmed it.
 
 **Cost.** The timely twin of each run raises the alarm too: two of the scripts. A jump of one tower's clocks thus raises it for every decision that is running at a wired relay.
-No other test of clocks or pauses changed. An independent model's comparison of 320 simulated pauses and steps, with and without the rule, found one more case:
+No other test of clocks or pauses changed. An independent model's comparison of 296 simulated pauses and steps, with and without the rule, found one more case:
 a tower with a field relay is paused, and its wall clocks are still behind at the execution. Its members then follow another tower's, and raise the alarm although they are on time.
 
 **Not fixed.** The switch itself is still mistimed. A pause that no running node sees, and a late member that loses its disk before any exchange, leave no evidence at any node.
