@@ -71,7 +71,8 @@ func (e *TransportError) Error() string { return "no response from the station: 
 func (e *TransportError) Unwrap() error { return e.Err }
 
 // IndeterminateError means that Open failed after a request with its key may have reached a node, so the
-// decision may exist. Repeat the request with IdempotencyKey to find out without opening a second one.
+// decision may exist. Repeat the request with IdempotencyKey to find out without opening a second one. The repeat
+// must name every member, also the station that took the request.
 type IndeterminateError struct {
 	IdempotencyKey string
 	// Err is the last error. It is not unwrapped if it is a refusal, because the refusal of one request
@@ -81,9 +82,9 @@ type IndeterminateError struct {
 
 func (e *IndeterminateError) Error() string {
 	if GetErrorCode(e.Err) == CodeBusy {
-		return "the node is busy, and an earlier request may have opened the decision; repeat the request at this node, or elsewhere with every member named, with idempotency key " + e.IdempotencyKey + ": " + e.Err.Error()
+		return "the node is busy, and an earlier request may have opened the decision; repeat the request with every member named, the station that took it included, and with idempotency key " + e.IdempotencyKey + ": " + e.Err.Error()
 	}
-	return "the decision may have been opened; repeat the request at this node, or elsewhere with every member named, with idempotency key " + e.IdempotencyKey + ": " + e.Err.Error()
+	return "the decision may have been opened; repeat the request with every member named, the station that took it included, and with idempotency key " + e.IdempotencyKey + ": " + e.Err.Error()
 }
 
 func (e *IndeterminateError) Unwrap() error {

@@ -25,6 +25,10 @@ func (s *stationSession) runAttempts(ctx context.Context, request client.OpenReq
 	request.IdempotencyKey, request.IsNewKey = firstKey, request.IdempotencyKey == ""
 	for attempt := 1; ; attempt++ {
 		decided, err := s.runAttempt(ctx, request, needsConfirmation)
+		if err == nil && s.spreadRefusal(ctx, decided) {
+			fmt.Fprintln(s.stderr, display.Escape(fmt.Sprintf("decision %s was stopped by an earlier refusal of its key; repeating the request", decided.ID)))
+			decided, err = s.runAttempt(ctx, request, needsConfirmation)
+		}
 		if indeterminate, ok := errors.AsType[*client.IndeterminateError](err); ok {
 			indeterminate.IdempotencyKey = firstKey
 		}
@@ -67,6 +71,16 @@ func (s *stationSession) runAttempt(ctx context.Context, request client.OpenRequ
 	}
 	decided.Repeated = opened.Repeated
 	return decided, nil
+}
+
+// spreadRefusal reports whether the members have ended decided for a refusal that its initiator lacked, and its key is still free.
+// The read passes that refusal to the initiator, so a repeat gets the conflict that client.Client.Open needs to name it.
+func (s *stationSession) spreadRefusal(ctx context.Context, decided client.Decision) bool {
+	if decided.Reason != client.ReasonRefused {
+		return false
+	}
+	state, err := s.GetActionState(ctx, decided.ID)
+	return err == nil && state.MaySwitch && state.Attempt == decided.ID
 }
 
 // isRetryable excludes a cancellation: whoever voted NO is asked again, but whoever cancelled is not. It
