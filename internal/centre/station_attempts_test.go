@@ -40,66 +40,87 @@ func TestExactlyOneOfSimultaneousAttemptsSwitches(t *testing.T) {
 	}
 }
 
-// Every attempt repeats one centre key or retries an earlier attempt, and includes one member whose disk stays intact.
+// An action whose quorum has lost its disks has no further retry. Such a seed runs again with that quorum's disks kept, and only
+// an action that has switched counts.
 func TestRandomAttemptsAndFaultsSwitchAtMostOnce(t *testing.T) {
 	testutil.SkipIfShort(t)
 	const seedCount = 60
-	switchedCount, lostQuorumCount := 0, 0
+	switchedCount := 0
 	for seed := range uint64(seedCount) {
-		runStations(t, 5, func(t *testing.T, f *virtualFleet) {
-			random := rand.New(rand.NewPCG(seed, 18))
-			running, ids := f.stations, []decision.ID{{}}
-			// firstGroups has the members of each first attempt but running[0], which keeps its disk.
-			var firstGroups [][2]*virtualNode
-			isReplaced := map[*virtualNode]bool{}
-			for step := range 25 {
-				index := random.IntN(len(running))
-				switch station := running[index]; random.IntN(8) {
-				case 0:
+		hasSwitched, isUnavailable := runRandomAttempts(t, seed, true)
+		if !hasSwitched && isUnavailable {
+			hasSwitched, _ = runRandomAttempts(t, seed, false)
+		}
+		if hasSwitched {
+			switchedCount++
+		}
+	}
+	if switchedCount < seedCount*9/10 {
+		t.Errorf("the action switched with %d of %d seeds, expected at least 90%%", switchedCount, seedCount)
+	}
+}
+
+// runRandomAttempts opens attempts that each repeat one centre key or retry an earlier attempt, and include one member whose disk stays
+// intact. Without canLoseQuorum, a restart replaces each disk loss that would complete that of a first group's quorum.
+// isUnavailable means that a retry after the faults found no quorum, which requires such a loss.
+func runRandomAttempts(t *testing.T, seed uint64, canLoseQuorum bool) (hasSwitched, isUnavailable bool) {
+	runStations(t, 5, func(t *testing.T, f *virtualFleet) {
+		random := rand.New(rand.NewPCG(seed, 18))
+		running, ids := f.stations, []decision.ID{{}}
+		// firstGroups has the members of each first attempt but running[0], which keeps its disk.
+		var firstGroups [][2]*virtualNode
+		isReplaced := map[*virtualNode]bool{}
+		// isQuorumLost also counts the disk of further, which may be nil.
+		isQuorumLost := func(further *virtualNode) bool {
+			return slices.ContainsFunc(firstGroups, func(group [2]*virtualNode) bool {
+				return (isReplaced[group[0]] || group[0] == further) && (isReplaced[group[1]] || group[1] == further)
+			})
+		}
+		for step := range 25 {
+			index := random.IntN(len(running))
+			switch station := running[index]; random.IntN(8) {
+			case 0:
+				station.restartOn(station.disk)
+			case 1:
+				if index > 0 && (canLoseQuorum || !isQuorumLost(station)) {
+					station.restartOn(newVirtualDisk())
+					isReplaced[station] = len(ids) > 1
+				} else if index > 0 {
 					station.restartOn(station.disk)
-				case 1:
-					if index > 0 {
-						station.restartOn(newVirtualDisk())
-						isReplaced[station] = len(ids) > 1
-					}
-				case 2:
-					station.cutLink(time.Hour)
-					station.scheduleInput(time.Duration(random.IntN(12))*time.Second, func(clock.Now) { station.cutLink(0) })
-				default:
-					request := centreRequest
-					if previous := ids[random.IntN(len(ids))]; !previous.IsZero() {
-						request = decision.Request{RetryOf: previous, IdempotencyKey: []string{"", fmt.Sprint(step)}[random.IntN(2)]}
-					}
-					request.Vote = []protocol.Vote{protocol.VoteNone, protocol.VoteYes, protocol.VoteNo}[random.IntN(3)]
-					other := running[1+random.IntN(len(running)-1)]
-					if id, err := station.tryAttempt(request, running[0], other); err == nil {
-						if ids = append(ids, id); request.RetryOf.IsZero() && station != other {
-							firstGroups = append(firstGroups, [2]*virtualNode{station, other})
-						}
+				}
+			case 2:
+				station.cutLink(time.Hour)
+				station.scheduleInput(time.Duration(random.IntN(12))*time.Second, func(clock.Now) { station.cutLink(0) })
+			default:
+				request := centreRequest
+				if previous := ids[random.IntN(len(ids))]; !previous.IsZero() {
+					request = decision.Request{RetryOf: previous, IdempotencyKey: []string{"", fmt.Sprint(step)}[random.IntN(2)]}
+				}
+				request.Vote = []protocol.Vote{protocol.VoteNone, protocol.VoteYes, protocol.VoteNo}[random.IntN(3)]
+				other := running[1+random.IntN(len(running)-1)]
+				if id, err := station.tryAttempt(request, running[0], other); err == nil {
+					if ids = append(ids, id); request.RetryOf.IsZero() && station != other {
+						firstGroups = append(firstGroups, [2]*virtualNode{station, other})
 					}
 				}
-				f.runFor([]time.Duration{0, virtualLinkDelay, time.Second, attemptDeadline / 2}[random.IntN(4)])
 			}
-			f.runFor(attemptDeadline + alarmTime)
-			// With the faults over, one of these retries switches unless an earlier attempt may have. A quorum with new disks may have lost one.
-			isUnavailable := false
-			for _, id := range ids[1:] {
-				_, err := running[0].tryAttempt(decision.Request{RetryOf: id}, running...)
-				isUnavailable = isUnavailable || decision.GetErrorCode(err) == decision.CodeUnavailable
-			}
-			if isUnavailable && len(f.hasGo) == 0 && slices.ContainsFunc(firstGroups, func(group [2]*virtualNode) bool { return isReplaced[group[0]] && isReplaced[group[1]] }) {
-				lostQuorumCount++
-			}
-			f.runFor(attemptDeadline + alarmTime)
-			if len(f.hasGo) > 1 {
-				t.Errorf("seed %d: %d attempts have GO, expected at most 1", seed, len(f.hasGo))
-			}
-			switchedCount += len(f.hasGo)
-		})
-	}
-	if switchedCount+lostQuorumCount < seedCount*9/10 {
-		t.Errorf("the action switched with %d of %d seeds, and lost the disks of a quorum with %d, expected at least 90%% in all", switchedCount, seedCount, lostQuorumCount)
-	}
+			f.runFor([]time.Duration{0, virtualLinkDelay, time.Second, attemptDeadline / 2}[random.IntN(4)])
+		}
+		f.runFor(attemptDeadline + alarmTime)
+		// With the faults over, one of these retries switches unless an earlier attempt may have.
+		for _, id := range ids[1:] {
+			_, err := running[0].tryAttempt(decision.Request{RetryOf: id}, running...)
+			isUnavailable = isUnavailable || decision.GetErrorCode(err) == decision.CodeUnavailable
+		}
+		f.runFor(attemptDeadline + alarmTime)
+		if hasSwitched = len(f.hasGo) > 0; len(f.hasGo) > 1 {
+			t.Errorf("seed %d: %d attempts have GO, expected at most 1", seed, len(f.hasGo))
+		}
+		if isUnavailable && !hasSwitched && !isQuorumLost(nil) {
+			t.Errorf("seed %d: a retry is unavailable although every quorum has a member with its disk", seed)
+		}
+	})
+	return hasSwitched, isUnavailable
 }
 
 func TestMemberThatSwitchedRefusesARetryWithAFalseProof(t *testing.T) {

@@ -14,9 +14,15 @@ that is dated within an hour after its loss.
 **Failed attempt.** Keeping the lower ID as a quorum, and never counting a replacement. The search switches twice all the same, since a first attempt runs no round.
 
 **Cost.** While one member of a pair is down, a retry is `unavailable`, a cancellation is incomplete, and exit code 3 is 13. Until now that held only for the lower ID.
-An action whose quorum has lost its disks has no further retry: 4 of the 60 seeds of `TestRandomAttemptsAndFaultsSwitchAtMostOnce`, which now counts those apart.
+An action whose quorum has lost its disks has no further retry: 5 of the 60 seeds of `TestRandomAttemptsAndFaultsSwitchAtMostOnce`. Counting those as successes loosened its threshold.
+It now runs each again with the quorum's disks kept, and counts only switches: 55 of 60, against 56 at 5ae720cf.
 
-**What remains.** In a fleet whose slow clocks make it seconds old, an empty disk looks like a first one, and is no known replacement.
+A station that is added to a running fleet looks like a replacement. A group of only such stations gets `timeout` in place of `invalid` or `infeasible`, for `retention_days`
+(`TestKnownIssueRefusalTimesOutIfEveryMemberWasAddedToARunningFleet`). Letting a centre's reply confirm the refusal was tried: a centre does not know that its own disk is
+new, and so confirmed the refusal of a step that had switched.
+
+**What remains.** In a fleet whose slow clocks make it seconds old, an empty disk looks like a first one, and is no known replacement
+(`TestKnownIssueLostSwitchIsRetriedWhileSlowClocksMakeTheFleetLookNew`).
 
 **Tests.** The searches of 2 members with a disk loss, the scripts "a pair retries only with both members" and "the whole group vouches for nothing once a quorum has new disks",
 and `TestLostSwitchIsNotRetriedWhileEveryClockIsSlow`.
