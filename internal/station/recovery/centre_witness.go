@@ -219,6 +219,10 @@ func (r *Reconciler) receiveCentreAnswer(now clock.Now, answer *item) {
 	for _, set := range state.memberStateSets.listSets() {
 		*set &= e.Others | e.Self
 	}
+	if state.report.Group == protocol.GroupNone {
+		// A centre of 0.5.0 omits the group, and the other members' missed and timeUnverified. Their switched alone would hide those alarms.
+		state.memberStateSets.switched &= e.Self
+	}
 	if r.checkForLostWrites(now, record, state) {
 		r.retainEntry(now, e)
 	}
