@@ -7,4 +7,6 @@
 - **Failed attempts:** Letting every node defer to lower IDs delayed the centre's first scan, and a station that was cut off from its relay missed the revision. Taking "has compared" for "has the revision" would have skipped the members of a relay that refuses it.
 - **Cost:** A station whose only informed neighbour has a higher ID gets the revision 2 s later. A member waits for its poll, up to 10 minutes, if its field relay lies and no centre hears it.
 - **Result:** Simulated, seed 1: the mean went from 3,756 to 1,835 bytes, and the median from 1,657 to 798. The comparisons fell to 983.
+  Seeds 2 and 3 gave means of 1,810 and 3,209, and medians of 846 and 769. 5ae720cf has 935 and 1,539 (medians 671 and 591), without its secondary announcements.
+- **Still above the budget:** seed 3. The test samples only the about 90 stations that are in no decision, and 11 of them had 2 kB or more, up to 41 kB. A field relay still compares with each relay that it hears, which is what spreads a revision along every link.
 - **Tests:** `TestRevisionCostsLittleWithOnlyFieldRelays` (2,279 bytes before, 1,425 after), `TestSecondaryRelayAnnouncesForAFieldRelayThatLacksTheRevision`.
