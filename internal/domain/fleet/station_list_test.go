@@ -20,6 +20,9 @@ func TestStationListVariantsGiveTheSameFleet(t *testing.T) {
 		{"north,,,", "north,None,,"},
 		{"north,,,", "north,no,N/A,"},
 		{"north,,,", "north,—,-,"},
+		{"north,,,", "north,(none),,"},
+		{"north,,,", "north,None.,[n/a],"},
+		{"north,,,", "north,No backup,,"},
 		{"KEY3,,", "KEY3,n/a,"},
 		{"backup_tower", "Tower (backup)"},
 		{"backup_link_rate", "Link rate [Backup]"},
@@ -46,6 +49,7 @@ func TestAmbiguousStationListIsRefused(t *testing.T) {
 		`line 1: column "Tower (standby)" may not mean tower`:    {",tower,", ",Tower (standby),"},
 		`line 1: column "Public key (old)" may not mean`:         {"public_key", "Public key (old)"},
 		`line 1: column "Metered (backup)" may not mean metered`: {"metered", "Metered (backup)"},
+		`line 4: tower "NO" may be a name or mean no tower`:      {"KEY3,,", "KEY3,NO,"},
 		`line 3: tower "north." differs from "north" only`:       {"KEY2,north", "KEY2,north."},
 		`line 3: tower "ｎｏｒｔｈ" differs from "north" only`:        {"KEY2,north", "KEY2,ｎｏｒｔｈ"},
 	} {

@@ -39,7 +39,7 @@ var (
 	otherQualifierPattern  = regexp.MustCompile(`(?i)\b(secondary|2nd|2|stand-?by|spare|reserve|fallback|failover|alt|alternat\w+|old|previous|former)\b`)
 	numberedPattern        = regexp.MustCompile(`^#\d`)
 	// noLinkPattern matches what people write for an absent tower or link.
-	noLinkPattern = regexp.MustCompile(`(?i)^(none|no|false|null|nil|n/a|n\.a\.?|not applicable|\p{Pd}+)$`)
+	noLinkPattern = regexp.MustCompile(`(?i)^[(\[<]?(none|no( backup| tower)?( link)?|false|null|nil|n/a|n\.a|not applicable|\p{Pd}+)\.?[)\]>]?$`)
 )
 
 // heading is one cell of a header.
@@ -207,6 +207,9 @@ func (t *table) addRow(record []string, header []heading, line int) {
 		return
 	}
 	t.shapes = append(t.shapes, rowShape{firstCell: strings.TrimSpace(record[0]), cellCount: len(record)})
+	if strings.EqualFold(cells[columnTower], "no") { // It abbreviates north-east or north-west in several languages.
+		t.problems.addLine(line, "tower %q may be a name or mean no tower; leave it empty, or give a longer name", cells[columnTower])
+	}
 	for _, column := range [...]int{columnTower, columnBackupAddress, columnBackupTower, columnBackupTowerRate, columnBackupLinkRate, columnBackupLinkDelay} {
 		if noLinkPattern.MatchString(cells[column]) {
 			cells[column] = ""

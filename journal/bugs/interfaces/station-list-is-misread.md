@@ -5,4 +5,5 @@
 - **Cause:** Any text is a name, and any bracket in a heading was taken for a unit.
 - **Fix:** Words for "none" are empty cells, and `(backup)` selects the backup column. The ambiguous forms are refused with their line.
 - **Failed attempts:** Refusing every `#` and every short row also refused the name `#4: yard`, and lists that are typed without trailing commas. A `#` before a digit is now data unless the previous fleet has the name without it. Short rows are accepted if most rows are short.
+- **Found later,** by another model's test of the fix: the tower `NO`, among `NW` and `SO`, was silently dropped, and `(none)` still declared a link. The first is now refused, and the second is empty.
 - **Tests:** `TestStationListVariantsGiveTheSameFleet`, `TestAmbiguousStationListIsRefused`.
