@@ -104,7 +104,7 @@ func New(config Config) *Centre {
 	c.collector = &collector{
 		node: config.Node, db: c.db, readClock: config.ReadClock, stations: c.Stations, logger: config.Logger, malformedLog: rate.Sometimes{Interval: time.Minute},
 		alarmReports: make(chan ReceivedReport, maxQueuedReports), otherReports: make(chan ReceivedReport, maxQueuedReports),
-		requests: make(chan rpc.Event, maxQueuedRequests), livenessRequests: make(chan rpc.Event, maxQueuedRequests),
+		requests: make(chan rpc.Event, maxQueuedRequests), livenessRequests: make(chan livenessRequest, maxQueuedRequests),
 	}
 	return c
 }

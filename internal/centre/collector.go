@@ -27,7 +27,8 @@ type collector struct {
 	malformedLog rate.Sometimes
 
 	alarmReports, otherReports      chan ReceivedReport
-	requests, livenessRequests      chan rpc.Event
+	requests                        chan rpc.Event
+	livenessRequests                chan livenessRequest
 	reportCount, droppedReportCount atomic.Uint64
 }
 
@@ -38,7 +39,7 @@ func (c *Centre) HandleEvent(event rpc.Event) {
 	} else if event.Type == rpc.EventRequest && event.Kind == rpc.KindReport {
 		c.collector.queueReport(&event)
 	} else if event.Type == rpc.EventRequest && event.Kind == rpc.KindLiveness {
-		tryEnqueue(c.collector.livenessRequests, event)
+		tryEnqueue(c.collector.livenessRequests, livenessRequest{event, c.contacts.findEarliestArrival()})
 	} else if event.Type == rpc.EventRequest {
 		tryEnqueue(c.collector.requests, event)
 	}
@@ -54,7 +55,8 @@ func (c *collector) queueReport(event *rpc.Event) {
 		})
 		return
 	}
-	c.stations.contacts.recordContact(report.From)
+	report.arrivedAt = c.stations.contacts.findEarliestArrival()
+	c.stations.contacts.recordContact(report.From, report.arrivedAt)
 	if report.Traffic != nil {
 		c.stations.traffic.Store(report.From, report.Traffic)
 	}

@@ -16,6 +16,8 @@ const (
 	pauseCheckInterval = 500 * time.Millisecond
 	// minPause between two readings of the running time means that the process did not run.
 	minPause = 3 * time.Second
+	// pauseDrainTime after a pause, the node has read each datagram that has waited in its socket.
+	pauseDrainTime = 2 * time.Second
 	// relayedContactLifetime lets a relay repeat its list, which it sends every 10 s, twice.
 	relayedContactLifetime = 12 * time.Second
 )
@@ -27,6 +29,9 @@ type contactLog struct {
 	runningTime time.Duration
 	readAt      time.Time
 	contacts    map[fleet.StationID]contact
+	// A datagram that is read before drainedAt, a running time, may have arrived as early as pausedAt.
+	pausedAt  time.Time
+	drainedAt time.Duration
 }
 
 type contact struct {
@@ -55,6 +60,10 @@ func (l *contactLog) readRunningTime() time.Duration {
 		l.runningTime += elapsed
 		return l.runningTime
 	}
+	if l.runningTime >= l.drainedAt {
+		l.pausedAt = now.Add(-elapsed)
+	}
+	l.drainedAt = l.runningTime + pauseDrainTime
 	// A station whose reports have timed out sends the next one only at its heartbeat.
 	for station, last := range l.contacts {
 		if last.silentAt > l.runningTime {
@@ -73,14 +82,29 @@ func (l *contactLog) checkForPause(context.Context) error {
 	return nil
 }
 
-func (l *contactLog) recordContact(station fleet.StationID) { l.setContact(station, false) }
-
-func (l *contactLog) recordRelayedContact(station fleet.StationID) { l.setContact(station, true) }
-
-func (l *contactLog) setContact(station fleet.StationID, isRelayed bool) {
+// findEarliestArrival returns the earliest time at which a request that the node has just read can have reached its socket.
+func (l *contactLog) findEarliestArrival() time.Time {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	l.contacts[station] = contact{silentAt: l.readRunningTime() + silenceTimeout, heardAt: time.Now(), isRelayed: isRelayed}
+	if l.readRunningTime() < l.drainedAt {
+		return l.pausedAt
+	}
+	return l.readAt
+}
+
+// recordContact takes the result of findEarliestArrival.
+func (l *contactLog) recordContact(station fleet.StationID, arrivedAt time.Time) {
+	l.setContact(station, arrivedAt, false)
+}
+
+func (l *contactLog) recordRelayedContact(station fleet.StationID) {
+	l.setContact(station, time.Now(), true)
+}
+
+func (l *contactLog) setContact(station fleet.StationID, arrivedAt time.Time, isRelayed bool) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.contacts[station] = contact{silentAt: l.readRunningTime() + silenceTimeout, heardAt: arrivedAt, isRelayed: isRelayed}
 }
 
 // takeExpiredRelayed returns, once and in order of ID, up to limit stations whose last contact is a relay's from over relayedContactLifetime ago.

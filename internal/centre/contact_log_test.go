@@ -20,12 +20,28 @@ func TestPauseOfTheCentreIsNoSilenceOfAStation(t *testing.T) {
 			}
 			require.Equal(t, expected, []bool{log.isSilent(stationID), log.isSilent(partnerID)}, "silence")
 		}
-		log.recordContact(partnerID)
+		log.recordContact(partnerID, log.findEarliestArrival())
 		requireSilenceAfter(20*time.Second, false, false)
-		log.recordContact(stationID)
+		log.recordContact(stationID, log.findEarliestArrival())
 		requireSilenceAfter(14*time.Second, false, true)
 		time.Sleep(42 * time.Second)
 		requireSilenceAfter(29*time.Second, false, true)
 		requireSilenceAfter(2*time.Second, true, true)
+	})
+}
+
+func TestReportThatHasWaitedInTheSocketIsDatedBeforeThePause(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var log contactLog
+		log.restoreSilence(nil)
+		pausedAt := time.Now()
+		for range 2 {
+			time.Sleep(time.Minute)
+			require.Equal(t, pausedAt, log.findEarliestArrival())
+		}
+		log.recordContact(stationID, pausedAt)
+		require.False(t, log.hasRecentContact(stationID), "contact after the queued report")
+		time.Sleep(pauseDrainTime)
+		require.Equal(t, time.Now(), log.findEarliestArrival())
 	})
 }

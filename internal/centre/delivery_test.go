@@ -21,6 +21,7 @@ import (
 	"github.com/pelham-grid/gonogo/internal/domain/fleet"
 	"github.com/pelham-grid/gonogo/internal/domain/protocol"
 	"github.com/pelham-grid/gonogo/internal/overlay/rpc"
+	"github.com/pelham-grid/gonogo/internal/station/action"
 	"github.com/pelham-grid/gonogo/internal/station/feed"
 )
 
@@ -92,6 +93,8 @@ func newDeliveryTest(t *testing.T, seed uint64, loss float64) *deliveryTest {
 func (d *deliveryTest) GetHealth(clock.Now) feed.Health { return d.health }
 
 func (*deliveryTest) GetDiskHistory(clock.Now) feed.DiskHistory { return feed.DiskHistory{} }
+
+func (*deliveryTest) LoadCancelledActions(time.Time) ([]action.State, error) { return nil, nil }
 
 func (*deliveryTest) DeclareDiskLost(clock.Now) {}
 

@@ -52,7 +52,7 @@ func TestGreetingsEndOnlyIfTooManyAreUnanswered(t *testing.T) {
 			c.contacts.restoreSilence(nil)
 			c.Node = greetedNode{fleet: stations, observeCall: func(station fleet.StationID) {
 				if callCount++; station%deadInterval != 0 {
-					c.contacts.recordContact(station)
+					c.contacts.recordContact(station, c.contacts.findEarliestArrival())
 				}
 			}}
 			c.greetStations(t.Context())

@@ -52,13 +52,26 @@ func SaveLiveness(db *database.Database, stations *fleet.Fleet, now time.Time, r
 	return replies, heard, err
 }
 
+// livenessRequest has the result of contactLog.findEarliestArrival.
+type livenessRequest struct {
+	event     rpc.Event
+	arrivedAt time.Time
+}
+
 // serveLiveness answers the queued requests of rpc.KindLiveness until ctx ends. After a failed write it answers none, and the
 // stations send their own heartbeats.
 func (c *collector) serveLiveness(ctx context.Context) {
 	for {
-		requests := takeBatch(ctx, maxQueuedRequests, c.livenessRequests, nil)
-		if requests == nil {
+		queued := takeBatch(ctx, maxQueuedRequests, c.livenessRequests, nil)
+		if queued == nil {
 			return
+		}
+		// A list that has waited for a pause or the disk says nothing about the present, and its relay sends a newer one.
+		var requests []rpc.Event
+		for _, request := range queued {
+			if time.Since(request.arrivedAt) < minPause {
+				requests = append(requests, request.event)
+			}
 		}
 		replies, heard, err := SaveLiveness(c.db, c.node.GetFleet(), c.readClock(), requests)
 		if err != nil {

@@ -18,6 +18,16 @@ type ReceivedReport struct {
 	From fleet.StationID
 	*feed.Report
 	Request rpc.Request
+	// arrivedAt is the result of contactLog.findEarliestArrival. It is zero if the report has waited nowhere, as in the simulator.
+	arrivedAt time.Time
+}
+
+// getQueueTime returns for how long the report may have waited for a pause or the disk of the centre.
+func (r ReceivedReport) getQueueTime() time.Duration {
+	if r.arrivedAt.IsZero() {
+		return 0
+	}
+	return time.Since(r.arrivedAt)
 }
 
 // DecodeReport reads a request of rpc.KindReport.
@@ -57,7 +67,7 @@ func SaveReports(db *database.Database, now time.Time, reports []ReceivedReport)
 			}
 			lag, isLagKnown := report.GetLag()
 			if station.HasBacklog = lag > 0 || !isLagKnown; isLagKnown && isCurrentSeries && !acknowledgement.MustResume {
-				station.DeliveredUntil = now.Add(-lag)
+				station.DeliveredUntil = now.Add(-lag - report.getQueueTime())
 			}
 			acknowledgement.IsThrottling, acknowledgement.NeedsName = db.IsShortOfSpace(), db.HasNames() && station.NeedsName()
 			acknowledgement.AddEarlier(&station.LastAcknowledgement)

@@ -69,6 +69,22 @@ func TestGuardFollowsWhatTheMembersKnow(t *testing.T) {
 			require.NoError(f.t, f.tryCancel(f.stations[2], f.vetoAtStation("close tie")))
 			f.restartStations()
 		}, 24 * time.Second},
+		"cancellation, later NO-GO and restart of every member": {func(f scadaFleet) {
+			id := f.vetoAtStation("close tie")
+			f.vetoAtStation("close tie")
+			f.runFor(time.Minute)
+			require.NoError(f.t, f.tryCancel(f.stations[2], id))
+			f.restartStations()
+		}, 24 * time.Second},
+		"old cancellation and restart of every member": {func(f scadaFleet) {
+			require.NoError(f.t, f.tryCancel(f.stations[2], f.vetoAtStation("close tie")))
+			f.runFor(30 * time.Second)
+			f.restartStations()
+		}, 0},
+		"cancellation of another action and restart of every member": {func(f scadaFleet) {
+			require.NoError(f.t, f.tryCancel(f.stations[2], f.vetoAtStation("open tie")))
+			f.restartStations()
+		}, 0},
 		"switch and reverse": {func(f scadaFleet) {
 			f.decideAtStation("close tie")
 			f.decideAtStation("open tie")

@@ -306,6 +306,15 @@ func (d *virtualDisk) FindAction(id decision.ActionID) (state []byte, records []
 	return d.actions[id], records, err
 }
 
+func (d *virtualDisk) ScanActions(visit func(state []byte) error) error {
+	for _, state := range d.actions {
+		if err := visit(state); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 func (d *virtualDisk) ListTagged(tag decision.Tag) ([]decision.ID, error) {
 	return d.selectIDs(func(record decision.Record) bool { return slices.Contains(store.ListIndexTags(&record), tag) }), nil
 }

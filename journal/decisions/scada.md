@@ -36,7 +36,7 @@ the time of the last cancellation. Every command asks, and needs an answer from 
 | Option | Verdict |
 |---|---|
 | Name every decision of the last 30 s | A burst of NO-GO decisions overflows the reply, and a cancellation can name a decision of any age |
-| Store the history on the member's disk | A new format for a fact that matters for 30 s. A restarted member scans its last 72 minutes of records instead, if it is asked in its first 30 s |
+| Store the history on the member's disk | A new format for a fact that matters for 30 s. A restarted member scans its last 72 minutes of records and its action states instead, if it is asked in its first 30 s |
 | Refuse every command for 30 s after a member's start | A restart is when a control room needs its commands |
 | Let only an action that moves this one's devices end the 30 s | A station knows no action's devices, and a trip that is noticed during another action looks the same. Any action that has completed still ends them |
 

@@ -21,9 +21,14 @@ import (
 // maintain that index, and writes an empty value.
 var incidentIndexMarker = []byte{1}
 
-// IsAwaitingResolution reports whether occurrence is acknowledged, and the controllers still hold their interlocks for its cause.
+// IsAwaitingResolution reports whether occurrence is acknowledged, and stays open at the members until a first or a further resolution.
 func (s *Summary) IsAwaitingResolution(occurrence *Alarm) bool {
-	return s.Spec != nil && s.Resolution == nil && occurrence.EndedAt.IsZero() && !occurrence.AcknowledgedAt.IsZero()
+	return !occurrence.AcknowledgedAt.IsZero() && s.isResolvable(occurrence)
+}
+
+// isResolvable reports whether occurrence has not ended, and the next resolution would end it.
+func (s *Summary) isResolvable(occurrence *Alarm) bool {
+	return s.Spec != nil && occurrence.EndedAt.IsZero() && occurrence.Type != alarm.ConflictingResolution && len(s.Resolution.ListAll()) < decision.MaxResolutions
 }
 
 // getAcknowledgedAlarms returns the types of the alarms that await a resolution.
@@ -34,7 +39,11 @@ func (s *Summary) getAcknowledgedAlarms() (acknowledged alarm.Set) {
 	return acknowledged
 }
 
-func (s *Summary) isIncident() bool { return s.GetOpenAlarms()|s.getAcknowledgedAlarms() != 0 }
+func (s *Summary) getUnresolvedAlarms() alarm.Set {
+	return s.GetOpenAlarms() | s.getAcknowledgedAlarms()
+}
+
+func (s *Summary) isIncident() bool { return s.getUnresolvedAlarms() != 0 }
 
 // setIncident requires mutex.
 func (c *cache) setIncident(summary *Summary) {

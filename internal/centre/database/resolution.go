@@ -1,6 +1,8 @@
 package database
 
 import (
+	"slices"
+
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
 	"github.com/pelham-grid/gonogo/internal/domain/fleet"
 )
@@ -13,8 +15,12 @@ func (UnknownPositionsError) Error() string { return "some members have no known
 // Resolve stores resolution, with the positions that are known, and acknowledges the open alarms, all of which numbers
 // must cover. Repeating a resolution is harmless. A further one is accepted only for reports that no earlier one knew of.
 func (s *Summary) Resolve(resolution decision.Resolution, numbers []int, caller string) error {
+	// A request that names an alarm from after a resolution is no repeat of that, whatever its note.
+	namesLaterAlarm := slices.ContainsFunc(numbers, func(number int) bool {
+		return number >= 1 && number <= len(s.Alarms) && s.isResolvable(&s.Alarms[number-1])
+	})
 	for _, held := range s.Resolution.ListAll() {
-		if held.By == resolution.By && held.Note == resolution.Note && held.Switched.Covers(resolution.Switched) && held.Failed.Covers(resolution.Failed) &&
+		if !namesLaterAlarm && held.By == resolution.By && held.Note == resolution.Note && held.Switched.Covers(resolution.Switched) && held.Failed.Covers(resolution.Failed) &&
 			(s.Resolution.Next != nil || held.Switched|held.Failed == resolution.Switched|resolution.Failed) {
 			return nil
 		}

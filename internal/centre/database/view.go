@@ -72,7 +72,7 @@ func (s *Summary) BuildGroupView(now time.Time) decision.View {
 	view.Spec, view.Group = *s.Spec, s.inferGroup()
 	view.OpenedBy, view.CancelledBy, view.AcknowledgedBy, view.ChangedAt = s.OpenedBy, s.CancelledBy, s.AcknowledgedBy, s.ChangedAt
 	view.Resolution, view.ConflictingResultBy = s.Resolution, s.Spec.ListMembers(positions.Conflicting)
-	view.IsResolutionInDoubt = s.Resolution != nil && s.GetOpenAlarms().Without(alarm.Unsaved) != 0
+	view.IsResolutionInDoubt = s.Resolution != nil && s.getUnresolvedAlarms().Without(alarm.Unsaved) != 0
 	if view.Status == decision.StatusGo {
 		view.Lead = s.Lead
 	}

@@ -119,7 +119,7 @@ func (p *actionPoint) fetchFacts(ctx context.Context, members *group) (*actionFa
 }
 
 // checkCancellation reads the saved cancellations of the newest decision, and of those that have changed in feed.RepeatPeriod, if they
-// are NO-GO. It covers the members that have restarted since a cancellation, and those of release 0.5.0.
+// are NO-GO. It covers the members of release 0.5.0, and those that have lost their disk since a cancellation.
 func (p *actionPoint) checkCancellation(ctx context.Context, views history) error {
 	reads, ctx := errgroup.WithContext(ctx)
 	reads.SetLimit(maxConcurrentReads)

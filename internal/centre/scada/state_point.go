@@ -126,7 +126,7 @@ func (p *statePoint) updateHistory() error {
 		return nil
 	}
 	for _, view := range p.followed {
-		// The acknowledgement of an alarm has no event.
+		// The acknowledgement of a conflicting_resolution has no event.
 		if classifyView(&view, server.readClock()).isInProgress() || view.IsResolutionInDoubt {
 			p.observed.Store(view.Spec.ID, true)
 		}

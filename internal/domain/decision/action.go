@@ -244,4 +244,6 @@ type SavedAction struct {
 type ActionArchive interface {
 	// FindAction returns the latest SavedAction.State or nil, and the IDs of the action's stored records in increasing order.
 	FindAction(id ActionID) (state []byte, records []ID, err error)
+	// ScanActions visits the stored states of all actions, in no order. An action can have several, which add up to its state.
+	ScanActions(visit func(state []byte) error) error
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/pelham-grid/gonogo/internal/domain/fleet"
 	"github.com/pelham-grid/gonogo/internal/link/transport"
 	"github.com/pelham-grid/gonogo/internal/overlay/rpc"
+	"github.com/pelham-grid/gonogo/internal/station/action"
 	"github.com/pelham-grid/gonogo/internal/station/feed"
 	"github.com/pelham-grid/gonogo/internal/station/live"
 	"github.com/pelham-grid/gonogo/internal/station/operations"
@@ -65,6 +66,10 @@ func (c *centreFeed) Resolve(now clock.Now, id decision.ID, resolution *decision
 
 func (c *centreFeed) LoadRecords(from decision.ID, limit int) ([]decision.Record, error) {
 	return c.Records.Reader.LoadRecords(from, limit)
+}
+
+func (c *centreFeed) LoadCancelledActions(since time.Time) ([]action.State, error) {
+	return c.Records.Reader.LoadCancelledActions(since)
 }
 
 func (c *centreFeed) GetHealth(now clock.Now) feed.Health {

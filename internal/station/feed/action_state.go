@@ -85,6 +85,8 @@ type actionTable struct {
 	// addedAt is when byText last gained an action. scanFrom is the next stored record that its history lacks, or zero.
 	addedAt  clock.Now
 	scanFrom decision.ID
+	// lacksStoredCancellations means that those from before addedAt have not been read yet.
+	lacksStoredCancellations bool
 }
 
 type savedCancellation struct {
@@ -105,6 +107,7 @@ func (s *Station) replaceActions(now clock.Now, items []Item) {
 		if history == nil {
 			history = &actionHistory{ActionState: ActionState{Version: s.config.Random.Uint64()>>1 + 1, HasHistory: true}}
 			s.actions.addedAt, s.actions.scanFrom = now, decision.GetLowestID(now.Wall.Add(-decision.MaxDeadline-maxResultDelay))
+			s.actions.lacksStoredCancellations = true
 		}
 		history.IsInPosition = item.IsInPosition
 		s.actions.byText[item.Name] = history
@@ -145,19 +148,38 @@ func (t *actionTable) observeEntry(now clock.Now, entry *Entry, isNew bool) {
 
 // ObserveActions takes the action states of a batch that is on disk.
 func (s *Station) ObserveActions(now clock.Now, saved []decision.SavedAction) {
-	t := &s.actions
 	for _, encoded := range saved {
 		state, _ := action.DecodeState(encoded.State) // This process has encoded it.
-		var latest time.Time
-		for _, cancellation := range state.Cancellations {
-			// Its time is unknown while the station has only the ID, and is by another node's clock.
-			if at := getEarlier(cmp.Or(cancellation.At, now.Wall), now.Wall); at.After(latest) {
-				latest = at
-			}
-		}
-		t.cancellations = append(t.cancellations, savedCancellation{latest, state.Attempts})
-		t.expireCancellations(now)
+		s.actions.addCancellations(now, state)
 	}
+}
+
+// addCancellations takes a state that was saved no later than savedAt.
+func (t *actionTable) addCancellations(savedAt clock.Now, state action.State) {
+	var latest time.Time
+	for _, cancellation := range state.Cancellations {
+		// Its time is unknown while the station has only the ID, and is by another node's clock.
+		if at := getEarlier(cmp.Or(cancellation.At, savedAt.Wall), savedAt.Wall); at.After(latest) {
+			latest = at
+		}
+	}
+	t.cancellations = append(t.cancellations, savedCancellation{latest, state.Attempts})
+	t.expireCancellations(savedAt)
+}
+
+// loadCancellations adds the stored ones from the RepeatPeriod before an action was reported, as after a restart. They can concern
+// a decision of any age. It can return decision.ErrPending, and after any error the station cannot vouch that there are none.
+func (s *Station) loadCancellations(now clock.Now) error {
+	t := &s.actions
+	if !t.lacksStoredCancellations || now.Mono-t.addedAt.Mono >= RepeatPeriod {
+		return nil
+	}
+	states, err := s.host.LoadCancelledActions(t.addedAt.Wall.Add(-RepeatPeriod))
+	for _, state := range states {
+		t.addCancellations(t.addedAt, state)
+	}
+	t.lacksStoredCancellations = err != nil
+	return err
 }
 
 // loadHistories adds the stored decisions from before an action was reported, as after a restart, while those can be from the last
@@ -238,6 +260,8 @@ func (s *Station) describeAction(now clock.Now, text string) *Reply {
 	}
 	if !s.loadHistories(now) {
 		return nil
+	} else if err := s.loadCancellations(now); err != nil {
+		return describeError(err)
 	} else if err := s.matchCancellations(now); err != nil {
 		return describeError(err)
 	}

@@ -66,13 +66,16 @@ type sender struct {
 	unacknowledgedAt time.Duration
 	// partialsPaidAt is when the whole burst of partial reports is available again.
 	partialsPaidAt time.Duration
-	arrivalBytes   clock.Rate
+	// arrivalBytes and estimatedReportBytes, which the last full report has held, are sums of Entry.estimateBytes.
+	arrivalBytes         clock.Rate
+	estimatedReportBytes int
 }
 
 func newSender(now clock.Now, station *Station, centre fleet.StationID) *sender {
 	s := &sender{
 		outbox: outbox{items: map[decision.ID]*item{}}, station: station, centre: centre,
 		sequence: station.config.Random.Uint32(), arrivalBytes: clock.Rate{Window: arrivalWindow}, lastSentAt: now.Mono, acknowledgedAt: now.Mono, unacknowledgedAt: clock.Never,
+		estimatedReportBytes: targetReportBytes,
 	}
 	s.timer.Fire = s.advance
 	station.timers.Set(&s.timer, now.Mono)
@@ -255,7 +258,8 @@ func (s *sender) getSendAt(now clock.Now) time.Duration {
 	case s.countQueuedBytes(priorityBacklog) > 0:
 		sendAt = s.partialsPaidAt - burstTime + (promptReserve+1)*partialInterval
 	}
-	bytesPerSecond := catchUpBytesPerSecond + 2*s.arrivalBytes.Get(now.Mono)
+	// Entries can take over twice their estimate, so the estimated rate alone would not keep up with them.
+	bytesPerSecond := catchUpBytesPerSecond + 2*s.arrivalBytes.Get(now.Mono)*targetReportBytes/float64(s.estimatedReportBytes)
 	if s.isCatchingUp {
 		bytesPerSecond = max(bytesPerSecond, s.fleetShareBytesPerSecond)
 	}
@@ -300,10 +304,13 @@ func (s *sender) sendReport(now clock.Now) {
 	report.Backlog = s.describeBacklog(now, report)
 	c := codec.Coder{Output: report.Encode()}
 	var entries entryCoder
+	estimatedBytes := 0
 	for next := s.findFirst(lowest); next != nil; next = s.findFirst(lowest) {
 		if entries.codeEntry(&c, next.entry); len(c.Output) > targetReportBytes && (len(report.Entries) > 0 || report.Name != "") {
+			s.estimatedReportBytes = min(max(estimatedBytes, minEstimatedReportBytes), targetReportBytes)
 			break
 		}
+		estimatedBytes += next.entry.estimateBytes()
 		s.markDequeued(next)
 		report.Entries = append(report.Entries, next.entry)
 	}

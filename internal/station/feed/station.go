@@ -11,6 +11,7 @@ import (
 	"github.com/pelham-grid/gonogo/internal/domain/fleet"
 	"github.com/pelham-grid/gonogo/internal/domain/protocol"
 	"github.com/pelham-grid/gonogo/internal/overlay/rpc"
+	"github.com/pelham-grid/gonogo/internal/station/action"
 )
 
 // Host is the engine, as a Station sees it. Only Station.Advance calls it. After
@@ -26,6 +27,8 @@ type Host interface {
 	FindKeyOwner(tags []decision.Tag) (id decision.ID, maySwitch bool, err error)
 	// LoadRecords returns the first limit stored records with IDs at or above from.
 	LoadRecords(from decision.ID, limit int) ([]decision.Record, error)
+	// LoadCancelledActions returns the stored states that have a cancellation from since on.
+	LoadCancelledActions(since time.Time) ([]action.State, error)
 	// GetHealth may leave Revision zero.
 	GetHealth(now clock.Now) Health
 	GetDiskHistory(now clock.Now) DiskHistory

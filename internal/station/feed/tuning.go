@@ -12,6 +12,8 @@ const (
 	targetReportBytes = 400
 	// fullReportBytes of queued entries fill a report, so that waiting longer would save nothing.
 	fullReportBytes = 360
+	// minEstimatedReportBytes bounds the correction of the pace after a report that was mostly equipment.
+	minEstimatedReportBytes = targetReportBytes / 8
 	// maxQueuedEntries bounds an outbox at about 1 MB, which is 20 minutes of a storm. Further
 	// entries are read from the disk later. Alarms may take as much again.
 	maxQueuedEntries = 4096

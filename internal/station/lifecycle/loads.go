@@ -103,6 +103,21 @@ func (r *Reader) LoadAction(id decision.ActionID, loadID uint64, loadExtra func(
 	})
 }
 
+// LoadCancelledActions returns the stored states that have a cancellation from since on, in order of encoding. It reads every action.
+func (r *Reader) LoadCancelledActions(since time.Time) ([]action.State, error) {
+	return loadResult(r, query{kind: queryScan, id: decision.GetLowestID(since), text: "cancelled actions"}, func(archive decision.Archive) (states []action.State, err error) {
+		err = archive.ScanActions(func(encoded []byte) error {
+			state, err := action.DecodeState(encoded)
+			if slices.ContainsFunc(state.Cancellations, func(held decision.ActionCancellation) bool { return !held.At.Before(since) }) {
+				states = append(states, state)
+			}
+			return err
+		})
+		slices.SortFunc(states, func(a, b action.State) int { return slices.Compare(a.Encode(), b.Encode()) })
+		return states, err
+	})
+}
+
 func fetchRecords(archive decision.Archive, ids []decision.ID) (records []*decision.Record, err error) {
 	for index := 0; index < len(ids) && err == nil; index++ {
 		var record *decision.Record

@@ -69,6 +69,15 @@ func (d *testDisk) FindAction(id decision.ActionID) ([]byte, []decision.ID, erro
 	return d.actions[id], records, err
 }
 
+func (d *testDisk) ScanActions(visit func(state []byte) error) error {
+	for _, state := range d.actions {
+		if err := visit(state); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 func (d *testDisk) ListTagged(tag decision.Tag) ([]decision.ID, error) {
 	return slices.DeleteFunc(slices.SortedFunc(maps.Keys(d.records), decision.CompareIDs), func(id decision.ID) bool {
 		return !slices.Contains(store.ListIndexTags(new(d.records[id])), tag)

@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -135,6 +136,30 @@ func (s *Store) FindAction(id decision.ActionID) (encoded []byte, records []deci
 		return nil, records, err
 	}
 	return state.Encode(), records, nil
+}
+
+// ScanActions implements decision.ActionArchive. It takes the working set first, since a value leaves that only for the archive.
+func (s *Store) ScanActions(visit func(state []byte) error) error {
+	s.mutex.Lock()
+	recent := slices.Collect(maps.Values(s.working.sideValues))
+	s.mutex.Unlock()
+	for _, value := range recent {
+		if value.key[0] != actionPrefix {
+			continue
+		}
+		if err := visit(value.payload); err != nil {
+			return err
+		}
+	}
+	return s.readArchive(func(a *archive) error {
+		return a.db.ScanPrefix([]byte{actionPrefix}, func(key, input []byte) error {
+			value, _, err := parseArchivedSideValue(key, input)
+			if err != nil {
+				return err
+			}
+			return visit(value.payload)
+		})
+	})
 }
 
 func (s *Store) mergeAction(state *action.State, id decision.ActionID) (records []decision.ID, err error) {

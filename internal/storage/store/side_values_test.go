@@ -53,6 +53,9 @@ func TestActionAndBindingSurviveAPowerLossAtEachStage(t *testing.T) {
 		for _, store := range []*Store{store, restarted} {
 			requireAction(t, store, saved.ID, saved.State, makeID(1))
 			requireKey(t, store, "answered", makeID(7))
+			var scanned action.State
+			require.NoError(t, store.ScanActions(func(state []byte) error { return mergeEncodedState(&scanned, state) }))
+			require.Equal(t, saved.State, scanned.Encode(), "scanned states")
 		}
 		require.NoError(t, restarted.Close())
 	}

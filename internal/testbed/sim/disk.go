@@ -139,6 +139,16 @@ func (d *disk) FindAction(id decision.ActionID) (state []byte, records []decisio
 	return d.actions[id], records, err
 }
 
+// ScanActions implements decision.Archive.
+func (d *disk) ScanActions(visit func(state []byte) error) error {
+	for _, state := range d.actions {
+		if err := visit(state); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 // ScanRecords implements decision.Archive.
 func (d *disk) ScanRecords(from decision.ID, visit func(decision.Record) bool) error {
 	for _, id := range d.ids[d.findIndex(from):] {

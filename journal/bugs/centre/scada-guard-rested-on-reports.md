@@ -23,6 +23,9 @@ scan, which let the first command start the 30 s.
 **Cost.** A command that joins now takes a round trip more, and so does the first after each decision. A command is refused while a quorum is silent, where it used to open a decision that needed
 those members. After a NO-GO each command reads the cancellations in one round, and not only for 30 s. A reply has about 30 more bytes, and three more IDs within the same limit.
 
-**Not covered.** At a centre without reports, a cancellation is still hidden if a later NO-GO exists and every member that answers has restarted since, or runs 0.5.0.
+**Restarts.** A cancellation stayed hidden from a centre without reports if a later NO-GO existed and every member that answered had restarted since. A member that is asked in the 30 s
+after its controller has first reported an action now reads all its stored action states once, since a cancellation can name a decision of any age. If it cannot, it declines the question.
+
+**Not covered.** The same case if every member that answers runs 0.5.0, or has lost its disk since the cancellation.
 
 **Tests.** `TestGuardFollowsWhatTheMembersKnow`, `TestIsolatedCentreJoinsNoDecision`, `TestResolutionDoesNotShortenTheGuard`, `TestIncidentOfAnyAgeRefusesACommand`.

@@ -47,8 +47,9 @@ function acknowledgeAlarm({ type, stations, decision, number }) {
         ["Alarm", [describeAlarmBadge(type), formatNames(stations, Infinity)]],
         ["Position unknown", formatNames(listUnknown(type, decision), Infinity)],
       ]),
-      describe("p", { class: "hint" }, "This closes the alarm at this centre only, under your token’s name. ", decision.resolution
-        ? "The decision already has a resolution, so the alarm then leaves this list, and only the alarm history has it."
+      describe("p", { class: "hint" }, "This closes the alarm at this centre only, under your token’s name. ", type === "conflicting_resolution"
+        ? "No further resolution can end it, so the alarm then leaves this list, and only the alarm history has it."
+        : decision.resolution ? "The incident stays listed until the decision is resolved again."
         : "The incident stays listed, and the controllers keep their interlocks, until the decision is resolved."),
     ],
     confirmLabel: "Acknowledge",
