@@ -77,6 +77,7 @@ type Centre struct {
 	caller    *caller
 	refresher *refresher
 	collector *collector
+	copies    *resolutionCopies
 	// keyedSpecs has the attempts that reviewKeys has yet to see.
 	keyedSpecs    chan *decision.Spec
 	observeEvents atomic.Pointer[func([]decision.Event)]
@@ -101,8 +102,10 @@ func New(config Config) *Centre {
 		config.Logger.Error("cannot read the stored actions; the catalogue lacks those of silent stations", "error", err)
 	}
 	c.Stations.updateRefills()
+	c.copies = &resolutionCopies{held: map[decision.ID]resolutionCopy{}, sentAt: map[copyKey]time.Time{}}
 	c.collector = &collector{
-		node: config.Node, db: c.db, readClock: config.ReadClock, stations: c.Stations, logger: config.Logger, malformedLog: rate.Sometimes{Interval: time.Minute},
+		copies: c.copies,
+		node:   config.Node, db: c.db, readClock: config.ReadClock, stations: c.Stations, logger: config.Logger, malformedLog: rate.Sometimes{Interval: time.Minute},
 		alarmReports: make(chan ReceivedReport, maxQueuedReports), otherReports: make(chan ReceivedReport, maxQueuedReports),
 		requests: make(chan rpc.Event, maxQueuedRequests), livenessRequests: make(chan livenessRequest, maxQueuedRequests),
 	}
@@ -122,6 +125,7 @@ func (c *Centre) Run(ctx context.Context) {
 	repeat(specFetchInterval, "list the decisions with no spec", newSweep(maxSpecFetches, c.db.ListSpecLacking, c.fetchLackingSpec))
 	repeat(unsavedCheckInterval, "check the unsaved alarms", newSweep(maxUnsavedChecks, listUnsaved, c.checkUnsaved))
 	repeat(deliveryInterval, "deliver resolutions", newSweep(maxDeliveredDecisions, c.db.ListUndelivered, c.deliverResolution))
+	repeat(deliveryInterval, "deliver the other centre's resolutions", c.deliverResolutionCopies)
 	repeat(refreshTimeout, "expire refreshes", c.refresher.expireRefreshes)
 	repeat(pruneInterval, "delete the history that is past retention", c.pruneHistory)
 	repeat(stationAlarmInterval, "save the stations' alarms", c.Stations.saveStationAlarms)

@@ -23,6 +23,7 @@ type collector struct {
 	db           *database.Database
 	readClock    func() time.Time
 	stations     *StationMonitor
+	copies       *resolutionCopies
 	logger       *slog.Logger
 	malformedLog rate.Sometimes
 
@@ -129,7 +130,9 @@ func (c *collector) serveRequests(ctx context.Context) {
 	for {
 		select {
 		case event := <-c.requests:
-			if !recovery.IsKind(event.Kind) {
+			if event.Kind == rpc.KindCentreCall {
+				c.receiveResolutionCopy(&event)
+			} else if !recovery.IsKind(event.Kind) {
 				c.node.UseRPC(func(now clock.Now, endpoint *rpc.Endpoint) { endpoint.Reject(now, event.Request) })
 			} else if body := AnswerRecoveryRequest(c.db, &event); body != nil {
 				c.node.UseRPC(func(now clock.Now, endpoint *rpc.Endpoint) { endpoint.Reply(now, event.Request, body) })

@@ -25,9 +25,32 @@ func TestKnownIssueExportLacksTheUnproposedDecisionOfOneSilentStation(t *testing
 	})
 }
 
-// A resolution travels only through the members, so it has one copy until one of them is reachable.
-func TestKnownIssueUndeliveredResolutionIsLostWithTheCentresDisk(t *testing.T) {
-	runVirtualFleet(t, 2, func(f *virtualFleet) {
+// The centre has the same messages as if the two stations were not installed yet, which must not fail every export of a growing fleet.
+func TestKnownIssueExportLacksTheDecisionsOfStationsThatHaveNeverReported(t *testing.T) {
+	runVirtualFleet(t, 3, func(f *virtualFleet) {
+		node := f.nodes[3]
+		for _, station := range f.stations[:2] {
+			station.partition = 1
+		}
+		// An earlier receipt would show the new database to be a replacement.
+		f.stations[2].startProcess()
+		node.replaceDisk()
+		f.startCentre(node)
+		f.runFor(time.Minute)
+		f.openDecision(f.stations[0], buildOrder(f.stations[:2]...))
+		f.runFor(2 * time.Minute)
+		require.Len(t, f.stations[0].executedIDs, 1)
+		var violation error
+		if node.centre.CheckHistory(decision.ID{}, decision.ID{}) == nil && node.countListedDecisions() == 0 {
+			violation = errors.New("the export succeeds without a switch of two silent stations")
+		}
+		testutil.RequireKnownIssue(t, violation)
+	})
+}
+
+// Without a second centre, a resolution has one copy until a member is reachable.
+func TestKnownIssueUndeliveredResolutionIsLostWithTheOnlyCentresDisk(t *testing.T) {
+	runNodes(t, 2, 1, virtualLink, func(f *virtualFleet) {
 		id, node := f.stations[0].runFailedAttempt(f.stations...), f.nodes[2]
 		for _, station := range f.stations {
 			station.cutLink(time.Minute)

@@ -67,7 +67,10 @@ func (c *Centre) deliverResolution(ctx context.Context, summary *database.Summar
 			})
 		})
 	}
-	return calls.Wait()
+	if err := calls.Wait(); err != nil {
+		return err
+	}
+	return c.sendResolutionCopy(ctx, summary.ID)
 }
 
 // sendResolution calls member unless it is silent or removed, either of which can end. A reply holds the saved resolution, which marks member as served.

@@ -24,6 +24,10 @@ spec, so a decision of those stations that is 25 s old and still lacks it is a g
 | Fail for one silent station | It can hide only a decision that no other member saw, which is NO-GO. One dead station would fail every export |
 | **Fail for two** | Chosen. The rows are still written, and the message gives the `--until` that succeeds. A fleet with two dead stations has no successful export of that time until one returns or is removed |
 
+Stations that have never reported do not count, unless the centre refills. An independent model's test showed on real processes that two of them can switch behind a firewall, and be missing from a
+successful export. The centre then has the same messages as if they were not installed yet, and no `--until` could be given. That stays open
+(`TestKnownIssueExportLacksTheDecisionsOfStationsThatHaveNeverReported`).
+
 **Alarm points** that are off stay valid beside silent stations. Otherwise they would never be valid in a large fleet, and `silent` has its own point.
 
 **Overdue decisions.** The centre's timer waits while a member has reported since the execution, in the last 15 s, with a backlog that reaches back to the decision. That member

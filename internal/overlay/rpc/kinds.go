@@ -7,7 +7,7 @@ type Kind uint16
 const (
 	// KindActionState exchanges the state of one action.
 	KindActionState Kind = 1
-	// KindCentreCall is an operation that a centre asks of a station.
+	// KindCentreCall is an operation that a centre asks of a station, or the copy of a resolution for the other centre.
 	KindCentreCall Kind = 2
 	// KindVetoNotice carries the note of a member's veto.
 	KindVetoNotice Kind = 3

@@ -13,5 +13,5 @@
 A resolution was suspected to miss a member that never got the proposal. It arrives once that member has fetched the decision (`TestResolutionReachesAMemberThatFetchesTheDecisionLater`).
 A refill stores decisions that are older than the retention period. That stays: dropping them by the clock alone would let a time step erase the history.
 
-**Open.** A resolution that has reached no member has one copy, and a lost disk reopens its incident (`TestKnownIssueUndeliveredResolutionIsLostWithTheCentresDisk`). Centres exchange
-no history, so the same holds for past alarms and acknowledgements. No fix was attempted.
+**Open.** Centres exchange no history, so a lost disk costs past alarms and acknowledgements. A resolution that has reached no member has
+[a copy at the other centre](undelivered-resolution-has-one-copy.md), if there is one.
