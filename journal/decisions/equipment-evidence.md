@@ -11,7 +11,7 @@ closed an earthing switch onto a live line, completed decisions with no command,
 | `switched` | For each device an acknowledgement or its target, dated by the station to inside the window, and then the read-back |
 | A device is free | Its last command has a response, or 5 s have passed |
 | A pulsed output is clear | A reading or a reset since the start |
-| An IEC 104 outstation runs commands at once | It has accepted one while another was running |
+| An IEC 104 outstation runs commands at once | It has accepted one while another was running at the same common address. An overlap of two shows only their independence |
 
 The state file only gains keys, and `is_late` keeps its meaning for a saved result, so its format has no new version.
 
@@ -44,5 +44,6 @@ It has the same bytes at the same times in both runs. [Undetectable faults](unde
 | Busy refusals | The server answers every request | It does so until `commit_at`, and then refuses each for 2 s | Votes yes. In B it reports `failed` |
 | A serial Modbus server | Two commands have never overlapped, and the server accepts both | It refuses the second during a travel of 3 s | Votes yes. In B it reports `failed`, and votes no from then on |
 | A frozen, duplicated or mislabelled Modbus response | The unit is open and says so | It is closed, and the gateway sends the same frame | Takes it as open. The frame has no time, address or signature |
+| A signed -1 | The meter is healthy, and reads -1 | It is dead, and the gateway sets every bit, also of a `ready` point that must be 1 | Takes it as -1. Only a `ready` point that all ones fail tells them apart |
 | A persistent IEC 104 output | The outstation pulses its relay, and the device is stuck | It keeps the relay set | Reports `failed`. In B the device can move later, and only an opposite command without a GO could prevent that |
 | Loss beyond the window | The execute is lost for good | It would arrive after 3 s | Resets the connection, which a server with one connection may not learn |

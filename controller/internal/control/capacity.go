@@ -40,7 +40,8 @@ type connectionLoad struct {
 	heldRequestTime time.Duration
 	// firstRepeatTimes has, by connection, the check that even the operation's first command repeats if another operation holds the output.
 	firstRepeatTimes map[string]time.Duration
-	exclusive        exclusiveLoad
+	// commands has the loads of the devices that get a command.
+	commands []timing.Load
 }
 
 // plannedOperation is an operation that starts between two times of the station's wall clock.
@@ -109,7 +110,7 @@ func (s *switchgear) sumDeviceLoads(action config.Action, estimateLoad func(equi
 			load.tailTime = device.WriteTime
 		}
 		if device.WriteTime > 0 {
-			load.exclusive.addCommand(device)
+			load.commands = append(load.commands, device)
 		}
 		loads[device.Address] = load
 		if device.SharedOutput == "" {

@@ -79,7 +79,9 @@ func Check(ctx context.Context, station *client.Client, settings *config.Config,
 // describeDevice returns the position of the named device, with its request gap if it needs one.
 func (s *switchgear) describeDevice(ctx context.Context, name string) (string, error) {
 	device := s.devices[name]
-	if err := s.rehearseDevice(ctx, equipment.Priority{}, name); err != nil {
+	if err := s.rehearseDevice(ctx, equipment.Priority{}, name); errors.Is(err, equipment.ErrPulseSet) {
+		return "", fmt.Errorf("%w, and the next start writes 0 there; if the device follows that output, first remove pulse from its command", err)
+	} else if err != nil {
 		return "", err
 	}
 	state, err := device.ReadState(ctx, equipment.Priority{}, true)

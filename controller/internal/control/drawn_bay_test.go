@@ -7,7 +7,6 @@ import (
 	"io"
 	"math/rand/v2"
 	"net"
-	"slices"
 	"sync"
 	"time"
 
@@ -37,9 +36,15 @@ type bayTraits struct {
 	// These apply to Modbus.
 	hasPulse  bool
 	busyShare float64
+	// refusesReads means that a serial server also refuses reads while a switch travels.
+	refusesReads bool
 	// These apply to IEC 104.
 	isDirect, terminates, repeatsUnacknowledged bool
 	confirmationDelay                           time.Duration
+	// hasSecondUnit puts Q3 at the common address 2, which runs its commands independently of the others.
+	hasSecondUnit bool
+	// queuesMessages leaves the responses to interrogations in the bay's queue.
+	queuesMessages bool
 }
 
 func drawOne[T any](random *rand.Rand, values ...T) T { return values[random.IntN(len(values))] }
@@ -96,6 +101,9 @@ type bay struct {
 	selectedUnit    int
 	selectedAt      time.Time
 	connectionCount int
+	// queue has the messages that wait for lastLink, the link of the last request.
+	queue    []rawASDU
+	lastLink *outstationLink
 }
 
 func (b *bay) update(edit func()) {
@@ -104,14 +112,21 @@ func (b *bay) update(edit func()) {
 	edit()
 }
 
+func (b *bay) getCommonAddress(unit int) int {
+	if b.hasSecondUnit && unit == 3 {
+		return 2
+	}
+	return 1
+}
+
 func (b *bay) formatConfig(address string) string {
 	text := "equipment:\n"
 	for unit := 1; unit <= baySwitchCount; unit++ {
 		if b.usesIEC104 {
-			text += fmt.Sprintf(`  Q%[1]d: {iec104: {address: %[2]q, common_address: 1, ready: [{single_point: 2%[1]d, value: on}], positions: {
+			text += fmt.Sprintf(`  Q%[1]d: {iec104: {address: %[2]q, common_address: %[4]d, ready: [{single_point: 2%[1]d, value: on}], positions: {
       open: {command: {double_command: 1%[1]d, value: off, direct: %[3]t}, status: [{double_point: %[1]d, value: off}]},
       closed: {command: {double_command: 1%[1]d, value: on, direct: %[3]t}, status: [{double_point: %[1]d, value: on}]}}}}
-`, unit, address, b.isDirect)
+`, unit, address, b.isDirect, b.getCommonAddress(unit))
 			continue
 		}
 		text += fmt.Sprintf(`  Q%[1]d: {modbus: {address: %[2]q, unit: %[1]d, ready: [{discrete_input: 2, value: 1}], positions: {
@@ -152,8 +167,13 @@ func (b *bay) isReady(unit int) bool {
 	return unit == meterUnit && !b.hasMeterFailed || unit != meterUnit && !b.switches[unit].isLocal
 }
 
-func (b *bay) isBusy() bool {
-	return b.isSerial && slices.ContainsFunc(b.switches[:], func(s baySwitch) bool { return time.Now().Before(s.arrivesAt) })
+func (b *bay) isBusy(unit int) bool {
+	for otherUnit, other := range b.switches {
+		if b.isSerial && b.getCommonAddress(otherUnit) == b.getCommonAddress(unit) && time.Now().Before(other.arrivesAt) {
+			return true
+		}
+	}
+	return false
 }
 
 func (b *bay) setPosition(unit int, isClosed bool) {
@@ -178,7 +198,7 @@ func (b *bay) executeCommand(unit int, isClose bool) bool {
 func (b *bay) answerModbus(request serverRequest) []byte {
 	unit := int(request.unit)
 	switch {
-	case b.random.Float64() < b.busyShare || request.isCommand() && b.isBusy():
+	case b.random.Float64() < b.busyShare || (request.isCommand() || b.refusesReads) && b.isBusy(unit):
 		return []byte{request.function | 0x80, modbus.ExceptionCodeServerDeviceBusy}
 	case request.function == modbus.FuncCodeReadInputRegisters:
 		return []byte{request.function, 2, 0, b.readVoltage()}
@@ -199,11 +219,11 @@ func (b *bay) answerModbus(request serverRequest) []byte {
 }
 
 func (b *bay) answerInterrogation(request rawASDU) []rawASDU {
-	responses := []rawASDU{request.withCause(causeConfirmation), {typeFloatValue, causeInterrogated, 1, meterUnit, encodeFloat(float32(b.readVoltage()), 0)}}
+	responses := []rawASDU{request.withCause(causeConfirmation), {typeFloatValue, causeInterrogated, request.unit, meterUnit, encodeFloat(float32(b.readVoltage()), 0)}}
 	for unit := 1; unit <= meterUnit; unit++ {
-		responses = append(responses, rawASDU{typeSinglePoint, causeInterrogated, 1, byte(20 + unit), []byte{map[bool]byte{true: 1}[b.isReady(unit)]}})
+		responses = append(responses, rawASDU{typeSinglePoint, causeInterrogated, request.unit, byte(20 + unit), []byte{map[bool]byte{true: 1}[b.isReady(unit)]}})
 		if unit != meterUnit {
-			responses = append(responses, rawASDU{typeDoublePoint, causeInterrogated, 1, byte(unit), []byte{b.readContacts(unit)}})
+			responses = append(responses, rawASDU{typeDoublePoint, causeInterrogated, request.unit, byte(unit), []byte{b.readContacts(unit)}})
 		}
 	}
 	return append(responses, request.withCause(causeTermination))
@@ -222,7 +242,7 @@ func (b *bay) answerCommand(request rawASDU, send func(...rawASDU)) {
 	case request.cause == causeDeactivation:
 		b.selectedUnit = 0
 		sendAfter(0, causeDeactivation+1)
-	case b.isBusy() || !b.isDirect && request.isSelect() == (b.selectedUnit == unit):
+	case b.isBusy(unit) || !b.isDirect && request.isSelect() == (b.selectedUnit == unit):
 		sendAfter(0, causeConfirmation|negativeBit)
 	case request.isSelect():
 		sendAfter(b.selectDelay, causeConfirmation)
@@ -302,6 +322,8 @@ func (b *bay) serveIEC104(connection net.Conn) {
 			case isRefused && b.repeatsUnacknowledged && b.unacknowledged == nil:
 				b.unacknowledged = b.answerInterrogation(request)
 			case isRefused:
+			case request.typeID == typeInterrogation && b.queuesMessages:
+				b.queue, b.lastLink = append(b.queue, b.answerInterrogation(request)...), link
 			case request.typeID == typeInterrogation:
 				link.sendMessages(b.answerInterrogation(request)...)
 			default:

@@ -35,16 +35,37 @@ func (l *exclusiveLoad) addCommand(device timing.Load) {
 	}
 }
 
+// getExclusiveUnit returns the unit to which the server limits the refusals of command, or "" for the whole server.
+func getExclusiveUnit(command timing.Load) string {
+	if command.IsExclusivePerUnit {
+		return command.Unit
+	}
+	return ""
+}
+
+// sumExclusiveLoad takes a result of getExclusiveUnit, and reports whether the operation has a command there.
+func (l connectionLoad) sumExclusiveLoad(unit string) (sum exclusiveLoad, hasCommand bool) {
+	for index := range l.commands {
+		if unit == "" || l.commands[index].Unit == unit {
+			sum.addCommand(l.commands[index])
+			hasCommand = true
+		}
+	}
+	return sum, hasCommand
+}
+
 // findPredecessors returns, for each of devices whose server may run one command at a time, the device whose command goes just before its own.
 // An unmeasured command goes last.
 func findPredecessors(devices []*deviceOperation) map[*deviceOperation]*deviceOperation {
-	devicesByAddress, runTimes := map[string][]*deviceOperation{}, map[*deviceOperation]time.Duration{}
+	type scope struct{ address, unit string }
+	devicesByScope, runTimes := map[scope][]*deviceOperation{}, map[*deviceOperation]time.Duration{}
 	for _, device := range devices {
 		load := device.EstimateLoad(device.target)
-		devicesByAddress[load.Address], runTimes[device] = append(devicesByAddress[load.Address], device), load.ExclusiveTime
+		key := scope{load.Address, getExclusiveUnit(load)}
+		devicesByScope[key], runTimes[device] = append(devicesByScope[key], device), load.ExclusiveTime
 	}
 	predecessors := map[*deviceOperation]*deviceOperation{}
-	for _, group := range devicesByAddress {
+	for _, group := range devicesByScope {
 		if !slices.ContainsFunc(group, func(device *deviceOperation) bool { return runTimes[device] > time.Nanosecond }) {
 			continue
 		}
@@ -61,45 +82,59 @@ func findPredecessors(devices []*deviceOperation) map[*deviceOperation]*deviceOp
 // checkExclusiveDelays refuses planned if it, or an operation that it would delay, could not send a command within budget. It requires the mutex.
 func (s *operationSchedule) checkExclusiveDelays(planned plannedOperation, budget time.Duration) error {
 	for _, address := range slices.Sorted(maps.Keys(planned.loads)) {
-		own := planned.loads[address]
-		if own.tailTime == 0 || own.outputAddress != "" {
-			continue
+		var units []string
+		for _, command := range planned.loads[address].commands {
+			units = append(units, getExclusiveUnit(command))
 		}
-		var others []plannedOperation
-		isExclusive := own.exclusive.totalTime+own.exclusive.remainingTime > time.Millisecond
-		for _, other := range s.operations {
-			if load := other.loads[address]; load.tailTime > 0 {
-				others, isExclusive = append(others, other), isExclusive || load.exclusive.totalTime > time.Millisecond
-			}
-		}
-		if !isExclusive {
-			continue
-		}
-		compareStarts := func(a, b plannedOperation) int { return a.latestStart.Compare(b.latestStart) }
-		slices.SortFunc(others, compareStarts)
-		operations := slices.SortedStableFunc(slices.Values(append(slices.Clone(others), planned)), compareStarts)
-		busyUntil := planned.estimatedAt.Add(own.exclusive.remainingTime)
-		for _, affected := range operations {
-			if planned.earliestStart.Sub(affected.latestStart) > budget || affected.earliestStart.Sub(planned.latestStart) > own.exclusive.totalTime+independentGap {
-				continue
-			}
-			delay := findExclusiveDelay(operations, affected, address, busyUntil)
-			if delay > budget && (affected.decisionID == planned.decisionID || delay > findExclusiveDelay(others, affected, address, busyUntil)) {
-				return fmt.Errorf("%s may run one command at a time; those that can coincide need %v, and the window leaves %v",
-					address, delay.Round(time.Millisecond), budget.Round(time.Millisecond))
+		slices.Sort(units)
+		for _, unit := range slices.Compact(units) {
+			if err := s.checkExclusiveDelay(planned, address, unit, budget); err != nil {
+				return err
 			}
 		}
 	}
 	return nil
 }
 
-// findExclusiveDelay returns the longest time to the last command of planned at address. operations is in order of latestStart.
-func findExclusiveDelay(operations []plannedOperation, planned plannedOperation, address string, busyUntil time.Time) time.Duration {
+// checkExclusiveDelay is checkExclusiveDelays for one connection, and one result of getExclusiveUnit.
+func (s *operationSchedule) checkExclusiveDelay(planned plannedOperation, address, unit string, budget time.Duration) error {
+	own, _ := planned.loads[address].sumExclusiveLoad(unit)
+	var others []plannedOperation
+	isExclusive := own.totalTime+own.remainingTime > time.Millisecond
+	for _, other := range s.operations {
+		if load, hasCommand := other.loads[address].sumExclusiveLoad(unit); hasCommand {
+			others, isExclusive = append(others, other), isExclusive || load.totalTime > time.Millisecond
+		}
+	}
+	if !isExclusive {
+		return nil
+	}
+	compareStarts := func(a, b plannedOperation) int { return a.latestStart.Compare(b.latestStart) }
+	slices.SortFunc(others, compareStarts)
+	operations := slices.SortedStableFunc(slices.Values(append(slices.Clone(others), planned)), compareStarts)
+	busyUntil := planned.estimatedAt.Add(own.remainingTime)
+	for _, affected := range operations {
+		if planned.earliestStart.Sub(affected.latestStart) > budget || affected.earliestStart.Sub(planned.latestStart) > own.totalTime+independentGap {
+			continue
+		}
+		delay := findExclusiveDelay(operations, affected, address, unit, busyUntil)
+		if delay > budget && (affected.decisionID == planned.decisionID || delay > findExclusiveDelay(others, affected, address, unit, busyUntil)) {
+			return fmt.Errorf("%s may run one command at a time; those that can coincide need %v, and the window leaves %v",
+				cmp.Or(unit, address), delay.Round(time.Millisecond), budget.Round(time.Millisecond))
+		}
+	}
+	return nil
+}
+
+// findExclusiveDelay returns the longest time to the last command of planned at address and unit. operations is in order of latestStart.
+func findExclusiveDelay(operations []plannedOperation, planned plannedOperation, address, unit string, busyUntil time.Time) time.Duration {
 	getWork := func(other plannedOperation) time.Duration {
-		return other.loads[address].busyTime + other.loads[address].exclusive.totalTime
+		exclusive, _ := other.loads[address].sumExclusiveLoad(unit)
+		return other.loads[address].busyTime + exclusive.totalTime
 	}
 	load := planned.loads[address]
-	delay := load.responseTime + getWork(planned) - load.tailTime - load.exclusive.lastTime + max(findBacklogTime(operations, planned, getWork), busyUntil.Sub(planned.earliestStart))
+	exclusive, _ := load.sumExclusiveLoad(unit)
+	delay := load.responseTime + getWork(planned) - load.tailTime - exclusive.lastTime + max(findBacklogTime(operations, planned, getWork), busyUntil.Sub(planned.earliestStart))
 	for _, later := range operations {
 		if timeToStart := later.earliestStart.Sub(planned.latestStart); 0 < timeToStart && timeToStart < delay {
 			delay += getWork(later)

@@ -72,6 +72,7 @@ func (c *controller) checkPulsedOutput(ctx context.Context, output *pulsedOutput
 		}
 		return isUnsupported
 	case !isSet:
+		output.RecordClearOutput(output.target)
 		if output.wasSet = false; output.readAt.Before(output.finalAt) {
 			output.readAt = output.finalAt
 		}

@@ -164,6 +164,13 @@ func (d Device) EndCommand(ctx context.Context, priority Priority, commanded, ac
 	return err
 }
 
+// RecordClearOutput takes a reading that shows no command at the output for position, although EndCommand may have failed.
+func (d Device) RecordClearOutput(position string) {
+	if written := d.commands[position].output; written.owner.Load() == "" {
+		written.isEndOverdue.Store(false)
+	}
+}
+
 // measuredLoad is the LoadEstimator of a device with a connection.
 type measuredLoad struct {
 	driver   Driver

@@ -8,7 +8,7 @@
 
 **Fix.** On a new link the driver sends one interrogation, discards every response until the link is silent, and sends another. On an old link it never has two open for one group. No command uses a link before that. Every Modbus unit with one shape of read gets the spare barrier.
 
-**Attempts and alternatives.** A new originator address for each request would be exact, but an outstation need not mirror it and may filter by it. Not covered: several old responses that arrive further apart than a usual response time plus 50 ms.
+**Attempts and alternatives.** A new originator address for each request would be exact, but an outstation need not mirror it and may filter by it. Several old responses with events between them needed [a further rule](event-backlog-passes-old-response.md).
 
 **Cost.** A reconnection takes two more response times and 50 ms.
 

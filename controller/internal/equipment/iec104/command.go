@@ -265,7 +265,7 @@ func (d *driver) classifyRefusal(position string, negative *negativeError, mayBe
 	case maySelectionHold:
 		return &classifiedError{negative, equipment.ErrNotExecuted}
 	case mayBeBusy:
-		d.interrogation.connection.times.Running.RecordBusyRefusal()
+		d.times.RecordBusyRefusal()
 		return &classifiedError{negative, equipment.ErrNotExecuted}
 	}
 	return &equipment.RefusalError{Scope: scope, Err: &classifiedError{negative, equipment.ErrUnsupported}}

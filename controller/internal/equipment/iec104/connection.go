@@ -13,6 +13,9 @@ import (
 // Many outstations accept one connection, and keep a closed one until their t3 if its reset is lost. So a link on which a response is
 // overdue stays open until another one has started, or until the outstation is reachable and has still not answered.
 
+// maxOldResponseCount bounds the interrogations that synchronize a link, after an outstation has long accepted links and answered none.
+const maxOldResponseCount = 32
+
 // connection sends one request at a time to one server, and connects on demand.
 type connection struct {
 	times *timing.Connection
@@ -24,6 +27,9 @@ type connection struct {
 	dialer *equipment.Dialer
 	// link may be nil or closed.
 	link *link
+	// oldResponseCount is how many responses to earlier links the outstation may have queued for one interrogation: one for each link
+	// since the last that was synchronized, or for that of an earlier process.
+	oldResponseCount int
 	// selections has the last select of each common address, unless it was refused or deactivated.
 	selections map[asdu.CommonAddr]selection
 }
@@ -61,7 +67,7 @@ func (c *connection) replaceLink(ctx context.Context, priority equipment.Priorit
 	if c.link != nil {
 		c.link.close()
 	}
-	c.link = started
+	c.link, c.oldResponseCount = started, min(c.oldResponseCount+1, maxOldResponseCount)
 	return nil
 }
 

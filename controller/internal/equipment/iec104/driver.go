@@ -47,6 +47,7 @@ func AddDevices(devices map[string]equipment.Device, builder *equipment.Builder,
 			qualifier: asdu.QOIStation + asdu.QOI(key.group), addresses: map[config.ObjectAddress]bool{},
 		})
 		d.interrogation, d.times = interrogations[key], server.times.NewDevice(key.unit+" "+name)
+		d.times.Unit = key.unit
 		d.interrogation.devices = append(d.interrogation.devices, d)
 		addAddresses := func(conditions []config.ObjectCondition) {
 			for _, condition := range conditions {

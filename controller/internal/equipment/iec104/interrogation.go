@@ -196,7 +196,11 @@ func (i *interrogation) interrogate(queued *equipment.QueuedRequest, silenceTime
 			return nil, nil, err
 		}
 	}
-	for {
+	// An outstation may begin a link with its responses to earlier links. If it sends nothing else, those follow each other closely.
+	// Among events, only more responses than it can have queued show that one belongs to this call. The responses to the
+	// call's other requests then follow at the intervals of those requests.
+	var longestInterval time.Duration
+	for responseCount := 1; ; responseCount++ {
 		values, started, err := i.startRequest(link, timeout)
 		if err == nil {
 			err = waitForResponse(started)
@@ -204,10 +208,16 @@ func (i *interrogation) interrogate(queued *equipment.QueuedRequest, silenceTime
 		if err != nil || link.isSynchronized {
 			return values, started, err
 		}
-		// An outstation may begin a link by repeating the responses that earlier links have not acknowledged. They precede that
-		// to this request, so the first response is discarded, with all that follow it closely.
-		link.waitForSilence(i.times.GetMedian()+equipment.SilenceMargin, timeout)
-		link.isSynchronized = true
+		if !link.hasSentEvents.Load() {
+			link.isSynchronized = link.waitForSilence(i.times.GetMedian()+equipment.SilenceMargin, timeout) && !link.hasSentEvents.Load()
+		}
+		if longestInterval = max(longestInterval, time.Since(started.sentAt)); !link.isSynchronized && responseCount > server.oldResponseCount {
+			link.waitForSilence(longestInterval+equipment.SilenceMargin, time.Duration(responseCount)*longestInterval)
+			link.isSynchronized = true
+		}
+		if link.isSynchronized {
+			server.oldResponseCount = 0
+		}
 	}
 }
 

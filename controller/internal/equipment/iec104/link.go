@@ -42,6 +42,8 @@ type link struct {
 	exchanges map[any]*exchange
 	// respondedAt is the time of the last message that answers a request, of whichever link.
 	respondedAt time.Time
+	// hasSentEvents means that the outstation has sent any other message. A backlog of those can separate old responses by any time.
+	hasSentEvents atomic.Bool
 }
 
 // exchange is a request that has been sent. The protocol has no transaction IDs, so it stays open on its link after a timeout,
@@ -110,6 +112,8 @@ func (l *link) HandleASDU(message *asdu.ASDU) {
 	isInterrogated := asdu.QOIStation.Cause() <= message.Cause && message.Cause <= (asdu.QOIStation+config.MaxInterrogationGroup).Cause()
 	if isInterrogated || message.Cause == asdu.CauseActivationCon || message.Cause == asdu.CauseActivationTerm {
 		l.respondedAt = time.Now()
+	} else {
+		l.hasSentEvents.Store(true)
 	}
 	if message.Type.IsProcessCommand() && message.Cause == asdu.CauseActivationTerm && !isSelect(message.First()) {
 		l.recordTermination(message)
@@ -174,14 +178,15 @@ func (e *exchange) wait(ctx context.Context) (err error) {
 
 func (e *exchange) isAnswered() bool { return e.answered.Err() != nil }
 
-// waitForSilence returns once no response has arrived for silenceTime, or after timeout.
-func (l *link) waitForSilence(silenceTime, timeout time.Duration) {
+// waitForSilence returns true once no response has arrived for silenceTime, or false if one arrives later than timeout.
+func (l *link) waitForSilence(silenceTime, timeout time.Duration) bool {
 	for deadline := time.Now().Add(timeout); ; {
 		l.mutex.Lock()
-		delay := min(time.Until(l.respondedAt.Add(silenceTime)), time.Until(deadline))
+		respondedAt := l.respondedAt
 		l.mutex.Unlock()
-		if delay <= 0 {
-			return
+		delay := time.Until(respondedAt.Add(silenceTime))
+		if delay <= 0 || respondedAt.After(deadline) {
+			return delay <= 0
 		}
 		time.Sleep(delay)
 	}

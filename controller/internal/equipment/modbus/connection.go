@@ -89,9 +89,11 @@ type successor struct {
 
 // connection sends one request at a time to one server, and connects on demand.
 type connection struct {
-	times *timing.Connection
-	queue equipment.RequestQueue
-	units [math.MaxUint8 + 1]unitState
+	// drivers is constant after AddDevices.
+	drivers []*driver
+	times   *timing.Connection
+	queue   equipment.RequestQueue
+	units   [math.MaxUint8 + 1]unitState
 	// setupTimes has the estimateSetupTime of the last connections.
 	setupTimes latency.Window
 	// requestLimit is that of closings, for readers that do not hold the queue.
@@ -285,6 +287,7 @@ func (c *connection) sendInTurn(ctx context.Context, request request, queued *eq
 	if isBusy := getException(err) == exceptionBusy; err == nil || isBusy {
 		if c.times.Busy.RecordResponse(isBusy); isBusy && !request.isWrite() {
 			c.busyReadCount.Add(1)
+			c.times.Running.RecordBusyRead()
 		}
 	}
 	if isReused && (isAnswered || ctx.Err() == nil) {

@@ -63,6 +63,7 @@ func AddDevices(devices map[string]equipment.Device, builder *equipment.Builder,
 		}
 		d := &driver{settings: settings, operateTimeout: entry.OperateTimeout, connection: connections[settings.Address]}
 		d.unit, d.times = &d.connection.units[*settings.Unit], d.connection.times.NewDevice(d.formatUnit()+" "+name)
+		d.connection.drivers = append(d.connection.drivers, d)
 		d.registerReads()
 		commands := map[string]equipment.Command{}
 		for positionName, position := range settings.Positions {
@@ -222,7 +223,7 @@ func (d *driver) recordCommand(position string, err error, isSent bool) {
 		d.busyCount.Store(0)
 	}
 	if isRefused && d.busyCount.Add(1) == serialRefusalCount {
-		running.RecordBusyRefusal()
+		d.times.RecordBusyRefusal()
 	}
 	if err == nil || isSent && isUnanswered(err) {
 		d.times.StartCommand(position, d.operateTimeout, false)

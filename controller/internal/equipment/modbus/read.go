@@ -131,11 +131,31 @@ func (d *driver) readRange(ctx context.Context, priority equipment.Priority, spa
 	read := d.newRequest(priority, newRead(*d.settings.Unit, span), d.times.GetReadTimes(span))
 	read.recordTime = func(sample time.Duration) { d.times.RecordRead(span, sample) }
 	response, err := d.connection.sendRepeatable(ctx, read)
+	if getException(err) == exceptionBusy && ctx.Err() == nil {
+		d.times.RecordBusyReadTimeout()
+		d.probeIdleDevice(ctx, priority)
+	}
 	if err != nil {
 		return err
 	}
 	values.addResponse(span, response)
 	return nil
+}
+
+// probeIdleDevice must follow a read that was refused as busy. If d is travelling, only a read of another device shows whether that
+// keeps the whole server busy.
+func (d *driver) probeIdleDevice(ctx context.Context, priority equipment.Priority) {
+	index := slices.IndexFunc(d.connection.drivers, func(other *driver) bool {
+		return other.isGapMeasured.Load() && !other.unit.IsSilent.Load() && !other.times.IsTravelling()
+	})
+	if index < 0 || !d.times.IsTravelling() {
+		return
+	}
+	idle := d.connection.drivers[index]
+	priority.PromoteAt = time.Time{}
+	if _, err := d.connection.sendRepeatable(ctx, idle.newProbe(priority, idle.listRanges(idle.listConditions(false))[0])); getException(err) == exceptionBusy && ctx.Err() == nil {
+		idle.times.RecordBusyReadTimeout()
+	}
 }
 
 func (r readings) addResponse(span addressRange, response frame) {

@@ -11,7 +11,7 @@ import (
 // minRunTime is the time below which a command has ended before the next request of a real server.
 const minRunTime = 10 * time.Millisecond
 
-// concurrency is what a server has shown of its commands. It is saved.
+// concurrency is what a server has shown of its commands, at one unit or at different ones. It is saved.
 type concurrency string
 
 const (
@@ -22,17 +22,38 @@ const (
 	concurrencySerial concurrency = "serial"
 )
 
+// relation is that of the units of two devices. A gateway may run one command at a time in each unit, and its units independently.
+type relation int
+
+const (
+	relationSameUnit relation = iota
+	relationOtherUnit
+	relationCount
+)
+
+func (d *Device) getRelation(other *Device) relation {
+	if d.Unit == other.Unit {
+		return relationSameUnit
+	}
+	return relationOtherUnit
+}
+
 // runningCommand is a command that its server may have accepted, and has not terminated.
 type runningCommand struct {
 	position             string
 	startedAt, timeoutAt time.Time
 	// travellingAt is the last reading of another position. It is zero if there has been none since the start.
 	travellingAt time.Time
-	// overlappedAt is when the server first accepted a later command, or zero.
-	overlappedAt time.Time
+	// overlapTimes has when the server first accepted a later command, or zero.
+	overlapTimes [relationCount]time.Time
 	// hasArrived means that the device has been read in position. wasInPosition means that it was there before.
 	hasArrived, wasInPosition bool
 	isAccepted                bool
+}
+
+// isTravelling returns false for nil.
+func (c *runningCommand) isTravelling() bool {
+	return c != nil && !c.hasArrived && time.Now().Before(c.timeoutAt)
 }
 
 // RunningCommands holds those of one server. It is safe for concurrent use.
@@ -40,9 +61,9 @@ type RunningCommands struct {
 	// IsSerialByDefault applies until the server has shown its concurrency. It is constant.
 	IsSerialByDefault bool
 
-	mutex       sync.Mutex
-	concurrency concurrency
-	commands    map[*Device]*runningCommand
+	mutex         sync.Mutex
+	concurrencies [relationCount]concurrency
+	commands      map[*Device]*runningCommand
 	// lastPositions has the latest reading of each device.
 	lastPositions map[*Device]string
 	terminatedAt  time.Time
@@ -56,9 +77,9 @@ func (d *Device) StartCommand(position string, operateTimeout time.Duration, isA
 	if r.commands == nil {
 		r.commands = map[*Device]*runningCommand{}
 	}
-	for _, earlier := range r.commands {
-		if isAccepted && earlier.isAccepted && earlier.overlappedAt.IsZero() {
-			earlier.overlappedAt = now
+	for device, earlier := range r.commands {
+		if overlappedAt := &earlier.overlapTimes[d.getRelation(device)]; isAccepted && earlier.isAccepted && overlappedAt.IsZero() {
+			*overlappedAt = now
 		}
 	}
 	isInPosition := r.lastPositions[d] == position
@@ -98,6 +119,14 @@ func (d *Device) RecordPosition(position string, readAt time.Time) {
 	}
 }
 
+// IsTravelling reports whether the device has a command that is neither overdue nor known to have reached its position.
+func (d *Device) IsTravelling() bool {
+	r := &d.connection.Running
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.commands[d].isTravelling()
+}
+
 // IsInPosition reports whether the latest reading has shown position.
 func (d *Device) IsInPosition(position string) bool {
 	r := &d.connection.Running
@@ -108,8 +137,10 @@ func (d *Device) IsInPosition(position string) bool {
 
 // recordRunning takes a time at which command was still running. It requires the mutex.
 func (r *RunningCommands) recordRunning(command *runningCommand, runningAt time.Time) {
-	if !command.overlappedAt.IsZero() && runningAt.Sub(command.overlappedAt) > minRunTime && r.concurrency == concurrencyUnknown {
-		r.concurrency = concurrencyParallel
+	for index, overlappedAt := range command.overlapTimes {
+		if !overlappedAt.IsZero() && runningAt.Sub(overlappedAt) > minRunTime && r.concurrencies[index] == concurrencyUnknown {
+			r.concurrencies[index] = concurrencyParallel
+		}
 	}
 }
 
@@ -125,8 +156,48 @@ func (r *RunningCommands) MayBeBusy() bool {
 	return false
 }
 
-// RecordBusyRefusal must follow the refusal of a command that was sent while MayBeBusy.
-func (r *RunningCommands) RecordBusyRefusal() { r.setConcurrency(concurrencySerial) }
+// RecordBusyRefusal must follow the refusal of a command that was sent while MayBeBusy. It blames another unit only if
+// the device's own has no running command.
+func (d *Device) RecordBusyRefusal() {
+	r := &d.connection.Running
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	var isRunning [relationCount]bool
+	for device, command := range r.commands {
+		if time.Now().Before(command.timeoutAt) {
+			isRunning[d.getRelation(device)] = true
+		}
+	}
+	if isRunning[relationOtherUnit] && !isRunning[relationSameUnit] {
+		r.concurrencies[relationOtherUnit] = concurrencySerial
+	} else {
+		r.concurrencies[relationSameUnit] = concurrencySerial
+	}
+}
+
+// RecordBusyRead takes a read that the server has refused as busy. The travels that it may hide count as lasting until now.
+func (r *RunningCommands) RecordBusyRead() {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	for _, command := range r.commands {
+		if command.isTravelling() {
+			command.travellingAt = time.Now()
+		}
+	}
+}
+
+// RecordBusyReadTimeout takes a read that the server has refused as busy until its timeout. During the travel of another device,
+// that shows a server which runs one command at a time.
+func (d *Device) RecordBusyReadTimeout() {
+	r := &d.connection.Running
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	for device, command := range r.commands {
+		if command.isTravelling() && !r.commands[d].isTravelling() {
+			r.concurrencies[d.getRelation(device)] = concurrencySerial
+		}
+	}
+}
 
 // GetTerminationTime returns when the server last terminated a command, or zero.
 func (r *RunningCommands) GetTerminationTime() time.Time {
@@ -135,28 +206,34 @@ func (r *RunningCommands) GetTerminationTime() time.Time {
 	return r.terminatedAt
 }
 
-func (r *RunningCommands) getConcurrency() concurrency {
+func (r *RunningCommands) getConcurrencies() (atOneUnit, acrossUnits concurrency) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	return r.concurrency
+	return r.concurrencies[relationSameUnit], r.concurrencies[relationOtherUnit]
 }
 
-func (r *RunningCommands) setConcurrency(shown concurrency) {
+func (r *RunningCommands) setConcurrencies(atOneUnit, acrossUnits concurrency) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	r.concurrency = shown
+	r.concurrencies[relationSameUnit], r.concurrencies[relationOtherUnit] = atOneUnit, acrossUnits
 }
 
 // estimateExclusiveTimes returns for how long a command of d would make its server refuse others, and for how much longer the
 // running commands will. A command that is unmeasured or overdue may run until its operate_timeout.
-func (d *Device) estimateExclusiveTimes() (runTime, remainingTime time.Duration) {
+// isPerUnit means that both apply only to the commands of the device's unit.
+func (d *Device) estimateExclusiveTimes() (runTime, remainingTime time.Duration, isPerUnit bool) {
 	r := &d.connection.Running
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	if r.concurrency == concurrencyParallel || r.concurrency == concurrencyUnknown && !r.IsSerialByDefault {
-		return 0, 0
+	atOneUnit, acrossUnits := r.concurrencies[relationSameUnit], r.concurrencies[relationOtherUnit]
+	if acrossUnits != concurrencySerial && (atOneUnit == concurrencyParallel || atOneUnit == concurrencyUnknown && !r.IsSerialByDefault) {
+		return 0, 0, false
 	}
+	isPerUnit = acrossUnits == concurrencyParallel
 	for device, command := range r.commands {
+		if isPerUnit && device.Unit != d.Unit {
+			continue
+		}
 		_, usualTime := device.runTimes.GetStatistics()
 		endsAt := command.startedAt.Add(usualTime)
 		if !command.hasArrived && (usualTime == 0 || command.travellingAt.After(endsAt.Add(usualTime/4))) {
@@ -167,5 +244,5 @@ func (d *Device) estimateExclusiveTimes() (runTime, remainingTime time.Duration)
 	if _, runTime = d.runTimes.GetStatistics(); runTime > 0 && runTime < minRunTime {
 		runTime = time.Nanosecond
 	}
-	return runTime, remainingTime
+	return runTime, remainingTime, isPerUnit
 }

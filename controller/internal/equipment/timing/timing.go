@@ -27,6 +27,8 @@ type Connection struct {
 
 // Device has the measurements of one device. It is safe for concurrent use.
 type Device struct {
+	// Unit names a part of the server that may run its commands independently of the others. It is constant, and may be empty.
+	Unit       string
 	connection *Connection
 	// key identifies the device in WriteTimes.
 	key string
@@ -91,6 +93,9 @@ type Load struct {
 	// ExclusiveTime is for how long the server may then refuse other commands. It is zero if the server does not, or if it is unmeasured,
 	// and a nanosecond if it is negligible. RemainingExclusiveTime is what is left of that for the commands that are running.
 	ExclusiveTime, RemainingExclusiveTime time.Duration
+	// Unit is that of the Device. IsExclusivePerUnit means that only the commands of that unit are refused.
+	Unit               string
+	IsExclusivePerUnit bool
 	// SharedOutput, unless empty, identifies an output that no other device can use for HoldTime.
 	SharedOutput string
 	HoldTime     time.Duration
@@ -141,7 +146,8 @@ func (d *Device) calculateLoad(operation Operation, estimateReadTime func(*laten
 	if !operation.HasCommand {
 		return load
 	}
-	load.ExclusiveTime, load.RemainingExclusiveTime = d.estimateExclusiveTimes()
+	load.Unit = d.Unit
+	load.ExclusiveTime, load.RemainingExclusiveTime, load.IsExclusivePerUnit = d.estimateExclusiveTimes()
 	commandExcess, endExcess := d.estimateWriteExcess(operation.Check)
 	writeTime := load.ResponseTime + commandExcess
 	load.CommandTime = addRepeatTime(writeTime)

@@ -15,11 +15,12 @@ const minUnmeasuredCommandTime = 30 * time.Millisecond
 type WriteTimes map[string]savedWriteTimes
 
 type savedWriteTimes struct {
-	Commands    []time.Duration `json:"commands_ns,omitempty"`
-	Ends        []time.Duration `json:"ends_ns,omitempty"`
-	RequestGap  time.Duration   `json:"request_gap_ns,omitempty"`
-	Runs        []time.Duration `json:"runs_ns,omitempty"`
-	Concurrency concurrency     `json:"concurrency,omitempty"`
+	Commands               []time.Duration `json:"commands_ns,omitempty"`
+	Ends                   []time.Duration `json:"ends_ns,omitempty"`
+	RequestGap             time.Duration   `json:"request_gap_ns,omitempty"`
+	Runs                   []time.Duration `json:"runs_ns,omitempty"`
+	Concurrency            concurrency     `json:"concurrency,omitempty"`
+	ConcurrencyAcrossUnits concurrency     `json:"concurrency_across_units,omitempty"`
 }
 
 // writeExcess holds by how much the writes to one device, or to all devices of one connection, have exceeded the reads of their time.
@@ -68,11 +69,12 @@ func (d *Device) estimateWriteExcess(check Check) (commandExcess, endExcess time
 func (d *Device) ExportWriteTimes(times WriteTimes) {
 	exportEntry := func(key string, excess *writeExcess, saved savedWriteTimes) {
 		saved.Commands, saved.Ends = excess.commands.ListSamples(), excess.ends.ListSamples()
-		if len(saved.Commands)+len(saved.Ends)+len(saved.Runs) > 0 || saved.RequestGap > 0 || saved.Concurrency != concurrencyUnknown {
+		if len(saved.Commands)+len(saved.Ends)+len(saved.Runs) > 0 || saved.RequestGap > 0 || cmp.Or(saved.Concurrency, saved.ConcurrencyAcrossUnits) != concurrencyUnknown {
 			times[key] = saved
 		}
 	}
-	exportEntry(d.connection.Address, &d.connection.writeExcess, savedWriteTimes{Concurrency: d.connection.Running.getConcurrency()})
+	atOneUnit, acrossUnits := d.connection.Running.getConcurrencies()
+	exportEntry(d.connection.Address, &d.connection.writeExcess, savedWriteTimes{Concurrency: atOneUnit, ConcurrencyAcrossUnits: acrossUnits})
 	exportEntry(d.key, &d.writeExcess, savedWriteTimes{RequestGap: d.GetRequestGap(), Runs: d.runTimes.ListSamples()})
 }
 
@@ -83,6 +85,6 @@ func (d *Device) ImportWriteTimes(times WriteTimes) {
 		excess.ends.ReplaceSamples(times[key].Ends)
 	}
 	d.runTimes.ReplaceSamples(times[d.key].Runs)
-	d.connection.Running.setConcurrency(times[d.connection.Address].Concurrency)
+	d.connection.Running.setConcurrencies(times[d.connection.Address].Concurrency, times[d.connection.Address].ConcurrencyAcrossUnits)
 	d.SetRequestGap(max(d.GetRequestGap(), times[d.key].RequestGap))
 }
