@@ -7,6 +7,7 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -155,7 +156,9 @@ func TestSlowListenerLosesNoOutcome(t *testing.T) {
 		station.Store(view)
 		events, unseen[formatEventID(view, "decided")] = append(events, decision.Event{Type: decision.EventDecided, View: view}), true
 	}
-	station.Hub.Publish(events)
+	// An observer gets no execute. These leave only the last 1,024 outcomes in the largest ring.
+	executes := slices.Repeat([]decision.Event{{Type: decision.EventExecute, View: newDueView(decisionCount)}}, 1<<16-1024)
+	station.Hub.Publish(slices.Insert(events, decisionCount-1024, executes...))
 	for len(unseen) > 0 {
 		event, err := stream.Next()
 		require.NoError(t, err)

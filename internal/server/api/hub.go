@@ -18,7 +18,9 @@ import (
 const (
 	// defaultRingSize covers about 100 s of a station's events in a storm.
 	defaultRingSize = 1024
-	maxListeners    = 64
+	// maxBurstSize bounds the ring while it holds a burst, such as the outcomes and executes of all live decisions.
+	maxBurstSize = 1 << 16
+	maxListeners = 64
 )
 
 // Hub passes the engine's events to listeners and waiting requests. It is safe for concurrent use.
@@ -37,7 +39,7 @@ type Hub struct {
 	mutex sync.Mutex
 	// approvalGeneration counts the times that a controller with rechecks has started to count as connected.
 	approvalGeneration uint64
-	// ring holds the entry with sequence s at index (s-1) % ringSize.
+	// ring ends with the entry of lastSequence. It holds the last ringSize entries, and older ones until their retainedUntil.
 	ring         []*entry
 	ringSize     uint64
 	lastSequence uint64
@@ -56,6 +58,8 @@ type entry struct {
 	publishedAt time.Time
 	// expiresAt is on the monotonic clock, and no earlier than the end of the execution window.
 	expiresAt time.Time
+	// retainedUntil is on the monotonic clock too. A listener that keeps up has read the entry by then.
+	retainedUntil time.Time
 }
 
 func (e *entry) isActionable() bool {
@@ -87,7 +91,7 @@ func NewHub(now func() time.Time) *Hub {
 	}
 }
 
-// SetRingSize sets how many events a listener may lag behind. Call it before any other method.
+// SetRingSize sets how many events a listener may lag behind for any time. Call it before any other method.
 func (h *Hub) SetRingSize(eventCount uint64) { h.ringSize = eventCount }
 
 // Publish copies events and wakes their readers. It never waits for I/O or for a reader, so the engine
@@ -96,7 +100,7 @@ func (h *Hub) Publish(events []decision.Event) {
 	if len(events) == 0 {
 		return
 	}
-	now := h.now()
+	now, monotonicNow := h.now(), time.Now()
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	for _, event := range events {
@@ -105,7 +109,10 @@ func (h *Hub) Publish(events []decision.Event) {
 			*stations = slices.Clone(*stations)
 		}
 		h.lastSequence++
-		h.addEntry(&entry{Event: event, sequence: h.lastSequence, publishedAt: now, expiresAt: time.Now().Add(view.Spec.Deadline + decision.ExecuteWindow)})
+		h.addEntry(&entry{
+			Event: event, sequence: h.lastSequence, publishedAt: now,
+			expiresAt: monotonicNow.Add(view.Spec.Deadline + decision.ExecuteWindow), retainedUntil: monotonicNow.Add(streamWriteTimeout),
+		})
 		for _, waiter := range h.waiters[view.Spec.ID] {
 			notify(waiter)
 		}
@@ -144,10 +151,9 @@ func (h *Hub) isClosed() bool {
 }
 
 func (h *Hub) addEntry(added *entry) {
-	if uint64(len(h.ring)) < h.ringSize {
-		h.ring = append(h.ring, added)
-	} else {
-		h.ring[(added.sequence-1)%h.ringSize] = added
+	h.ring = append(h.ring, added)
+	for uint64(len(h.ring)) > h.ringSize && (len(h.listeners) == 0 || len(h.ring) > maxBurstSize || h.ring[0].retainedUntil.Before(time.Now())) {
+		h.ring[0], h.ring = nil, h.ring[1:]
 	}
 	id := added.View.Spec.ID
 	if added.isActionable() {
@@ -206,8 +212,8 @@ func (h *Hub) collectBacklogLocked(since time.Time) []*entry {
 	if since.IsZero() {
 		return backlog
 	}
-	for sequence := h.lastSequence - uint64(len(h.ring)); sequence < h.lastSequence; sequence++ {
-		if e := h.ring[sequence%h.ringSize]; !e.isActionable() && !e.publishedAt.Before(since.Add(-clockMargin)) {
+	for _, e := range h.ring {
+		if !e.isActionable() && !e.publishedAt.Before(since.Add(-clockMargin)) {
 			backlog = append(backlog, e)
 		}
 	}
@@ -227,14 +233,11 @@ func (h *Hub) appendEntries(entries []*entry, sequence uint64) (_ []*entry, ok b
 	if !h.holdsSuccessorsLocked(sequence) {
 		return entries, false
 	}
-	for ; sequence < h.lastSequence; sequence++ {
-		entries = append(entries, h.ring[sequence%h.ringSize])
-	}
-	return entries, true
+	return append(entries, h.ring[len(h.ring)-int(h.lastSequence-sequence):]...), true
 }
 
 func (h *Hub) holdsSuccessorsLocked(sequence uint64) bool {
-	return sequence <= h.lastSequence && h.lastSequence-sequence <= h.ringSize
+	return sequence <= h.lastSequence && h.lastSequence-sequence <= uint64(len(h.ring))
 }
 
 // watchDecision returns a channel that is signalled by each event of the decision.
