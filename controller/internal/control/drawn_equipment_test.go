@@ -140,8 +140,8 @@ var drawnFaults = []drawnFault{
 		r.updateBayAt(commitAt.Add(time.Second), failMeterOfLiveLine)
 	}},
 	{"earthed during an outage", true, earthDuringOutage},
-	{"brief loss", true, loseBriefly},
-	{"late select", true, delaySelect},
+	{"brief loss", false, loseBriefly},
+	{"late select", false, delaySelect},
 	{"longer loss", true, func(r *drawnRun, _, executeAt time.Time) {
 		time.Sleep(time.Until(executeAt) + r.bay.responseTime*3)
 		r.network.losePackets(r.bayAddress, 2500*time.Millisecond)
