@@ -15,7 +15,7 @@ import (
 	"github.com/pelham-grid/gonogo/internal/domain/protocol"
 )
 
-// Every answer of "latest", "complete", "none" or "valid" rests on coverageReading.findCoverage: CheckHistory, CheckGroup and FindAlarmGaps.
+// Every answer of "latest", "complete", "none" or "valid" rests on coverageReading.findCoverage: CheckHistory, CheckGroup, HasReportsOf and FindAlarmGaps.
 
 const (
 	// MaxGroupLag lets a heartbeat be repeated 4 times.
@@ -91,6 +91,18 @@ func (c *Centre) CheckGroup(members []fleet.StationID, requiredCount int) error 
 		}
 	}
 	return err
+}
+
+// HasReportsOf reports whether the centre can list each decision older than MaxGroupLag that any of stations holds. It is false for no stations.
+func (c *Centre) HasReportsOf(stations []fleet.StationID) bool {
+	if len(stations) == 0 || c.CheckGroup(stations, len(stations)) != nil {
+		return false
+	}
+	now := c.config.ReadClock()
+	awaited, err := c.listAwaitedSpecs(now, decision.ID{}, decision.GetLowestID(now.Add(-MaxGroupLag)), maxAwaitedSpecs)
+	isSelected := func(station fleet.StationID) bool { return slices.Contains(stations, station) }
+	return err == nil && len(awaited) < maxAwaitedSpecs &&
+		!slices.ContainsFunc(awaited, func(summary *database.Summary) bool { return slices.ContainsFunc(summary.Stations, isSelected) })
 }
 
 // awaitedSpecCache has the last result of listAwaitedSpecs for CheckGroup.

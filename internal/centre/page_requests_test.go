@@ -115,6 +115,10 @@ func TestPageRepeatsAnUnansweredRequestAfterAReload(t *testing.T) {
 	f.page.Click("#back")
 	f.page.Click(".repeat")
 	f.page.Click("#confirm")
+	// Without the lookup, the page cannot tell the request's own decision from another order.
+	f.page.WaitForText("#confirmation", "This order is in progress")
+	f.page.Click("#related")
+	f.page.Click("#confirm")
 	f.page.WaitForText("#message", "Nothing new was opened")
 	require.Equal(t, 1, f.countOpened(), "decisions")
 }

@@ -28,6 +28,12 @@ func (s *scriptedFleet) openPage(t testing.TB, viewport browsertest.Viewport) *b
 		reports = append(reports, s.newReport(id+1))
 	}
 	s.saveReports(reports...)
+	// Only a report with a receipt shows that the centre has the station's history.
+	stations := s.db.ListStations()
+	for _, report := range reports {
+		report.Report.Receipt = stations[report.From].Receipt
+	}
+	s.saveReports(reports...)
 	go func() {
 		for ticker := time.Tick(5 * time.Second); t.Context().Err() == nil; <-ticker {
 			for _, report := range reports {

@@ -78,6 +78,10 @@ func (s *server) listDecisions(ctx context.Context, input *listInput) (*response
 		return nil, err
 	}
 	gapErr := s.checkHistoryGap(&selected, false)
+	// A search for the orders of one member does not depend on other stations. With since, gapErr can be about the centre's retention.
+	if gapErr != nil && s.centre != nil && input.Action != "" && input.Since == "" && s.centre.HasReportsOf(selected.hint.Members) {
+		gapErr = nil
+	}
 	views, err := s.scanPage(ctx, &selected, input)
 	if err != nil {
 		return nil, err

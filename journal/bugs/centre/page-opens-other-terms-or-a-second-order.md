@@ -34,5 +34,4 @@ On real processes, every case above passed but the first. These failed, and are 
 | A group that was picked on the map, or typed without Enter, was replaced or extended by the catalogue's. Picking an action for any group emptied it | Only **Add to group** marked it as the operator's | All three keep it |
 | U+200F still reversed two numbers | The list had only overrides and isolates | Every `Bidi_Control` is marked |
 
-**What remains.** A repeat makes no search if the lookup of its key fails, since the page could not tell its own decision from another. The search ignores a
-list's `incomplete`, which any two silent stations set, so a centre that is refilling can miss an order.
+Two gaps of the search were [closed later](page-search-ignores-incomplete-list.md).

@@ -14,23 +14,26 @@ const [pageLength, maxPageCount] = [100, 5];
 const unknownOrders = { id: "unknown" };
 
 async function fetchList(action, filter, pageCount) {
-  const decisions = [];
+  const list = { decisions: [], isIncomplete: false };
   for (let token = ""; pageCount > 0 && token !== undefined; pageCount--) {
     const page = await sendRequest(`v1/decisions?order=newest&limit=${pageLength}&action=${encodeURIComponent(action)}&${filter}&page_token=${token}`, undefined, "decisions");
-    decisions.push(...page.decisions);
+    list.decisions.push(...page.decisions);
+    list.isIncomplete ||= Boolean(page.incomplete);
     token = page.next_page_token;
   }
-  return decisions;
+  return list;
 }
 
 // fetchOrders returns those in progress at any member, and the recent ones of two members, newest first. A retry may leave one member out.
+// Only the members' lists set isIncomplete, since any two silent stations mark the others.
 async function fetchOrders({ action, members }) {
-  const lists = await Promise.all([
-    ...["outcome=pending", "confirmation=pending"].map((filter) => fetchList(action, filter, maxPageCount)),
-    ...[members[0], members.at(-1)].map((name) => fetchList(action, `member=${encodeURIComponent(name)}`, 1)),
+  const [pendingLists, memberLists] = await Promise.all([
+    Promise.all(["outcome=pending", "confirmation=pending"].map((filter) => fetchList(action, filter, maxPageCount))),
+    Promise.all([members[0], members.at(-1)].map((name) => fetchList(action, `member=${encodeURIComponent(name)}`, 1))),
   ]);
-  return [...new Map(lists.flat().map((order) => [order.id, order])).values()]
+  const orders = [...new Map([...pendingLists, ...memberLists].flatMap(({ decisions }) => decisions).map((order) => [order.id, order])).values()]
     .filter((order) => !order.test && order.members.some((name) => members.includes(name))).sort((a, b) => (a.id < b.id ? 1 : -1));
+  return { orders, isIncomplete: memberLists.some((list) => list.isIncomplete) };
 }
 
 const maySwitch = (order) => order.group !== "all_no_go";
@@ -44,10 +47,11 @@ export function newRelatedOrders(form, earlier) {
   let endedIds, asked;
   const isSinceEarlier = (order) => Date.parse(order.execute_at) > Date.parse(earlier?.created_at);
   async function fetchRelated() {
-    const orders = await fetchOrders(form);
+    const { orders, isIncomplete } = await fetchOrders(form);
     const others = orders.filter((order) => !earlier || order.action_id !== earlier.action_id);
     endedIds ??= new Set(others.filter((order) => !isInProgress(order) && !isSinceEarlier(order)).map(({ id }) => id));
     const related = others.filter((order) => isInProgress(order) || (maySwitch(order) && !endedIds.has(order.id)));
+    if (isIncomplete) related.push(unknownOrders);
     const unswitched = orders.slice(0, orders.some(maySwitch) ? orders.findIndex(maySwitch) : undefined);
     // The centre may lack a cancellation that followed a NO-GO, so the members of the latest order are asked.
     const latest = unswitched.find((order) => others.includes(order) && isCancelled(order)) ?? unswitched.find((order) => !["refused", "duplicate"].includes(order.reason));

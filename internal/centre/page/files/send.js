@@ -71,13 +71,13 @@ const listRequestFacts = ({ body, sentAt, sentBy }) => [
   [body.test ? "Test" : "Action", body.action], ["Retry of", body.retry_of], ["Stations", formatNames(body.members, Infinity)], ["Sent", `${formatTime(sentAt)} by ${sentBy}`],
 ];
 
-// newRepetition repeats an unanswered request. If that has opened nothing, the repeat is an opening, and other orders need a tick first.
+// newRepetition repeats an unanswered request. Unless that is known to have opened a decision, the repeat is an opening, and other orders need a tick first.
 export function newRepetition(request) {
   const fetchRelated = newRelatedOrders(request.body, { created_at: new Date(request.sentAt).toISOString() });
   let related = [];
   async function send() {
-    const isUnopened = await fetchDecisionByKey(request.key).then(({ reason }) => reason === "refused", ({ code }) => code === "not_found");
-    related = isUnopened ? await fetchRelated() : [];
+    const isOpened = await fetchDecisionByKey(request.key).then(({ reason }) => reason !== "refused", () => false);
+    related = isOpened ? [] : await fetchRelated();
     requireRelatedConsent(related);
     return sendOpening(request, true);
   }
