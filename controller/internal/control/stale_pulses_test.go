@@ -29,6 +29,11 @@ func (s *substation) isPulseSetAfterLostState(stationHasDecision bool) bool {
 			d.Vote, d.Outcome, d.Execution, d.Confirmation = client.VoteYes, client.OutcomeGo, client.ExecutionExecuted, client.ConfirmationPending
 		})
 	}
+	return s.isCoilSetAfterRunWithoutState("50ms")
+}
+
+// isCoilSetAfterRunWithoutState runs a controller without state.json for two minutes, and then reads the coil that closes unit 1.
+func (s *substation) isCoilSetAfterRunWithoutState(pulse string) bool {
 	station := s.startStation(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if r.URL.Path != "/v1/events" {
 			s.ServeHTTP(w, r)
@@ -39,7 +44,7 @@ func (s *substation) isPulseSetAfterLostState(stationHasDecision bool) bool {
 			_ = http.NewResponseController(w).Flush()
 		}
 	}), nil)
-	settings := s.writeConfig(s.server.address, "50ms")
+	settings := s.writeConfig(s.server.address, pulse)
 	settings.Directory = s.t.TempDir()
 	ctx, cancel := context.WithCancel(s.ctx)
 	var process errgroup.Group
