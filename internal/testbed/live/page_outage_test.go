@@ -94,6 +94,7 @@ func TestPageBlamesNoTowerForDeadWiredRelays(t *testing.T) {
 
 func TestPageOffersNoVoteThatAMemberWouldRefuse(t *testing.T) {
 	server, page, _ := openRelayedFleetPage(t, 0)
+	waitForCompleteHistory(t, server)
 	page.TypeText("#member", "s0000, s0001, s0002\r")
 	page.TypeText("#action", "open 7\r")
 	page.Click("#confirm")

@@ -9,6 +9,7 @@ import (
 	"github.com/chromedp/chromedp"
 	"github.com/stretchr/testify/require"
 
+	"github.com/pelham-grid/gonogo/client"
 	"github.com/pelham-grid/gonogo/internal/base/testutil"
 	"github.com/pelham-grid/gonogo/internal/testbed/browsertest"
 	"github.com/pelham-grid/gonogo/internal/testbed/runner"
@@ -28,11 +29,20 @@ func TestMain(m *testing.M) {
 	}
 }
 
+// waitForCompleteHistory waits for the stations' first reports, before which each order on the page needs a tick.
+func waitForCompleteHistory(t *testing.T, server *Server) {
+	testutil.WaitUntil(t, "the centre's history is complete", func() bool {
+		listed, err := server.centre.Client.List(t.Context(), client.ListRequest{})
+		return err == nil && listed.Incomplete == ""
+	})
+}
+
 func TestPageVotesAndAppliesFaults(t *testing.T) {
 	testutil.SkipIfShort(t)
 	server, _ := startTestServer(t)
 	require.NoError(t, server.testbed.StartStations(t.Context()))
 	require.NoError(t, server.testbed.WaitUntilReady(t.Context()))
+	waitForCompleteHistory(t, server)
 	page := browsertest.Open(t, server.GetPageURL(), browsertest.Phone)
 	page.WaitForText("#summary", "4 of 4 stations")
 	page.WaitForText("#faults", "Kill the centre")
