@@ -75,7 +75,7 @@ func TestSearchForAMembersOrdersNeedsOnlyThatMembersReports(t *testing.T) {
 	var receipt feed.Receipt
 	sendReport := func(entries ...*feed.Entry) {
 		report := s.newReport(9, entries...)
-		report.Report.Receipt = receipt
+		report.Receipt = receipt
 		acknowledgements, _, err := centre.SaveReports(s.db, time.Now(), []centre.ReceivedReport{report})
 		require.NoError(t, err)
 		receipt = acknowledgements[0].Receipt

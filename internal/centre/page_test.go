@@ -31,7 +31,7 @@ func (s *scriptedFleet) openPage(t testing.TB, viewport browsertest.Viewport) *b
 	// Only a report with a receipt shows that the centre has the station's history.
 	stations := s.db.ListStations()
 	for _, report := range reports {
-		report.Report.Receipt = stations[report.From].Receipt
+		report.Receipt = stations[report.From].Receipt
 	}
 	s.saveReports(reports...)
 	go func() {
