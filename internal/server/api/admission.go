@@ -102,8 +102,9 @@ func (s *server) admitRequest(request *http.Request, from *caller, operationID s
 	} else if from.grant != nil && (isController || from.grant.HasScope(access.ScopeOperate) || from.grant.HasScope(access.ScopeAdminister)) {
 		share = operatorConnectionShare
 	}
-	// A request without a token never keeps its connection from being evicted.
-	if connection := findConnection(ctx); connection != nil && from.grant != nil {
+	if connection := findConnection(ctx); connection != nil && from.grant == nil {
+		connection.setIdle() // Its header is within the limits, but a request without a token never keeps its connection from being evicted.
+	} else if connection != nil {
 		if !connection.startUse(share) {
 			return describeOverload(from.request, "too many requests are in progress")
 		}

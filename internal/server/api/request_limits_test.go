@@ -24,6 +24,7 @@ import (
 	"github.com/pelham-grid/gonogo/internal/server/access"
 	"github.com/pelham-grid/gonogo/internal/server/api"
 	"github.com/pelham-grid/gonogo/internal/server/api/apitest"
+	"github.com/pelham-grid/gonogo/internal/station/engine"
 )
 
 // addObserver adds a token with only the scope observe to the default one, and returns its header value.
@@ -182,4 +183,41 @@ func TestIDAfterTheYear9999IsInvalid(t *testing.T) {
 	station, view := apitest.Start(t), apitest.NewView(time.Date(10500, 1, 1, 0, 0, 0, 0, time.UTC), 1, decision.StatusRecovering)
 	station.Store(view)
 	require.Equal(t, http.StatusBadRequest, sendRaw(t, station, http.MethodGet, "/v1/decisions/"+view.Spec.ID.String(), "").status, "status")
+}
+
+func TestSimultaneousHealthChecksWithLargeHeadersAreAllAnswered(t *testing.T) {
+	const requestCount = 300
+	station, released := apitest.Start(t), make(chan struct{})
+	server, err := api.NewServer(api.Config{
+		Backend: station, Hub: station.Hub, Station: "north", Guard: station.Guard, Logger: slog.New(slog.DiscardHandler),
+		GetStatus: func(context.Context) (engine.Status, error) {
+			<-released
+			return engine.Status{}, nil
+		},
+	})
+	require.NoError(t, err)
+	var startedCount atomic.Int64
+	handler := server.Handler
+	server.Handler = http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		startedCount.Add(1)
+		handler.ServeHTTP(writer, request)
+	})
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	go func() { _ = server.Serve(listener) }()
+	defer server.Close()
+
+	var connections []net.Conn
+	for range requestCount {
+		connections = append(connections, sendText(t, listener.Addr().String(), "GET /healthz HTTP/1.1\r\nHost: node\r\nCookie: "+strings.Repeat("x", 8000)+"\r\n\r\n"))
+		if len(connections)%50 == 0 {
+			testutil.WaitUntil(t, "each request has started", func() bool { return startedCount.Load() == int64(len(connections)) })
+		}
+	}
+	close(released)
+	for _, connection := range connections {
+		response, err := http.ReadResponse(bufio.NewReader(connection), nil)
+		require.NoError(t, err)
+		response.Body.Close()
+	}
 }

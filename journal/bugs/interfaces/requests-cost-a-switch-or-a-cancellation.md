@@ -30,3 +30,6 @@ disconnect a burst of honest clients. Counting header lines needs a wrapper abov
 
 **Tests.** `request_limits_test.go`. Each failed before the fix, apart from the case of forbidden requests, which failed only on real processes.
 The delay of `execute` depends on the scheduler, so it was shown only on real processes, before and after.
+
+**A regression.** An independent model's test found that 10% to 16% of 1,000 simultaneous health checks with 3 kB of headers were closed unanswered, since their headers still counted as
+pending while they waited for a turn. They no longer do (`TestSimultaneousHealthChecksWithLargeHeadersAreAllAnswered`).
