@@ -304,8 +304,14 @@ func (o *opening) confirmRefusal(ctx context.Context, refusal error) error {
 	case code != decision.CodeBusy && !o.request.RetryOf.IsZero() && o.previous == nil:
 		return decision.NewError(decision.CodeNotFound, "retry_of", "this request has opened nothing (%v), and no station has reported decision %s", refusal, o.request.RetryOf)
 	}
+	request := o.request
+	if names, hadMembers := o.findRenamedGroup(); hadMembers && request.MayBeRepeat() && !request.Test {
+		if request.Members = names; len(names) == 0 {
+			return newIndeterminateError(fmt.Sprintf("this request has opened nothing (%v), and every station that could hold its key has left the fleet", refusal))
+		}
+	}
 	call, err := o.RunActionCall(ctx, func(now clock.Now, e ActionEngine) *engine.Call {
-		return e.ConfirmRefusal(now, o.request, o.previous, refusal)
+		return e.ConfirmRefusal(now, request, o.previous, refusal)
 	})
 	if findRefusalID(err) != 0 && decision.GetErrorCode(err) != decision.CodeConflict {
 		o.releaseKey() // No earlier send can switch any more.
@@ -318,6 +324,22 @@ func (o *opening) confirmRefusal(ctx context.Context, refusal error) error {
 		return newIndeterminateError(fmt.Sprintf("this request has opened nothing (%v), but a member holds decision %s with its key", refusal, call.ID))
 	}
 	return o.returnRepeat(ctx, &owner, nil)
+}
+
+// findRenamedGroup returns the present names of the stations that once had the request's names, if the fleet has none of those any more.
+func (o *opening) findRenamedGroup() (names []string, hadMembers bool) {
+	for _, name := range o.request.Members {
+		if o.stations.FindByName(name) != nil {
+			return nil, false
+		}
+		for _, id := range o.db.FindStationIDs(name) {
+			hadMembers = true
+			if station := o.stations.FindByID(id); station != nil && station.CanBeMember() {
+				names = append(names, station.Name)
+			}
+		}
+	}
+	return names, hadMembers
 }
 
 func newIndeterminateError(cause string) error {

@@ -1,7 +1,6 @@
 package centre_test
 
 import (
-	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -11,29 +10,6 @@ import (
 	"github.com/pelham-grid/gonogo/internal/base/testutil"
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
 )
-
-// The centre knows no name of the request, so it asks no station.
-func TestKnownIssueRepeatIsInvalidOnceEveryMemberIsRenamed(t *testing.T) {
-	t.Parallel()
-	runVirtualFleet(t, 4, func(f *virtualFleet) {
-		members := f.stations[2:]
-		order := buildOrder(members...)
-		for _, station := range f.stations {
-			station.partition = 1
-		}
-		id := f.openDecision(members[0], order)
-		f.requireExecutionCount(1)
-		rows := slices.Clone(f.fleet.Stations())
-		rows[2].Name, rows[3].Name = "renamed-3", "renamed-4"
-		f.replaceFleet(rows, f.nodes)
-
-		var violation error
-		if _, err := f.tryOpen(f.centres[0], order); decision.GetErrorCode(err) == decision.CodeInvalid {
-			violation = fmt.Errorf("the repeat of decision %s, which has switched, is invalid: %w", id, err)
-		}
-		testutil.RequireKnownIssue(f.t, violation)
-	})
-}
 
 // Neighbors take a station that is new in a running fleet for one with a replaced disk.
 func TestKnownIssueRefusalTimesOutIfEveryMemberWasAddedToARunningFleet(t *testing.T) {
