@@ -43,6 +43,8 @@ type bayTraits struct {
 	confirmationDelay                           time.Duration
 	// hasSecondUnit puts Q3 at the common address 2, which runs its commands independently of the others.
 	hasSecondUnit bool
+	// isSecondUnitParallel puts Q4 there too, and lets their commands overlap.
+	isSecondUnitParallel bool
 	// queuesMessages leaves the responses to interrogations in the bay's queue.
 	queuesMessages bool
 }
@@ -113,7 +115,7 @@ func (b *bay) update(edit func()) {
 }
 
 func (b *bay) getCommonAddress(unit int) int {
-	if b.hasSecondUnit && unit == 3 {
+	if b.hasSecondUnit && unit == 3 || b.isSecondUnitParallel && unit >= 3 {
 		return 2
 	}
 	return 1
@@ -168,6 +170,9 @@ func (b *bay) isReady(unit int) bool {
 }
 
 func (b *bay) isBusy(unit int) bool {
+	if b.isSecondUnitParallel && unit >= 3 {
+		return false
+	}
 	for otherUnit, other := range b.switches {
 		if b.isSerial && b.getCommonAddress(otherUnit) == b.getCommonAddress(unit) && time.Now().Before(other.arrivesAt) {
 			return true

@@ -82,6 +82,18 @@ func TestOverlapOfTwoCommonAddressesShowsNothingOfCommandsAtOne(t *testing.T) {
 	})
 }
 
+func TestOverlapAtOneCommonAddressShowsNothingOfAnother(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		const fast, slow = 300 * time.Millisecond, 3 * time.Second
+		r := startDrawnRun(t, bayTraits{usesIEC104: true, isSerial: true, terminates: true, isSecondUnitParallel: true, travelTimes: [...]time.Duration{0, slow, slow, fast, fast}}, 0)
+		r.completeActions("close 1", "close 2", "open 1", "open 2")
+		require.Equal(t, 2, r.runActions(drawnFault{}, 100*time.Millisecond, "close 3", "earth"))
+		r.completeActions("unearth")
+		require.Zero(t, r.runActions(drawnFault{}, 0, "energize"))
+	})
+}
+
 func TestModbusServerThatHasRefusedReadsDuringATravelIsSerial(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {

@@ -6,10 +6,10 @@
 
 **Cause.** Any overlap marked the whole connection as parallel.
 
-**Fix.** The connection records its concurrency at one common address, and across addresses. Once only the latter is parallel, each address is planned as a serial server of its own. `state.json` gains the key `concurrency_across_units`.
+**Fix.** The connection records its concurrency at each common address, and across them. Once the latter is parallel, each address is planned as a server of its own.
 
-**Attempts and alternatives.** Ignoring overlaps across addresses would refuse simultaneous actions of independent bays for good. Not covered: a gateway with one parallel and one serial address costs one command before it counts as serial.
+**Attempts and alternatives.** Ignoring overlaps across addresses would refuse simultaneous actions of independent bays for good.
 
-**Cost.** An outstation with several common addresses must show an overlap at one of them before two slow commands there get a yes.
+**Cost.** Each common address must show an overlap of its own before two slow commands there get a yes.
 
-**Test.** `TestOverlapOfTwoCommonAddressesShowsNothingOfCommandsAtOne`.
+**Test.** `TestOverlapOfTwoCommonAddressesShowsNothingOfCommandsAtOne`, `TestOverlapAtOneCommonAddressShowsNothingOfAnother`.

@@ -61,9 +61,10 @@ type RunningCommands struct {
 	// IsSerialByDefault applies until the server has shown its concurrency. It is constant.
 	IsSerialByDefault bool
 
-	mutex         sync.Mutex
-	concurrencies [relationCount]concurrency
-	commands      map[*Device]*runningCommand
+	mutex             sync.Mutex
+	concurrencyByUnit map[string]concurrency
+	acrossUnits       concurrency
+	commands          map[*Device]*runningCommand
 	// lastPositions has the latest reading of each device.
 	lastPositions map[*Device]string
 	terminatedAt  time.Time
@@ -93,7 +94,7 @@ func (d *Device) TerminateCommand(isSuccess bool) {
 	defer r.mutex.Unlock()
 	if command := r.commands[d]; command != nil && isSuccess && !command.wasInPosition && time.Now().Before(command.timeoutAt) {
 		d.runTimes.AddSample(time.Since(command.startedAt))
-		r.recordRunning(command, time.Now())
+		d.recordRunning(command, time.Now())
 	}
 	delete(r.commands, d)
 	r.terminatedAt = time.Now()
@@ -115,7 +116,7 @@ func (d *Device) RecordPosition(position string, readAt time.Time) {
 	default:
 		command.hasArrived = true
 		d.runTimes.AddSample(max(command.travellingAt.Sub(command.startedAt), time.Nanosecond))
-		r.recordRunning(command, command.travellingAt)
+		d.recordRunning(command, command.travellingAt)
 	}
 }
 
@@ -136,12 +137,32 @@ func (d *Device) IsInPosition(position string) bool {
 }
 
 // recordRunning takes a time at which command was still running. It requires the mutex.
-func (r *RunningCommands) recordRunning(command *runningCommand, runningAt time.Time) {
+func (d *Device) recordRunning(command *runningCommand, runningAt time.Time) {
 	for index, overlappedAt := range command.overlapTimes {
-		if !overlappedAt.IsZero() && runningAt.Sub(overlappedAt) > minRunTime && r.concurrencies[index] == concurrencyUnknown {
-			r.concurrencies[index] = concurrencyParallel
+		if !overlappedAt.IsZero() && runningAt.Sub(overlappedAt) > minRunTime {
+			// A server that is serial as a whole would have refused either overlap.
+			d.recordConcurrency(relation(index), concurrencyParallel)
+			d.recordConcurrency(relationOtherUnit, concurrencyParallel)
 		}
 	}
+}
+
+// recordConcurrency takes what the server has shown of a command of d and one that is related to it. It requires the mutex.
+func (d *Device) recordConcurrency(related relation, shown concurrency) {
+	r := &d.connection.Running
+	if related == relationOtherUnit && r.acrossUnits != concurrencySerial {
+		r.acrossUnits = shown
+	} else if related == relationSameUnit && r.concurrencyByUnit[d.Unit] != concurrencySerial {
+		r.setUnitConcurrency(d.Unit, shown)
+	}
+}
+
+// setUnitConcurrency requires the mutex.
+func (r *RunningCommands) setUnitConcurrency(unit string, shown concurrency) {
+	if r.concurrencyByUnit == nil {
+		r.concurrencyByUnit = map[string]concurrency{}
+	}
+	r.concurrencyByUnit[unit] = shown
 }
 
 // MayBeBusy reports whether a command has been neither terminated nor started longer ago than its operate_timeout.
@@ -169,9 +190,9 @@ func (d *Device) RecordBusyRefusal() {
 		}
 	}
 	if isRunning[relationOtherUnit] && !isRunning[relationSameUnit] {
-		r.concurrencies[relationOtherUnit] = concurrencySerial
+		d.recordConcurrency(relationOtherUnit, concurrencySerial)
 	} else {
-		r.concurrencies[relationSameUnit] = concurrencySerial
+		d.recordConcurrency(relationSameUnit, concurrencySerial)
 	}
 }
 
@@ -194,7 +215,7 @@ func (d *Device) RecordBusyReadTimeout() {
 	defer r.mutex.Unlock()
 	for device, command := range r.commands {
 		if command.isTravelling() && !r.commands[d].isTravelling() {
-			r.concurrencies[d.getRelation(device)] = concurrencySerial
+			d.recordConcurrency(d.getRelation(device), concurrencySerial)
 		}
 	}
 }
@@ -206,16 +227,19 @@ func (r *RunningCommands) GetTerminationTime() time.Time {
 	return r.terminatedAt
 }
 
-func (r *RunningCommands) getConcurrencies() (atOneUnit, acrossUnits concurrency) {
+func (d *Device) getConcurrencies() (atOneUnit, acrossUnits concurrency) {
+	r := &d.connection.Running
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	return r.concurrencies[relationSameUnit], r.concurrencies[relationOtherUnit]
+	return r.concurrencyByUnit[d.Unit], r.acrossUnits
 }
 
-func (r *RunningCommands) setConcurrencies(atOneUnit, acrossUnits concurrency) {
+func (d *Device) setConcurrencies(atOneUnit, acrossUnits concurrency) {
+	r := &d.connection.Running
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	r.concurrencies[relationSameUnit], r.concurrencies[relationOtherUnit] = atOneUnit, acrossUnits
+	r.setUnitConcurrency(d.Unit, atOneUnit)
+	r.acrossUnits = acrossUnits
 }
 
 // estimateExclusiveTimes returns for how long a command of d would make its server refuse others, and for how much longer the
@@ -225,7 +249,7 @@ func (d *Device) estimateExclusiveTimes() (runTime, remainingTime time.Duration,
 	r := &d.connection.Running
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	atOneUnit, acrossUnits := r.concurrencies[relationSameUnit], r.concurrencies[relationOtherUnit]
+	atOneUnit, acrossUnits := r.concurrencyByUnit[d.Unit], r.acrossUnits
 	if acrossUnits != concurrencySerial && (atOneUnit == concurrencyParallel || atOneUnit == concurrencyUnknown && !r.IsSerialByDefault) {
 		return 0, 0, false
 	}

@@ -11,16 +11,15 @@ import (
 // may answer reads from a cache. A longer time would refuse a few dozen coinciding commands on a fast server.
 const minUnmeasuredCommandTime = 30 * time.Millisecond
 
-// WriteTimes is the stored form of what a command needs and no check measures, by the key of a device or the address of a connection.
+// WriteTimes is the stored form of what a command needs and no check measures, by the key of a device or of a unit, or the address of a connection.
 type WriteTimes map[string]savedWriteTimes
 
 type savedWriteTimes struct {
-	Commands               []time.Duration `json:"commands_ns,omitempty"`
-	Ends                   []time.Duration `json:"ends_ns,omitempty"`
-	RequestGap             time.Duration   `json:"request_gap_ns,omitempty"`
-	Runs                   []time.Duration `json:"runs_ns,omitempty"`
-	Concurrency            concurrency     `json:"concurrency,omitempty"`
-	ConcurrencyAcrossUnits concurrency     `json:"concurrency_across_units,omitempty"`
+	Commands    []time.Duration `json:"commands_ns,omitempty"`
+	Ends        []time.Duration `json:"ends_ns,omitempty"`
+	RequestGap  time.Duration   `json:"request_gap_ns,omitempty"`
+	Runs        []time.Duration `json:"runs_ns,omitempty"`
+	Concurrency concurrency     `json:"concurrency,omitempty"`
 }
 
 // writeExcess holds by how much the writes to one device, or to all devices of one connection, have exceeded the reads of their time.
@@ -65,16 +64,20 @@ func (d *Device) estimateWriteExcess(check Check) (commandExcess, endExcess time
 		cmp.Or(own.ends.GetMedian(), shared.ends.GetMedian())
 }
 
+// getUnitKey identifies the device's Unit in WriteTimes.
+func (d *Device) getUnitKey() string { return "commands of " + cmp.Or(d.Unit, d.connection.Address) }
+
 // ExportWriteTimes adds the measurements of the device and of its connection to times.
 func (d *Device) ExportWriteTimes(times WriteTimes) {
 	exportEntry := func(key string, excess *writeExcess, saved savedWriteTimes) {
 		saved.Commands, saved.Ends = excess.commands.ListSamples(), excess.ends.ListSamples()
-		if len(saved.Commands)+len(saved.Ends)+len(saved.Runs) > 0 || saved.RequestGap > 0 || cmp.Or(saved.Concurrency, saved.ConcurrencyAcrossUnits) != concurrencyUnknown {
+		if len(saved.Commands)+len(saved.Ends)+len(saved.Runs) > 0 || saved.RequestGap > 0 || saved.Concurrency != concurrencyUnknown {
 			times[key] = saved
 		}
 	}
-	atOneUnit, acrossUnits := d.connection.Running.getConcurrencies()
-	exportEntry(d.connection.Address, &d.connection.writeExcess, savedWriteTimes{Concurrency: atOneUnit, ConcurrencyAcrossUnits: acrossUnits})
+	atOneUnit, acrossUnits := d.getConcurrencies()
+	exportEntry(d.connection.Address, &d.connection.writeExcess, savedWriteTimes{Concurrency: acrossUnits})
+	exportEntry(d.getUnitKey(), new(writeExcess), savedWriteTimes{Concurrency: atOneUnit})
 	exportEntry(d.key, &d.writeExcess, savedWriteTimes{RequestGap: d.GetRequestGap(), Runs: d.runTimes.ListSamples()})
 }
 
@@ -85,6 +88,6 @@ func (d *Device) ImportWriteTimes(times WriteTimes) {
 		excess.ends.ReplaceSamples(times[key].Ends)
 	}
 	d.runTimes.ReplaceSamples(times[d.key].Runs)
-	d.connection.Running.setConcurrencies(times[d.connection.Address].Concurrency, times[d.connection.Address].ConcurrencyAcrossUnits)
+	d.setConcurrencies(times[d.getUnitKey()].Concurrency, times[d.connection.Address].Concurrency)
 	d.SetRequestGap(max(d.GetRequestGap(), times[d.key].RequestGap))
 }
