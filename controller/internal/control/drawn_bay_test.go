@@ -38,6 +38,8 @@ type bayTraits struct {
 	busyShare float64
 	// refusesReads means that a serial server also refuses reads while a switch travels.
 	refusesReads bool
+	// commandDelay precedes the execution of each command, and its response.
+	commandDelay time.Duration
 	// These apply to IEC 104.
 	isDirect, terminates, repeatsUnacknowledged bool
 	confirmationDelay                           time.Duration
@@ -296,10 +298,12 @@ func (b *bay) serveModbus(connection net.Conn) {
 		if _, err := io.ReadFull(connection, frame); err != nil {
 			return
 		}
+		request := serverRequest{frame[6], frame[7], binary.BigEndian.Uint16(frame[8:]), binary.BigEndian.Uint16(frame[10:])}
+		if request.isCommand() && b.commandDelay > 0 {
+			time.Sleep(b.commandDelay)
+		}
 		var response []byte
-		b.useBus(func() {
-			response = b.answerModbus(serverRequest{frame[6], frame[7], binary.BigEndian.Uint16(frame[8:]), binary.BigEndian.Uint16(frame[10:])})
-		})
+		b.useBus(func() { response = b.answerModbus(request) })
 		if response != nil {
 			_, _ = connection.Write(append([]byte{frame[0], frame[1], 0, 0, 0, byte(len(response) + 1), frame[6]}, response...))
 		}

@@ -10,6 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/pelham-grid/gonogo/client"
 	"github.com/pelham-grid/gonogo/controller/internal/equipment"
 )
 
@@ -109,5 +110,16 @@ func TestModbusServerThatHasRefusedReadsDuringATravelIsSerial(t *testing.T) {
 		r.mayBeUnforeseen = false
 		completeAlone("close 3", "open 3", "close 1", "open 1")
 		require.Equal(t, 1, r.runActions(drawnFault{}, 500*time.Millisecond, "close 1", "close 3"))
+	})
+}
+
+// The plan covers the sending of the last command, and not its acknowledgement.
+func TestKnownIssueSlowWritesThatFitThePlanRaiseUnconfirmed(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		r := startDrawnRun(t, bayTraits{commandDelay: 650 * time.Millisecond}, 0)
+		r.completeActions("close 1", "close 2", "close 3")
+		completedCount := r.runActions(drawnFault{mayCostCommands: true}, 0, "open all")
+		require.True(t, completedCount == 0 && r.api.getDecision("004").Outcome == client.OutcomeGo, "the known issue is fixed: invert this test, and remove its entry")
 	})
 }

@@ -10,6 +10,6 @@
 
 **Attempts and alternatives.** Keeping a link while events arrive would avoid the duplicates, but a lost interrogation would then cost a command. Not covered: more than one old response for an earlier process.
 
-**Cost.** At an outstation that sends events, a reconnection takes one more response time for each link that has failed.
+**Cost.** At an outstation that sends events, a reconnection takes one more response time for each link that has failed. With a mock that answers in 40 ms and closes every link for 8 s before the window, the command left after 0.88 s. At 200 ms, one lost link took 1.01 s (0.40 s at 5ae720cf), and 0.3 s of such closings cost the command, with an alarm.
 
 **Test.** `TestNoOldResponseInABacklogOfEventsCountsAsAReading`. 10 of its 12 seeds failed before, and 600 pass now.
