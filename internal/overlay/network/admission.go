@@ -92,6 +92,13 @@ func (h *host) Reserve(now clock.Now, offer *wire.Offer, relayIndex int, isForce
 	}
 	grant := h.gate.Reserve(now.Mono, h.ToMono(now, offer.Spec.ID.CreatedAt()), offer, relayIndex, isForced)
 	h.timers.Set(&h.dispatchTimer, h.gate.GetDispatchAt())
+	// The caller waits for the distributor's links, which leaves no time to find out whether a NAT is in the way.
+	isDistributor := offer.FindRelayIndex(offer.Spec.ID.Initiator()) == relayIndex
+	for _, assignment := range offer.Route {
+		if l := h.transport.FindLink(assignment.Relay); grant.Reservation != nil && assignment.Members != 0 && (isDistributor || l != nil && !l.IsReachable()) {
+			h.control.requestContact(now, h.transport.EnsureLink(assignment.Relay))
+		}
+	}
 	return grant
 }
 

@@ -24,6 +24,8 @@ type controlPath struct {
 	directUntil, attemptAt time.Duration
 	// Until mismatchUntil the peer is known to be alive, and to use a relay that the local fleet file does not name.
 	mismatchUntil time.Duration
+	// contactRequestAt is the earliest time of the next requestContact.
+	contactRequestAt time.Duration
 	// These limit what a centre asks of the peer.
 	criticalRequests, urgentRequests, otherRequests scheduler.ControlBudget
 	// relayedMessages is the budget of chargeRelayLink.

@@ -202,6 +202,9 @@ func (n *Network) Poll(now clock.Now) (notices []dissemination.Notice, found boo
 			n.linkState.HandleUplinks(now, event.Link)
 		case transport.EventReachability:
 			n.linkState.HandleReachability(now, event.Link)
+			if event.Link.GetRole().Keepalive == 0 {
+				n.control.requestContact(now, event.Link)
+			}
 			isValid = n.node.HandleEvent(now, event)
 		default:
 			isValid = n.node.HandleEvent(now, event)

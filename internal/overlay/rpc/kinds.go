@@ -25,6 +25,8 @@ const (
 	KindCentreStart Kind = 9
 	// KindLiveness carries a cell node's list of its live members to a centre.
 	KindLiveness Kind = 10
+	// KindContact asks a relay to send to another, which opens its NAT.
+	KindContact Kind = 11
 	// KindSpec asks for the spec of a decision.
 	KindSpec Kind = 16
 	// KindFleet compares the serial numbers of two fleet files, and fetches the newer one.

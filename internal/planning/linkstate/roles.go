@@ -215,6 +215,9 @@ func (s *Monitor) openPeerLinks(now clock.Now, role transport.Role) (maxDelay ti
 	peers := s.conditions.Placement.ListNearestRelays(s.home.Relay, min(max(peerCount, 2*measuredPeerCount), maxWarmPeers))
 	if s.self.RelayOnly {
 		peers = peers[:min(len(peers), maxWiredPeers)]
+	} else {
+		// A path through two NATs opens only if both ends send.
+		peers = append(peers, slices.DeleteFunc(s.conditions.Placement.ListAdjacentRelays(s.home.Relay), func(relay *fleet.Station) bool { return slices.Contains(peers, relay) })...)
 	}
 	s.measuredPeers = peers[:min(len(peers), measuredPeerCount)]
 	for rank, peer := range peers {

@@ -74,7 +74,7 @@ func shareUnmetered(cells [][]*fleet.Station) {
 		for _, other := range cells {
 			relay := ChooseRelay(other)
 			for index, station := range other {
-				if !station.Link.Metered && station != relay && (nearest == nil || compareDistance(cell[0], station, *nearest) < 0) {
+				if !station.Link.Metered && station != relay && (nearest == nil || CompareDistance(cell[0], station, *nearest) < 0) {
 					nearest = &other[index]
 				}
 			}

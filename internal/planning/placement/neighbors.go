@@ -62,16 +62,16 @@ func (l *layout) FindNearestCellRelay(station *fleet.Station, process fleet.Stat
 		return slices.Index(l.ListWiredCells(node.ID), l.findPosition(node.ID).cell)
 	}
 	return slices.MinFunc(l.cellRelays[process], func(a, b *fleet.Station) int {
-		return cmp.Or(cmp.Compare(getRank(a), getRank(b)), compareDistance(station, a, b))
+		return cmp.Or(cmp.Compare(getRank(a), getRank(b)), CompareDistance(station, a, b))
 	})
 }
 
 // insertNearest keeps the count stations that are nearest to origin, in order.
 func insertNearest(nearest []*fleet.Station, origin, other *fleet.Station, count int) []*fleet.Station {
-	if other.ID == origin.ID || len(nearest) == count && (count == 0 || compareDistance(origin, other, nearest[count-1]) >= 0) {
+	if other.ID == origin.ID || len(nearest) == count && (count == 0 || CompareDistance(origin, other, nearest[count-1]) >= 0) {
 		return nearest
 	}
-	index, _ := slices.BinarySearchFunc(nearest, other, func(a, b *fleet.Station) int { return compareDistance(origin, a, b) })
+	index, _ := slices.BinarySearchFunc(nearest, other, func(a, b *fleet.Station) int { return CompareDistance(origin, a, b) })
 	nearest = slices.Insert(nearest, index, other)
 	return nearest[:min(len(nearest), count)]
 }
@@ -91,7 +91,19 @@ func (d distance) compare(other distance) int {
 	return cmp.Or(cmp.Compare(d.square, other.square), cmp.Compare(d.idGap, other.idGap))
 }
 
-// compareDistance orders a and b by distance from origin, or by closeness of ID without locations.
-func compareDistance(origin, a, b *fleet.Station) int {
+// CompareDistance orders a and b by distance from origin, or by closeness of ID without locations.
+func CompareDistance(origin, a, b *fleet.Station) int {
 	return measureDistance(origin, a).compare(measureDistance(origin, b))
+}
+
+// ListAdjacentRelays returns the relays of other cells for which no third is nearer to both them and relay. Unlike that of
+// ListNearestRelays, this relation is symmetric and connects all cells.
+func (p *Placement) ListAdjacentRelays(relay *fleet.Station) (adjacent []*fleet.Station) {
+	others := p.ListNearestRelays(relay, p.relayCount)
+	for index, other := range others {
+		if !slices.ContainsFunc(others[:index], func(third *fleet.Station) bool { return CompareDistance(other, third, relay) < 0 }) {
+			adjacent = append(adjacent, other)
+		}
+	}
+	return adjacent
 }

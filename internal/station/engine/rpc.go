@@ -15,6 +15,8 @@ func (e *Engine) pollRPC(now clock.Now) {
 		switch {
 		case event.Kind == rpc.KindActionState:
 			e.node.Actions.HandleEvent(now, &event)
+		case event.Kind == rpc.KindContact:
+			e.node.Network.HandleContactEvent(now, &event)
 		case event.Kind == rpc.KindSpec:
 			e.operations.HandleSpecEvent(now, event)
 		case event.Kind == rpc.KindFleet && e.node.FleetSync != nil:
