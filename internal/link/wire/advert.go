@@ -21,7 +21,7 @@ const (
 	MaxAnomalies        = 12
 	// MaxDownLinks is several times the number of dark towers that one area has in a hurricane.
 	MaxDownLinks   = 12
-	MaxAdvertBytes = 27 + 4*MaxClasses + 4*MaxLostRelays + 7*MaxSaturatedRelays + 13*MaxAnomalies + 4*MaxDownLinks
+	MaxAdvertBytes = 27 + 4*MaxClasses + 4*MaxLostRelays + 7*MaxSaturatedRelays + 13*MaxAnomalies + omittedPathsBytes + 4*MaxDownLinks
 )
 
 // ClassDelay is what has been measured of the stations of one link class, outliers excluded.
@@ -100,6 +100,8 @@ type Advert struct {
 	// that the sender has left its tower to the secondary relay for that reason.
 	Impairment  float64
 	HasResigned bool
+	// OmittedPaths completes the anomalies with IsPath.
+	OmittedPaths OmittedPaths
 	// Loss leaves out outages and full queues.
 	Loss float64
 	// Fade is the mean length of a loss burst, or zero for independent loss.

@@ -16,6 +16,7 @@ const (
 	tagImpairment
 	tagSaturatedRelays
 	tagDetachedStations
+	tagOmittedPaths
 )
 
 func (a *Advert) encodeFields() codec.Fields {
@@ -36,6 +37,7 @@ func (a *Advert) encodeFields() codec.Fields {
 	add(tagImpairment, compressShare(a.Impairment))
 	add(tagSaturatedRelays, encodeStations(a.SaturatedRelays, MaxSaturatedRelays)...)
 	add(tagDetachedStations, encodeStations(a.DetachedStations, MaxDetachedStations)...)
+	add(tagOmittedPaths, a.OmittedPaths.encode()...)
 	return fields
 }
 
@@ -77,6 +79,8 @@ func (a *Advert) decodeField(tag codec.FieldTag, value []byte) error {
 			key := readStationKey(fleet.MaxStationID, 2)
 			a.DownLinks = append(a.DownLinks, DownLink{Station: fleet.StationID(key >> 2), Uplink: fleet.UplinkID(key & 1), IsTowerWide: key&2 != 0})
 		}
+	case tagOmittedPaths:
+		a.OmittedPaths.decode(&reader)
 	case tagReservedShare:
 		a.ReservedShare = min(expandShare(reader.ReadUint8()), 1)
 	case tagImpairment:

@@ -24,7 +24,8 @@ func makeLargestAdvert() Advert {
 		PeerCount: 30, Sharing: 64, Period: time.Second / 4, IntervalScale: 0.25, Slowdown: 2, Classes: slices.Repeat([]ClassDelay{class}, MaxClasses), Anomalies: anomalies,
 		IsDroppingControl: true, ReportsLiveness: true, IsIdle: true, WasHostBusy: true, HasResigned: true, Impairment: 0.75, ReservedShare: 0.5,
 		LostRelays: slices.Repeat([]fleet.StationID{fleet.MaxStationID}, MaxLostRelays), SaturatedRelays: slices.Repeat([]fleet.StationID{fleet.MaxNodeID}, MaxSaturatedRelays),
-		DownLinks: slices.Repeat([]DownLink{{Station: fleet.MaxStationID, Uplink: fleet.Backup}, {Station: fleet.MaxStationID, IsTowerWide: true}}, MaxDownLinks/2),
+		OmittedPaths: OmittedPaths{Towers: TowerFilter{0: 1, 15: 2}, Delay: time.Second, RemoteDelay: time.Second / 4},
+		DownLinks:    slices.Repeat([]DownLink{{Station: fleet.MaxStationID, Uplink: fleet.Backup}, {Station: fleet.MaxStationID, IsTowerWide: true}}, MaxDownLinks/2),
 	}
 }
 

@@ -84,9 +84,6 @@ func (n *Network) getRelayBusyShare(now time.Duration, relay fleet.StationID) fl
 
 func (h *host) Reserve(now clock.Now, offer *wire.Offer, relayIndex int, isForced bool) admission.Grant {
 	h.linkState.RecordRoute(now.Mono, offer.Route)
-	if !isForced && !offer.Pace.IsLossy && offer.FindRelayIndex(offer.Spec.ID.Initiator()) == relayIndex && h.linkState.RequestOmittedPaths(now.Mono, offer.Route) {
-		return admission.Grant{} // The initiator has yet to hear how slow a path of the route is.
-	}
 	if !isForced && (!h.gate.AllowRoute(now.Mono, offer, relayIndex, (*Network)(h).getRelayBusyShare) || !h.gate.AllowPeers(now.Mono, offer, relayIndex, h.getUnackedBytes)) {
 		return admission.Grant{}
 	}

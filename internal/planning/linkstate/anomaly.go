@@ -69,7 +69,7 @@ func (s *Monitor) isTowerDark() bool {
 }
 
 // appendPeerAnomalies adds those of other cells to the relay's own, as far as an advert has room. It also returns
-// the paths that the relay has measured itself.
+// the paths that the relay has measured itself, and sets pooled.OmittedPaths.
 func (s *Monitor) appendPeerAnomalies(now clock.Now, anomalies []wire.Anomaly, pooled *wire.Advert) (all, ownPaths []wire.Anomaly) {
 	// With most of its members lost or slow, the relay cannot tell another's fault from its own.
 	isImpaired := 2*len(anomalies) > len(s.home.Members) || len(anomalies) > 0 && anomalies[0].IsCellWide && anomalies[0].Delay > 0
@@ -108,8 +108,10 @@ func (s *Monitor) appendPeerAnomalies(now clock.Now, anomalies []wire.Anomaly, p
 		reported, _ = s.reviewRelay(now, cell, reported)
 		anomalies, deputies = append(append(anomalies, reported...), secondaryRelayReported...), s.delays.appendSlowSecondaryRelay(deputies, cell, reported)
 	}
+	s.paths.omitted = wire.OmittedPaths{}
 	ownPaths = s.paths.listPathAnomalies(now.Mono, slices.Concat(anomalies, unused))
 	anomalies = append(s.limitAnomalies(slices.Concat(anomalies, deputies, ownPaths, s.paths.listRemotePaths(now.Mono, ownPaths))), unused...)
+	pooled.OmittedPaths = s.paths.omitted
 	return anomalies[:min(len(anomalies), wire.MaxAnomalies)], ownPaths
 }
 

@@ -136,8 +136,6 @@ const (
 	coveredDeviations = 1.5
 	// An advert lists the paths to maxListedPaths towers, and has one entry for all others.
 	maxListedPaths = 4
-	// A further path reaches the members within omittedPathLifetime and two probe intervals of its first use.
-	omittedPathLifetime = 500 * time.Millisecond
 	// A cell's loss is an anomaly above lossAnomalyRatio times the pooled one plus minLossAnomaly. One short outage
 	// looks like fades, so those must last for minFadeAnomalyTime.
 	lossAnomalyRatio, minLossAnomaly = 1.5, 0.01

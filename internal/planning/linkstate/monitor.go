@@ -80,11 +80,6 @@ func (s *Monitor) RecordRoundTrip(now clock.Now, l *transport.Link, sample trans
 	return s.delays.recordRoundTrip(now, l, sample)
 }
 
-// RequestOmittedPaths is pathTable.requestOmittedPaths.
-func (s *Monitor) RequestOmittedPaths(now time.Duration, route wire.Route) (isOmitted bool) {
-	return s.paths.requestOmittedPaths(now, route)
-}
-
 // RecordRoute takes in that the station relays a decision with route.
 func (s *Monitor) RecordRoute(now time.Duration, route wire.Route) {
 	s.routeRate.Add(now, 1)

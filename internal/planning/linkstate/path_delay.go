@@ -12,11 +12,11 @@ import (
 	"github.com/pelham-grid/gonogo/internal/planning/prediction"
 )
 
-// pathTable selects the slow paths between towers that an advert lists, and remembers those for which it had no room.
+// pathTable selects the slow paths between towers that an advert lists, and collects those for which it had no room.
 type pathTable struct {
 	*view
-	delays       *delayMeter
-	omittedPaths []omittedPath
+	delays  *delayMeter
+	omitted wire.OmittedPaths
 }
 
 // listPathAnomalies returns what the paths to other towers add to a hop, beyond the anomalies of the relays at

@@ -125,7 +125,9 @@ func listUrgentAnomalies(advert *wire.Advert) []wire.Anomaly {
 }
 
 func hasChanged(a, b *wire.Advert) bool {
-	return a.IsMeasured != b.IsMeasured || a.ReportsLiveness != b.ReportsLiveness || a.IsIdle != b.IsIdle || a.WasHostBusy != b.WasHostBusy ||
+	omittedA, omittedB := &a.OmittedPaths, &b.OmittedPaths
+	return omittedA.Towers != omittedB.Towers || differs(max(omittedA.Delay, omittedA.RemoteDelay), max(omittedB.Delay, omittedB.RemoteDelay), minQueueDelay/2) ||
+		a.IsMeasured != b.IsMeasured || a.ReportsLiveness != b.ReportsLiveness || a.IsIdle != b.IsIdle || a.WasHostBusy != b.WasHostBusy ||
 		!slices.Equal(a.LostRelays, b.LostRelays) || differs(a.Loss, b.Loss, lossStep) || differs(a.Fade, b.Fade, minQueueDelay) ||
 		!slices.Equal(a.DownLinks, b.DownLinks) || !slices.Equal(a.SaturatedRelays, b.SaturatedRelays) ||
 		!slices.EqualFunc(a.Classes, b.Classes, func(a, b wire.ClassDelay) bool {

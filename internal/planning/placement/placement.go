@@ -232,6 +232,14 @@ func (l *layout) HaveSameSite(a, b fleet.StationID) bool {
 	return l.findPosition(a).site == l.findPosition(b).site
 }
 
+// GetSiteID returns the lowest ID in the tower of a member or a cell node, as in HaveSameSite, or zero for any other node.
+func (l *layout) GetSiteID(node fleet.StationID) fleet.StationID {
+	if s := l.findPosition(node).site; s != nil {
+		return s.anchor.ID
+	}
+	return 0
+}
+
 // CanRelay reports whether node is a cell node, or the relay or secondary relay of a field cell, whether or not it serves a cell now.
 func (l *layout) CanRelay(node fleet.StationID) bool {
 	cell := l.findPosition(node).cell

@@ -118,12 +118,19 @@ func (c *Conditions) GetPathDelay(self, a, b *fleet.Station) time.Duration {
 
 // GetRemoteDelay returns the delay of the slowest reported path from the tower of station to another than that of self.
 func (c *Conditions) GetRemoteDelay(self, station *fleet.Station) (delay time.Duration) {
+	if c.OmittedPaths.RemoteDelay > 0 && c.isPathOmitted(station) && !c.HaveSameTower(self, station) {
+		delay = c.OmittedPaths.RemoteDelay
+	}
 	for _, anomaly := range c.Anomalies {
 		if anomaly.RemoteDelay > delay && c.isPathTo(anomaly, station) && !c.HaveSameTower(self, station) {
 			delay = anomaly.RemoteDelay
 		}
 	}
 	return delay
+}
+
+func (c *Conditions) isPathOmitted(station *fleet.Station) bool {
+	return c.OmittedPaths.Towers.Has(c.Placement.GetSiteID(station.ID))
 }
 
 // isPathTo reports whether anomaly is a path that ends at the tower of station.
@@ -139,6 +146,9 @@ func (c *Conditions) isPathTo(anomaly wire.Anomaly, station *fleet.Station) bool
 func (c *Conditions) getTowerDelay(self, station *fleet.Station) (delay time.Duration) {
 	if c.HaveSameTower(self, station) {
 		return 0
+	}
+	if c.OmittedPaths.Delay > 0 && c.isPathOmitted(station) {
+		delay = c.OmittedPaths.Delay
 	}
 	for _, anomaly := range c.Anomalies {
 		if c.isPathTo(anomaly, station) {
