@@ -11,6 +11,8 @@ import (
 
 	"github.com/pelham-grid/gonogo/internal/base/testutil"
 	"github.com/pelham-grid/gonogo/internal/domain/decision"
+	"github.com/pelham-grid/gonogo/internal/domain/fleet"
+	"github.com/pelham-grid/gonogo/internal/station/engine"
 )
 
 func TestDistantFieldRelaysBehindNATsDecide(t *testing.T) {
@@ -39,4 +41,35 @@ func TestDistantFieldRelaysBehindNATsDecide(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestKnownIssueFirstRequestAcrossManyNATsWithoutACentreIsBusy(t *testing.T) {
+	testutil.SkipIfShort(t)
+	t.Parallel()
+	const towerCount = 80
+	var line *fleet.Fleet
+	f := startScenario(t, fmt.Sprintf("network: {loss: 0}\nfleet: {stations: %[1]d, towers: %[1]d, "+
+		"links: [{class: a, share: 1, delay: 20ms, jitter: 1ms, rate: 32kbit, nat_timeout: 30s}]}", towerCount), func(_ int, config *engine.Config) {
+		if line == nil {
+			line = editFleet(t, config.Fleet, func(rows []fleet.Station) []fleet.Station {
+				for index := range rows {
+					rows[index].Location.X, rows[index].Location.Y = float64(index), 0
+				}
+				return rows
+			})
+		}
+		config.Fleet = line
+	})
+	f.advance(30 * time.Second)
+	request := f.buildRequest(0, towerCount-1)
+	request.Deadline = 0
+	violation := f.waitForAnswer(f.open(0, request))
+	if violation != nil {
+		requireCode(t, "the first request", violation, decision.CodeBusy)
+	}
+	f.advance(5 * time.Second)
+	id := f.open(0, request)
+	f.advanceToDeadline(id, decision.ExecuteWindow)
+	f.requireExecuted(id, 0, towerCount-1)
+	testutil.RequireKnownIssue(t, violation)
 }

@@ -15,4 +15,4 @@ sends it with its offer, since the caller leaves no time for a timeout. Any othe
 **Cost.** Simulated, corner to corner of 40 towers on 32 kbit/s: the answer takes 0.6 to 0.9 s with a centre, and 1.2 to 1.3 s across six hops without one, of a timeout of 1.5 s. Without a centre a longer route can thus be `busy` once,
 and a request stops at a relay that has no open path to a nearer one. Nodes that run 0.5.0 decline the request.
 
-**Test.** `TestDistantFieldRelaysBehindNATsDecide`.
+**Tests.** `TestDistantFieldRelaysBehindNATsDecide`, and for what remains `TestKnownIssueFirstRequestAcrossManyNATsWithoutACentreIsBusy`. Among 60 scattered towers, 2 of 90 first requests were `busy`.
