@@ -114,7 +114,7 @@ func (s *server) admitRequest(request *http.Request, from *caller, operationID s
 		return nil
 	}
 	// No turn waits for a slow or broken link, while the token's budget has room for the body.
-	if budget, size := s.getTokenTurns(from.grant).prefetchedBytes, getPrefetchSize(request); size > 0 && budget.TryAcquire(size) {
+	if budget, size := s.getTokenTurns(from.grant).prefetchedBytes, getPrefetchSize(request, class); size > 0 && budget.TryAcquire(size) {
 		defer budget.Release(size)
 		if err := prefetchBody(request, size); err != nil {
 			return decision.NewRetryError(decision.CodeUnavailable, "cannot read the request body: %v", err)
@@ -126,11 +126,15 @@ func (s *server) admitRequest(request *http.Request, from *caller, operationID s
 	return nil
 }
 
-func getPrefetchSize(request *http.Request) int64 {
-	if request.ContentLength < 0 {
-		return maxBodyBytes
+func getPrefetchSize(request *http.Request, class requestClass) int64 {
+	limit := int64(maxBodyBytes)
+	if class == classLargeBody {
+		limit = prefetchBytesPerToken / 2
 	}
-	return min(request.ContentLength, maxBodyBytes)
+	if request.ContentLength < 0 {
+		return limit
+	}
+	return min(request.ContentLength, limit)
 }
 
 // prefetchBody moves up to size bytes of the request's body into memory.

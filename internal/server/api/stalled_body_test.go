@@ -32,3 +32,17 @@ func TestStalledBodiesDelayNoOtherRequestOfTheirToken(t *testing.T) {
 		})
 	}
 }
+
+// During its turn a report holds all that its token has for large requests, and two reports would outlast maxTurnWait.
+func TestStalledEquipmentReportDelaysNoOtherLargeRequest(t *testing.T) {
+	const contentLength, sentBytes = 500_000, 40_000
+	station := apitest.Start(t)
+	header := strings.Replace(formatPostHeader("/v1/equipment", "Bearer "+apitest.Token, contentLength), "Content-Length", "Expect: 100-continue\r\nContent-Length", 1)
+	for range 2 {
+		response, err := http.ReadResponse(bufio.NewReader(sendText(t, station.Address, header+strings.Repeat(" ", sentBytes))), nil)
+		require.NoError(t, err)
+		require.NoError(t, response.Body.Close())
+		require.Equal(t, http.StatusContinue, response.StatusCode, "status")
+	}
+	require.Equal(t, http.StatusOK, sendRaw(t, station, http.MethodGet, "/v1/status", "").status, "status of a complete request")
+}
