@@ -102,7 +102,7 @@ func New(config Config) *Centre {
 		config.Logger.Error("cannot read the stored actions; the catalogue lacks those of silent stations", "error", err)
 	}
 	c.Stations.updateRefills()
-	c.copies = &resolutionCopies{held: map[decision.ID]resolutionCopy{}, sentAt: map[copyKey]time.Time{}}
+	c.copies = &resolutionCopies{held: map[copyOrigin]*decision.Resolution{}, sentAt: map[copyKey]time.Time{}}
 	c.collector = &collector{
 		copies: c.copies,
 		node:   config.Node, db: c.db, readClock: config.ReadClock, stations: c.Stations, logger: config.Logger, malformedLog: rate.Sometimes{Interval: time.Minute},

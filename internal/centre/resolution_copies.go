@@ -26,11 +26,11 @@ const (
 	maxResolutionCopies = 4096
 )
 
-// resolutionCopy is a resolution of the centre with the ID source and the key sourceKey.
-type resolutionCopy struct {
-	resolution *decision.Resolution
-	source     fleet.StationID
-	sourceKey  fleet.PublicKey
+// copyOrigin names the resolutions of a decision that have come from the centre with the ID source and the key sourceKey.
+type copyOrigin struct {
+	id        decision.ID
+	source    fleet.StationID
+	sourceKey fleet.PublicKey
 }
 
 // copyKey differs for each further resolution of a decision.
@@ -43,7 +43,7 @@ type copyKey struct {
 type resolutionCopies struct {
 	mutex sync.Mutex
 	// held are the other centre's. sentAt has this centre's from the last copyInterval.
-	held   map[decision.ID]resolutionCopy
+	held   map[copyOrigin]*decision.Resolution
 	sentAt map[copyKey]time.Time
 }
 
@@ -76,7 +76,9 @@ func (c *collector) receiveResolutionCopy(event *rpc.Event) {
 	c.copies.mutex.Lock()
 	isAccepted := err == nil && call.Operation == feed.OperationResolve && isOperatingCentre(source) && len(c.copies.held) < maxResolutionCopies
 	if isAccepted {
-		c.copies.held[call.Decision] = resolutionCopy{call.Resolution, source.ID, source.PublicKey}
+		// A centre that was restored from a backup can send a list without its earlier resolution.
+		origin := copyOrigin{call.Decision, source.ID, source.PublicKey}
+		c.copies.held[origin] = decision.MergeResolutions(c.copies.held[origin], call.Resolution)
 	}
 	c.copies.mutex.Unlock()
 	c.node.UseRPC(func(now clock.Now, endpoint *rpc.Endpoint) {
@@ -100,23 +102,23 @@ func (c *Centre) deliverResolutionCopies(ctx context.Context) error {
 	c.copies.mutex.Unlock()
 	var calls errgroup.Group
 	calls.SetLimit(maxDeliveredDecisions)
-	for id, copied := range held {
+	for origin, copied := range held {
 		calls.Go(func() error {
-			summary, err := c.db.FindSummary(id)
-			if c.isObsoleteCopy(copied, summary) {
+			summary, err := c.db.FindSummary(origin.id)
+			if c.isObsoleteCopy(origin, copied, summary) {
 				c.copies.mutex.Lock()
 				defer c.copies.mutex.Unlock()
-				if c.copies.held[id] == copied {
-					delete(c.copies.held, id)
+				if c.copies.held[origin] == copied {
+					delete(c.copies.held, origin)
 				}
 				return err
 			}
-			for _, member := range c.caller.listPeers(id, summary) {
+			for _, member := range c.caller.listPeers(origin.id, summary) {
 				if c.contacts.isSilent(member) {
 					break
 				}
 				// The reply is stored, which makes the copy obsolete.
-				call := feed.Call{Operation: feed.OperationResolve, Decision: id, Resolution: copied.resolution}
+				call := feed.Call{Operation: feed.OperationResolve, Decision: origin.id, Resolution: copied}
 				if _, callErr := c.caller.callStations(ctx, deliveryTimeout, call, member); callErr == nil {
 					break
 				}
@@ -128,8 +130,8 @@ func (c *Centre) deliverResolutionCopies(ctx context.Context) error {
 }
 
 // isObsoleteCopy reports whether summary, which may be nil, has the resolution, or the fleet file has revoked the key that it came with.
-func (c *Centre) isObsoleteCopy(copied resolutionCopy, summary *database.Summary) bool {
-	source := c.GetFleet().FindByID(copied.source)
-	return !isOperatingCentre(source) || source.PublicKey != copied.sourceKey ||
-		summary != nil && decision.MergeResolutions(summary.Resolution, copied.resolution) == summary.Resolution
+func (c *Centre) isObsoleteCopy(origin copyOrigin, copied *decision.Resolution, summary *database.Summary) bool {
+	source := c.GetFleet().FindByID(origin.source)
+	return !isOperatingCentre(source) || source.PublicKey != origin.sourceKey ||
+		summary != nil && decision.MergeResolutions(summary.Resolution, copied) == summary.Resolution
 }

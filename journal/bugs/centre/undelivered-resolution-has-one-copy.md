@@ -17,6 +17,10 @@ It drops a copy whose sender has another key by then, or may no longer operate. 
 
 **Cost.** If no member answers and the other centre is down, `resolve` takes 2.4 s longer.
 
-**Not covered.** A fleet with one centre that can operate, a second one that is down or out of reach, and its restart after the loss.
+**Not covered.** A fleet with one centre that can operate, a second one that is down or out of reach, and its restart after the loss. An independent model's test showed that restart on real processes.
 
-**Tests.** `TestUndeliveredResolutionOutlastsTheDiskOfOneCentre`, `TestKnownIssueUndeliveredResolutionIsLostWithTheOnlyCentresDisk`.
+**Follow-up.** The same test restored the first centre from a backup, and resolved again. The second copy replaced the first, so no node got the first resolution, and the
+contradiction between the two raised no alarm. Copies are now merged, and kept apart for each sender and key.
+
+**Tests.** `TestUndeliveredResolutionOutlastsTheDiskOfOneCentre`, `TestCopyFromARestoredCentreKeepsTheEarlierCopy`, `TestKnownIssueUndeliveredResolutionIsLostWithTheOnlyCentresDisk`,
+`TestKnownIssueRestartLosesTheCopyOfAResolution`.
