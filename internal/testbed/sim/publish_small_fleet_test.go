@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"testing"
@@ -9,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pelham-grid/gonogo/internal/base/clock"
+	"github.com/pelham-grid/gonogo/internal/base/testutil"
 	"github.com/pelham-grid/gonogo/internal/planning/placement"
 	"github.com/pelham-grid/gonogo/internal/station/engine"
 	"github.com/pelham-grid/gonogo/internal/testbed/scenario"
@@ -75,4 +77,30 @@ func TestSmallFleetRestartsWithoutItsCentres(t *testing.T) {
 			require.Empty(t, r.listCatchingUp(nodes))
 		})
 	}
+}
+
+// Any one station answers for its tower, although the others there have the revision.
+func TestKnownIssueStaleStationsOfTwoTowersMakeEachOtherReady(t *testing.T) {
+	world := expandScenario(t, smallScenario, "fleet.centres=2", "fleet.wired_relays=0", "fleet.towers=2")
+	world.Decisions = nil
+	r := &partitionedRun{publishingRun: startPublishingRun(t, Config{World: world, Workers: 1})}
+	stale := []int{world.Towers[0].Stations[0], world.Towers[1].Stations[0]}
+	for _, node := range stale {
+		r.Kill(node, 30*time.Second, scenario.DiskKeep)
+	}
+	r.runFor(time.Second)
+	r.removeStation(world.Stations[world.Towers[1].Stations[1]].ID)
+	r.runFor(25 * time.Second)
+	require.ElementsMatch(t, stale, r.listLagging())
+	for node := range r.stations {
+		if !slices.Contains(stale, node) {
+			r.Kill(node, time.Hour, scenario.DiskKeep)
+		}
+	}
+	r.runFor(2 * time.Minute)
+	var violation error
+	if len(r.listCatchingUp(stale)) < len(stale) {
+		violation = errors.New("a station has caught up without the revision that the rest of its tower has")
+	}
+	testutil.RequireKnownIssue(t, violation)
 }

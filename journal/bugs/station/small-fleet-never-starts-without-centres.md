@@ -5,5 +5,5 @@
 - **Cause:** A start needs more than half of the witnesses, and the centres were half of them.
 - **Fix:** All witnesses that are no centre suffice, if they are two or more. Towers are added until the centres are a minority, so this applies only where the fleet has no further tower.
 - **Not changed:** A fleet of one tower and its centres. With the centres down it is the isolated tower, which waits for an operator.
-- **Cost:** Such a fleet starts with an old file if all its towers and wired relays were off during a revision and no centre answers. A fleet with one centre already did.
+- **Cost:** Such a fleet starts with an old file if its wired relays and one station of each tower were off during a revision, and reach only each other. A fleet with one centre already did (`TestKnownIssueStaleStationsOfTwoTowersMakeEachOtherReady`).
 - **Tests:** `TestSmallFleetRestartsWithoutItsCentres`, `TestCentresAreAMinorityOfTheWitnesses`.
