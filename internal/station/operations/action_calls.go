@@ -78,10 +78,21 @@ func (s *Service) ReadAction(now clock.Now, subject Subject) *Call {
 			return nil, nil
 		}
 		s.recoverRecord(now, c.Call, c.spec)
-		c.round = s.Actions.StartRound(now, c.action, actionsync.Question{Change: action.FromSpec(c.spec), Priority: s.chooseRoundPriority()})
+		c.round = s.Actions.StartRound(now, c.action, actionsync.Question{Change: action.FromSpec(c.spec), Priority: s.chooseReadPriority(now, c.spec.Members)})
 		return c.judgeRead, nil
 	}
 	return s.startCall(now, c.Call, c.findSubject)
+}
+
+// chooseReadPriority keeps reads, which are never refused for load, out of the urgent budget while that refuses retries.
+func (s *Service) chooseReadPriority(now clock.Now, members []fleet.StationID) rpc.Priority {
+	if s.Network.CheckRoundLoad(now, members) != nil {
+		s.calls.normalReadsUntil = now.Mono + readBackoffTime
+	}
+	if now.Mono < s.calls.normalReadsUntil {
+		return rpc.PriorityNormal
+	}
+	return s.chooseRoundPriority()
 }
 
 func (c *subjectCall) judgeRead(now clock.Now) (step, error) {

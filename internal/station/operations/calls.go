@@ -17,6 +17,8 @@ const (
 	callPollInterval = 50 * time.Millisecond
 	// maxUrgentRounds at once are exempt from the budget for control messages, which one round of a large group on narrow links exceeds.
 	maxUrgentRounds = 8
+	// readBackoffTime is how long reads keep rpc.PriorityNormal after one has found no room for a retry. That signal itself lasts under a second.
+	readBackoffTime = 15 * time.Second
 	// maxDeferredTasks bounds memory. A peer repeats a request that is dropped.
 	maxDeferredTasks = 256
 )
@@ -60,6 +62,8 @@ type callQueue struct {
 	// isDue means that something has happened that a call may wait for.
 	isDue bool
 	timer clock.Timer
+	// normalReadsUntil is the end of the last readBackoffTime.
+	normalReadsUntil time.Duration
 	// deferred has the tasks that wait for a read.
 	deferred []func(now clock.Now) error
 	// byKey has the opening calls of each idempotency key, oldest first. Only the first one runs.
