@@ -20,17 +20,26 @@ type openingLoad struct {
 	maxBusyTime time.Duration
 }
 
-// runOpenings opens count decisions of all stations at the centres in turn, one in each interval.
-func runOpenings(f *virtualFleet, count int, interval time.Duration) openingLoad {
+// runOpenings opens count decisions of all stations at the centres in turn, one in each interval. With isFollowed, each caller
+// then polls its decision, as gonogo propose does.
+func runOpenings(f *virtualFleet, count int, interval time.Duration, isFollowed bool) openingLoad {
 	errs, times := make([]error, count), make([]time.Duration, count)
 	var calls sync.WaitGroup
 	for index := range errs {
 		request := buildOrder(f.stations...)
-		request.IdempotencyKey = fmt.Sprint("overload-order-", index)
+		request.IdempotencyKey = fmt.Sprint("overload-", count, "-", index)
+		if isFollowed {
+			request.Deadline, request.VoteTime, request.CancelTime, request.Timing, request.KeyUse = 0, 0, nil, decision.TimingEarliest, decision.KeyUseFirst
+		}
 		calls.Go(func() {
 			startedAt := time.Now()
-			_, _, errs[index] = f.centres[index%len(f.centres)].Open(f.t.Context(), request)
-			times[index] = time.Since(startedAt)
+			centre := f.centres[index%len(f.centres)]
+			view, _, err := centre.Open(f.t.Context(), request)
+			errs[index], times[index] = err, time.Since(startedAt)
+			for isFollowed && err == nil && view.Confirmation != decision.ConfirmationCompleted && time.Since(startedAt) < 20*time.Second {
+				time.Sleep(time.Second)
+				view, err = centre.GetRecent(f.t.Context(), view.Spec.ID)
+			}
 		})
 		f.runFor(interval)
 	}
@@ -60,16 +69,18 @@ func TestOverloadAtACentreIsBusyAtOnce(t *testing.T) {
 		rate                      fleet.BitRate
 		count, minAdmittedCount   int
 		interval                  time.Duration
+		isFollowed                bool
 	}{
-		"light load":    {4, 1, 64 * fleet.Kbit, 20, 20, time.Second},
-		"short burst":   {2, 1, 256 * fleet.Kbit, 40, 40, time.Millisecond},
-		"long burst":    {4, 1, 64 * fleet.Kbit, 100, 10, time.Millisecond},
-		"steady excess": {4, 1, 64 * fleet.Kbit, 400, 60, 50 * time.Millisecond},
-		"two centres":   {4, 2, 64 * fleet.Kbit, 400, 40, 50 * time.Millisecond},
+		"light load":        {4, 1, 64 * fleet.Kbit, 20, 20, time.Second, false},
+		"short burst":       {2, 1, 256 * fleet.Kbit, 40, 40, time.Millisecond, false},
+		"long burst":        {4, 1, 64 * fleet.Kbit, 100, 10, time.Millisecond, false},
+		"steady excess":     {4, 1, 64 * fleet.Kbit, 400, 60, 50 * time.Millisecond, false},
+		"two centres":       {4, 2, 64 * fleet.Kbit, 400, 40, 50 * time.Millisecond, false},
+		"callers that poll": {4, 2, 128 * fleet.Kbit, 300, 50, 50 * time.Millisecond, true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			runNarrowFleet(t, test.stationCount, test.centreCount, test.rate, func(f *virtualFleet) {
-				load := runOpenings(f, test.count, test.interval)
+				load := runOpenings(f, test.count, test.interval, test.isFollowed)
 				require.Equal(f.t, test.count, load.counts[""]+load.counts[decision.CodeBusy], "the answers %v", load.counts)
 				require.GreaterOrEqual(f.t, load.counts[""], test.minAdmittedCount, "the admitted requests")
 				require.LessOrEqual(f.t, load.maxBusyTime, 900*time.Millisecond, "the slowest busy")
@@ -82,7 +93,7 @@ func TestOverloadAtACentreIsBusyAtOnce(t *testing.T) {
 func TestDeadMemberTakesNoSlots(t *testing.T) {
 	runNarrowFleet(t, 4, 1, 256*fleet.Kbit, func(f *virtualFleet) {
 		f.stations[3].stopProcess()
-		require.Equal(f.t, map[decision.ErrorCode]int{"": 100}, runOpenings(f, 100, 200*time.Millisecond).counts)
+		require.Equal(f.t, map[decision.ErrorCode]int{"": 100}, runOpenings(f, 100, 200*time.Millisecond, false).counts)
 	})
 }
 
@@ -96,9 +107,22 @@ func TestCancellationIsPromptInAnOverloadOfOpenings(t *testing.T) {
 			_, _, err = f.centres[0].Cancel(f.t.Context(), id, "crew on the line", "")
 			elapsed = time.Since(startedAt)
 		})
-		runOpenings(f, 300, 50*time.Millisecond)
+		runOpenings(f, 300, 50*time.Millisecond, false)
 		require.NoError(f.t, err)
 		require.Positive(f.t, elapsed)
 		require.Less(f.t, elapsed, 2*time.Second)
+	})
+}
+
+// The member refuses at once, but its ping and its answer have waited behind those of the calls that it has admitted.
+func TestKnownIssueRefusalOfAMemberReachesACentreLate(t *testing.T) {
+	runNarrowFleet(t, 8, 2, 256*fleet.Kbit, func(f *virtualFleet) {
+		var violation error
+		for count := 300; count < 305 && violation == nil; count++ {
+			if load := runOpenings(f, count, 25*time.Millisecond, false); load.maxBusyTime > 900*time.Millisecond {
+				violation = fmt.Errorf("the slowest busy took %v", load.maxBusyTime)
+			}
+		}
+		testutil.RequireKnownIssue(f.t, violation)
 	})
 }

@@ -35,7 +35,20 @@ Simulated on the virtual clock, without loss, for 20 s. Each cell has the admitt
 **Why windows alone failed.** A window cannot be smaller than one call for each centre. With a full relay a station on 64 kbit/s may send about 250 bytes a second, so two replies and a report are already 3 s.
 A reply that waits for 3 s expires.
 
-**Still there.** A ping to every member is most of an opening's frames. In the fifth row a few refusals of members still take over 0.9 s.
+**The backoff must count the queue.** On real processes, 8 of 750 requests still timed out, and some `busy` took 7 s. Callers that poll their decision make its reports urgent. The budget's debt never exceeds one packet,
+so the backoff stayed near 1 s behind any queue. It now includes the queued bytes. Simulated with such callers, after the table above was measured:
+
+| Stations, centres, link, requests a second | The budget alone | With the queue |
+|---|---|---|
+| 8, 2, 256 kbit/s, 30 | 248, 11, 8.0 s | 231, 0, 0.4 s |
+| 4, 2, 128 kbit/s, 20 | 137, 7, 0 s | 93, 0, 0 s |
+
+One later run still had 4 timeouts. A reply whose lane got a turn less often than every 3 s expired each time, because a repeated request found it queued and left its expiry alone. The repeat now renews it
+(`TestQueuedReplyLastsWhileItsRequestIsRepeated`), and 45 runs of the second row had none. Those runs differ in the order of the callers; 20 of them admitted 74 to 94.
+
+Leaving such reports at their priority while urgent messages wait admitted 251 and 92, but a `busy` took 3.1 s. It was not kept.
+
+**Still there.** A ping to every member is most of an opening's frames. In the fifth row a few refusals of members still take over 0.9 s (`TestKnownIssueRefusalOfAMemberReachesACentreLate`).
 
 ## Retries
 

@@ -7,6 +7,7 @@ import (
 	"github.com/pelham-grid/gonogo/internal/base/clock"
 	"github.com/pelham-grid/gonogo/internal/base/codec"
 	"github.com/pelham-grid/gonogo/internal/link/wire"
+	"github.com/pelham-grid/gonogo/internal/overlay/rpc"
 )
 
 // A centre knows neither a station's share of its link nor what other centres ask of it. So a station whose burst runs low says for
@@ -17,7 +18,8 @@ const backoffTag codec.FieldTag = 2
 
 // addBackoff takes an envelope of replies to a centre.
 func (r *controlRouter) addBackoff(now clock.Now, envelope *wire.Envelope) {
-	if backoff := min(r.budgets.own.GetSendTime(now, backoffBalanceBytes), maxBackoff).Milliseconds(); backoff > 0 {
+	_, queuedBytes := r.rpc.MeasureQueue(rpc.PriorityUrgent)
+	if backoff := min(r.budgets.own.GetSendTime(now, backoffBalanceBytes+queuedBytes), maxBackoff).Milliseconds(); backoff > 0 {
 		envelope.Extensions = envelope.Extensions.With(backoffTag, binary.AppendUvarint(nil, uint64(backoff)))
 	}
 }

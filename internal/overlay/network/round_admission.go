@@ -16,7 +16,8 @@ func (n *Network) CheckRoundLoad(now clock.Now, members []fleet.StationID) error
 		}
 	}
 	n.control.updateOwnBudgets(now)
-	b, queuedCount := &n.control.budgets, n.rpc.CountQueuedMessages(rpc.PriorityUrgent)
+	b := &n.control.budgets
+	queuedCount, _ := n.rpc.MeasureQueue(rpc.PriorityUrgent)
 	byteCount := (queuedCount + len(members) + len(n.config.Fleet.ListCentres())) * roundMessageBytes
 	// A large group on a narrow link takes longer even alone.
 	isIdle := queuedCount == 0 && b.own.GetBalance(now) >= urgentBurstBytes/2

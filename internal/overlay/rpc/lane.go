@@ -89,7 +89,8 @@ func (e *Endpoint) sendMessage(now clock.Now, key laneKey, m *message, needsProb
 		l := e.ensureLane(now, key)
 		for index := range l.messages {
 			// The copies of a request may arrive faster than the budget lets their replies leave.
-			if queued := l.messages[index]; m.messageType.isReply() && queued.messageType.isReply() && queued.id == m.id {
+			if queued := &l.messages[index]; m.messageType.isReply() && queued.messageType.isReply() && queued.id == m.id {
+				queued.expiresAt = now.Mono + messageLifetime // The caller still waits, and a new copy would be last in the queue.
 				return
 			}
 		}
@@ -120,13 +121,19 @@ func (e *Endpoint) dequeueExchange(x *exchange) {
 	}
 }
 
-// CountQueuedMessages returns the number of requests and replies of priority that wait for TakePacket.
-func (e *Endpoint) CountQueuedMessages(priority Priority) (count int) {
+// MeasureQueue returns the number and the body bytes of the requests and replies of priority that wait for TakePacket.
+func (e *Endpoint) MeasureQueue(priority Priority) (messageCount, byteCount int) {
 	for element := e.readyLanes[priority].Front(); element != nil; element = element.Next() {
 		l := element.Value.(*lane)
-		count += len(l.messages) + l.exchanges.Len()
+		messageCount += len(l.messages) + l.exchanges.Len()
+		for _, m := range l.messages {
+			byteCount += len(m.body)
+		}
+		for x := l.exchanges.Front(); x != nil; x = x.Next() {
+			byteCount += len(x.Value.(*exchange).call.Body)
+		}
 	}
-	return count
+	return messageCount, byteCount
 }
 
 // HasPacket reports whether a message of priority waits for TakePacket.

@@ -8,7 +8,7 @@ centre. The relay's own budget acts only after a message has crossed that link.
 **Fix.** The sender charges such a copy to the relay's link, and leaves it out if that has no room (`chargeRelayLink`). The centres share 5% of the link, or 10% while the relay has spare capacity, and so do the members.
 A cancellation is charged and never left out. [Admission](../../decisions/call-admission.md) removes most of the retransmissions.
 
-**Result.** The same load admitted 713 decisions, all with GO, and no queue dropped a datagram.
+**Result.** The same load admitted 679 decisions, against 702 when all requests go to stations. All had GO, and no queue dropped a datagram.
 
 **The same cause on a narrow tower.** `TestControlMessagesLeaveRoomForGuaranteedDecisions` failed now and then with its urgent checks. Two centres spend their bursts for all stations of a tower at once, and the copies crossed it again.
 Simulated on towers of 400 kbit/s:
