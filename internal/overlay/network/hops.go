@@ -51,6 +51,10 @@ func (r *controlRouter) listOwnHops(now clock.Now, destination *fleet.Station) [
 		if self.IsCentre {
 			station = destination
 		}
+		// A tower without the wired network is reached through the station of another tower that has forwarded its last message.
+		if path := r.ensureControlPath(destination.ID); self.IsCentre && now.Mono-path.heardAt < 2*directPathLifetime && r.isOfOtherWiredTower(path.lastHop, station.ID) {
+			return []*fleet.Station{destination, r.config.Fleet.FindByID(path.lastHop)}
+		}
 		// A centre's link is fast, and each station keeps its path to it open.
 		if r.placement.FindServedCell(station.ID) != nil {
 			// A relay has no relay of its own, so the nearest one forwards for it.
@@ -90,6 +94,9 @@ func (r *controlRouter) listHopsToCell(destination *fleet.Station) []*fleet.Stat
 // listForwardingHops returns the next hops for a message of source that sender has delivered. isDetour means that sender is a
 // relay of destination, and has not reached it.
 func (r *controlRouter) listForwardingHops(source, sender fleet.StationID, destination *fleet.Station) (hops []*fleet.Station, isDetour bool) {
+	if destination.IsCentre && source == sender && r.cell != nil && r.HasWiredTower() {
+		return r.listHopsToCentre(destination), false
+	}
 	relays := r.listRelays(destination.ID)
 	ownRank, senderRank := findHop(relays, r.config.Self.ID), findHop(relays, sender)
 	if isDetour = source != sender && senderRank >= 0 && senderRank < ownRank; source == sender || senderRank < 0 {
@@ -99,6 +106,17 @@ func (r *controlRouter) listForwardingHops(source, sender fleet.StationID, desti
 		senderRank = -1
 	}
 	return append([]*fleet.Station{destination}, removeHop(relays[max(ownRank, senderRank)+1:], destination.ID)...), isDetour
+}
+
+// listHopsToCentre is for a field relay that has replaced wired ones. It may have lost the centres with them.
+func (r *controlRouter) listHopsToCentre(centre *fleet.Station) []*fleet.Station {
+	return append([]*fleet.Station{centre}, r.placement.ListNearestRelays(r.config.Self, 1)...)
+}
+
+// isOfOtherWiredTower reports whether hop is a field station outside the tower of station, which has a wired relay.
+func (r *controlRouter) isOfOtherWiredTower(hop, station fleet.StationID) bool {
+	row := r.config.Fleet.FindByID(hop)
+	return row != nil && row.CanBeMember() && len(r.placement.ListWiredCells(station)) > 0 && !r.placement.HaveSameSite(hop, station)
 }
 
 func findHop(hops []*fleet.Station, id fleet.StationID) (index int) {

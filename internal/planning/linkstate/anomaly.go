@@ -189,7 +189,7 @@ func (s *Monitor) watchWitness(now clock.Now, cell *placement.Cell, isNeeded boo
 	switch isOpen := l.GetRole().Keepalive > 0; {
 	case isNeeded && !isOpen:
 		role := getCellRole(cell)
-		role.HasAdvert = cell != s.home
+		role.HasAdvert = cell != s.home || s.isDetached()
 		s.keepOpen(now, witness, role, 0)
 		l.Measure(now, peerProbeCount)
 	case !isNeeded && isOpen:

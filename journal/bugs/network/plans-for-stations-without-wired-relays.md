@@ -15,9 +15,14 @@ field relays throughout. Control messages follow the same anomalies.
 
 For the fourth row, a station that both its wired relays serve follows the one that has lost fewer.
 
+**A second check** by an independent model found two gaps. With the field relay dead too, the station followed its secondary relay over a link without adverts, so that never learned of it
+(`TestStationWithoutWiredRelaysAndFieldRelayDecides`). And a tower that had lost the centres with its wired relays sent no report and got no cancellation. Its field relay now passes a message that it cannot deliver to a centre
+to the nearest other relay, and the centre answers that way (`TestCentreReachesATowerThatOnlyOtherTowersReach`).
+
 **Not built.** Routing through the field relay whenever the primary reports a member as unreachable. A member that has lost only its primary does not contact its field relay, and a dark tower that returns is better off on its wired route.
 
-**What remains.** A tower that has lost both wired relays cannot decide with another if a NAT separates their field relays, since neither has sent to the other. Nor does the last rule help if the wired relays split into equal halves.
+**What remains.** A tower that has lost both wired relays cannot decide with another if a NAT separates their field relays, since neither has sent to the other. Behind NATs, a field relay that has lost both cannot open decisions
+with other towers, nor can a member that follows it (`TestKnownIssueFieldRelayBehindANATLosesBothWiredRelays`). Nor does the last rule help if the wired relays split into equal halves.
 
 **Cost.** A dead station gets a handshake from its field relay in each keepalive interval.
 
