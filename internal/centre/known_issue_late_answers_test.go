@@ -20,11 +20,14 @@ const maxBusyDelay = time.Second
 
 func TestKnownIssueMembersRefusalThroughACentreIsLate(t *testing.T) {
 	runNarrowFleet(t, 8, 2, 256*fleet.Kbit, func(f *virtualFleet) {
-		load := runOpenings(f, 600, time.Second/30)
-		require.Positive(f.t, load.counts[decision.CodeBusy], "the answers %v", load.counts)
 		var violation error
-		if load.maxBusyTime > maxBusyDelay {
-			violation = fmt.Errorf("the slowest busy took %v", load.maxBusyTime)
+		// Few refusals are late, so one series may have none.
+		for count := 300; count < 305 && violation == nil; count++ {
+			load := runOpenings(f, count, 25*time.Millisecond, false)
+			require.Positive(f.t, load.counts[decision.CodeBusy], "the answers %v", load.counts)
+			if load.maxBusyTime > maxBusyDelay {
+				violation = fmt.Errorf("the slowest busy took %v", load.maxBusyTime)
+			}
 		}
 		testutil.RequireKnownIssue(f.t, violation)
 	})

@@ -113,16 +113,3 @@ func TestCancellationIsPromptInAnOverloadOfOpenings(t *testing.T) {
 		require.Less(f.t, elapsed, 2*time.Second)
 	})
 }
-
-// The member refuses at once, but its ping and its answer have waited behind those of the calls that it has admitted.
-func TestKnownIssueRefusalOfAMemberReachesACentreLate(t *testing.T) {
-	runNarrowFleet(t, 8, 2, 256*fleet.Kbit, func(f *virtualFleet) {
-		var violation error
-		for count := 300; count < 305 && violation == nil; count++ {
-			if load := runOpenings(f, count, 25*time.Millisecond, false); load.maxBusyTime > 900*time.Millisecond {
-				violation = fmt.Errorf("the slowest busy took %v", load.maxBusyTime)
-			}
-		}
-		testutil.RequireKnownIssue(f.t, violation)
-	})
-}

@@ -48,7 +48,7 @@ One later run still had 4 timeouts. A reply whose lane got a turn less often tha
 
 Leaving such reports at their priority while urgent messages wait admitted 251 and 92, but a `busy` took 3.1 s. It was not kept.
 
-**Still there.** A ping to every member is most of an opening's frames. In the fifth row a few refusals of members still take over 0.9 s (`TestKnownIssueRefusalOfAMemberReachesACentreLate`).
+**Still there.** A ping to every member is most of an opening's frames. In the fifth row a few refusals of members still take over 0.9 s (`TestKnownIssueMembersRefusalThroughACentreIsLate`).
 
 ## Retries
 
