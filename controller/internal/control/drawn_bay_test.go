@@ -47,7 +47,7 @@ type bayTraits struct {
 	hasSecondUnit bool
 	// isSecondUnitParallel puts Q4 there too, and lets their commands overlap.
 	isSecondUnitParallel bool
-	// queuesMessages leaves the responses to interrogations in the bay's queue.
+	// queuesMessages leaves the responses to interrogations of the common address 1 in the bay's queue.
 	queuesMessages bool
 }
 
@@ -105,6 +105,8 @@ type bay struct {
 	selectedUnit    int
 	selectedAt      time.Time
 	connectionCount int
+	// busyUnit, unless 0, refuses every Modbus request.
+	busyUnit int
 	// queue has the messages that wait for lastLink, the link of the last request.
 	queue    []rawASDU
 	lastLink *outstationLink
@@ -205,7 +207,7 @@ func (b *bay) executeCommand(unit int, isClose bool) bool {
 func (b *bay) answerModbus(request serverRequest) []byte {
 	unit := int(request.unit)
 	switch {
-	case b.random.Float64() < b.busyShare || (request.isCommand() || b.refusesReads) && b.isBusy(unit):
+	case b.random.Float64() < b.busyShare || unit == b.busyUnit || (request.isCommand() || b.refusesReads) && b.isBusy(unit):
 		return []byte{request.function | 0x80, modbus.ExceptionCodeServerDeviceBusy}
 	case request.function == modbus.FuncCodeReadInputRegisters:
 		return []byte{request.function, 2, 0, b.readVoltage()}
@@ -331,9 +333,10 @@ func (b *bay) serveIEC104(connection net.Conn) {
 			case isRefused && b.repeatsUnacknowledged && b.unacknowledged == nil:
 				b.unacknowledged = b.answerInterrogation(request)
 			case isRefused:
-			case request.typeID == typeInterrogation && b.queuesMessages:
+			case request.typeID == typeInterrogation && b.queuesMessages && request.unit == 1:
 				b.queue, b.lastLink = append(b.queue, b.answerInterrogation(request)...), link
 			case request.typeID == typeInterrogation:
+				b.lastLink = link
 				link.sendMessages(b.answerInterrogation(request)...)
 			default:
 				b.answerCommand(request, link.sendMessages)

@@ -44,7 +44,7 @@ func AddDevices(devices map[string]equipment.Device, builder *equipment.Builder,
 		connections[settings.Address], units[key.unit] = server, cmp.Or(units[key.unit], new(equipment.UnitStatus))
 		interrogations[key] = cmp.Or(interrogations[key], &interrogation{
 			connection: server, unit: units[key.unit], commonAddress: asdu.CommonAddr(settings.CommonAddress),
-			qualifier: asdu.QOIStation + asdu.QOI(key.group), addresses: map[config.ObjectAddress]bool{},
+			qualifier: asdu.QOIStation + asdu.QOI(key.group), addresses: map[config.ObjectAddress]bool{}, oldResponseCount: 1,
 		})
 		d.interrogation, d.times = interrogations[key], server.times.NewDevice(key.unit+" "+name)
 		d.times.Unit = key.unit

@@ -37,6 +37,12 @@ type interrogation struct {
 	addresses map[config.ObjectAddress]bool
 	times     latency.Window
 
+	// The active request of the connection owns lastRequest, which may be nil, and oldResponseCount.
+	lastRequest *exchange
+	// oldResponseCount has one for an earlier process, and one for each request that an earlier link has left unanswered.
+	// A gateway may have a queue for each common address, so the responses to other interrogations do not clear it.
+	oldResponseCount int
+
 	mutex   sync.Mutex
 	readers []*reader
 }
@@ -183,6 +189,9 @@ func (i *interrogation) interrogate(queued *equipment.QueuedRequest, silenceTime
 		}
 	}
 	link := server.link
+	if last := i.lastRequest; last != nil && last.link != link && !last.isAnswered() {
+		i.lastRequest, i.oldResponseCount = nil, min(i.oldResponseCount+1, maxOldResponseCount)
+	}
 	waitForResponse := func(open *exchange) error {
 		ctx, cancel := context.WithCancelCause(context.Background())
 		defer cancel(nil)
@@ -203,20 +212,23 @@ func (i *interrogation) interrogate(queued *equipment.QueuedRequest, silenceTime
 	for responseCount := 1; ; responseCount++ {
 		values, started, err := i.startRequest(link, timeout)
 		if err == nil {
-			err = waitForResponse(started)
+			i.lastRequest, err = started, waitForResponse(started)
 		}
-		if err != nil || link.isSynchronized {
+		oldResponseCount := max(server.oldResponseCount, i.oldResponseCount)
+		if err != nil || oldResponseCount == 0 {
 			return values, started, err
 		}
-		if !link.hasSentEvents.Load() {
-			link.isSynchronized = link.waitForSilence(i.times.GetMedian()+equipment.SilenceMargin, timeout) && !link.hasSentEvents.Load()
+		isSynchronized := !link.hasSentEvents.Load() && link.waitForSilence(i.times.GetMedian()+equipment.SilenceMargin, timeout) && !link.hasSentEvents.Load()
+		if longestInterval = max(longestInterval, time.Since(started.sentAt)); !isSynchronized && responseCount > oldResponseCount {
+			isSynchronized = link.waitForSilence(longestInterval+equipment.SilenceMargin, time.Duration(responseCount)*longestInterval) || oldResponseCount == maxOldResponseCount
+			// Further responses show that the count was too low, as after a restart during a backlog.
+			i.oldResponseCount = maxOldResponseCount
 		}
-		if longestInterval = max(longestInterval, time.Since(started.sentAt)); !link.isSynchronized && responseCount > server.oldResponseCount {
-			link.waitForSilence(longestInterval+equipment.SilenceMargin, time.Duration(responseCount)*longestInterval)
-			link.isSynchronized = true
-		}
-		if link.isSynchronized {
-			server.oldResponseCount = 0
+		if isSynchronized {
+			link.isSynchronized, server.oldResponseCount, i.oldResponseCount = true, 0, 0
+		} else if i.unit.IsSilent.Store(false); link.isSynchronized && server.queue.HasMoreUrgentRequest(queued) {
+			// A common address that returns from an outage must not delay the commands of the others.
+			return nil, nil, errPreempted
 		}
 	}
 }

@@ -130,9 +130,10 @@ func (d *driver) readRangeOrPoints(ctx context.Context, priority equipment.Prior
 func (d *driver) readRange(ctx context.Context, priority equipment.Priority, span addressRange, values readings) error {
 	read := d.newRequest(priority, newRead(*d.settings.Unit, span), d.times.GetReadTimes(span))
 	read.recordTime = func(sample time.Duration) { d.times.RecordRead(span, sample) }
+	startedAt := time.Now()
 	response, err := d.connection.sendRepeatable(ctx, read)
 	if getException(err) == exceptionBusy && ctx.Err() == nil {
-		d.times.RecordBusyReadTimeout()
+		d.times.RecordBusyReadTimeout(startedAt)
 		d.probeIdleDevice(ctx, priority)
 	}
 	if err != nil {
@@ -145,16 +146,21 @@ func (d *driver) readRange(ctx context.Context, priority equipment.Priority, spa
 // probeIdleDevice must follow a read that was refused as busy. If d is travelling, only a read of another device shows whether that
 // keeps the whole server busy.
 func (d *driver) probeIdleDevice(ctx context.Context, priority equipment.Priority) {
-	index := slices.IndexFunc(d.connection.drivers, func(other *driver) bool {
+	isIdle := func(other *driver) bool {
 		return other.isGapMeasured.Load() && !other.unit.IsSilent.Load() && !other.times.IsTravelling()
-	})
+	}
+	// A device of the same unit is refused whether the unit or the whole server is busy.
+	index := slices.IndexFunc(d.connection.drivers, func(other *driver) bool { return other.unit == d.unit && isIdle(other) })
+	if index < 0 {
+		index = slices.IndexFunc(d.connection.drivers, isIdle)
+	}
 	if index < 0 || !d.times.IsTravelling() {
 		return
 	}
-	idle := d.connection.drivers[index]
+	idle, startedAt := d.connection.drivers[index], time.Now()
 	priority.PromoteAt = time.Time{}
 	if _, err := d.connection.sendRepeatable(ctx, idle.newProbe(priority, idle.listRanges(idle.listConditions(false))[0])); getException(err) == exceptionBusy && ctx.Err() == nil {
-		idle.times.RecordBusyReadTimeout()
+		idle.times.RecordBusyReadTimeout(startedAt)
 	}
 }
 

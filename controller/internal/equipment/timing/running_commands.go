@@ -44,6 +44,8 @@ type runningCommand struct {
 	startedAt, timeoutAt time.Time
 	// travellingAt is the last reading of another position. It is zero if there has been none since the start.
 	travellingAt time.Time
+	// answeredAt is the end of the last reading, or else startedAt.
+	answeredAt time.Time
 	// overlapTimes has when the server first accepted a later command, or zero.
 	overlapTimes [relationCount]time.Time
 	// hasArrived means that the device has been read in position. wasInPosition means that it was there before.
@@ -84,7 +86,7 @@ func (d *Device) StartCommand(position string, operateTimeout time.Duration, isA
 		}
 	}
 	isInPosition := r.lastPositions[d] == position
-	r.commands[d] = &runningCommand{position: position, startedAt: now, timeoutAt: now.Add(operateTimeout), hasArrived: isInPosition, wasInPosition: isInPosition, isAccepted: isAccepted}
+	r.commands[d] = &runningCommand{position: position, startedAt: now, answeredAt: now, timeoutAt: now.Add(operateTimeout), hasArrived: isInPosition, wasInPosition: isInPosition, isAccepted: isAccepted}
 }
 
 // TerminateCommand takes the server's statement that the device's command has ended.
@@ -112,7 +114,7 @@ func (d *Device) RecordPosition(position string, readAt time.Time) {
 	switch command := r.commands[d]; {
 	case command == nil || command.hasArrived || readAt.Before(command.startedAt) || readAt.After(command.timeoutAt):
 	case position != command.position:
-		command.travellingAt = readAt
+		command.travellingAt, command.answeredAt = readAt, time.Now()
 	default:
 		command.hasArrived = true
 		d.runTimes.AddSample(max(command.travellingAt.Sub(command.startedAt), time.Nanosecond))
@@ -207,14 +209,14 @@ func (r *RunningCommands) RecordBusyRead() {
 	}
 }
 
-// RecordBusyReadTimeout takes a read that the server has refused as busy until its timeout. During the travel of another device,
-// that shows a server which runs one command at a time.
-func (d *Device) RecordBusyReadTimeout() {
+// RecordBusyReadTimeout takes a read that the server has refused as busy from startedAt until its timeout. During the travel of
+// another device, that shows a server which runs one command at a time, unless the travelling device could be read meanwhile.
+func (d *Device) RecordBusyReadTimeout(startedAt time.Time) {
 	r := &d.connection.Running
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	for device, command := range r.commands {
-		if command.isTravelling() && !r.commands[d].isTravelling() {
+		if command.isTravelling() && !command.answeredAt.After(startedAt) && !r.commands[d].isTravelling() {
 			d.recordConcurrency(d.getRelation(device), concurrencySerial)
 		}
 	}
