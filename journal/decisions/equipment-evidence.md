@@ -44,6 +44,6 @@ It has the same bytes at the same times in both runs. [Undetectable faults](unde
 | Busy refusals | The server answers every request | It does so until `commit_at`, and then refuses each for 2 s | Votes yes. In B it reports `failed` |
 | A serial Modbus server | Two commands have never overlapped, and the server accepts both | It refuses the second during a travel of 3 s | Votes yes. In B it reports `failed`, and votes no from then on |
 | A frozen, duplicated or mislabelled Modbus response | The unit is open and says so | It is closed, and the gateway sends the same frame | Takes it as open. The frame has no time, address or signature |
-| A signed -1 | The meter is healthy, and reads -1 | It is dead, and the gateway sets every bit, also of a `ready` point that must be 1 | Takes it as -1. Only a `ready` point that all ones fail tells them apart |
+| A signed -1 | The meter is healthy, and reads -1 | It is dead, and the gateway sets every bit, also of a `ready` point that must be 1 | Refuses such a configuration. Only a point that all ones fail tells them apart |
 | A persistent IEC 104 output | The outstation pulses its relay, and the device is stuck | It keeps the relay set | Reports `failed`. In B the device can move later, and only an opposite command without a GO could prevent that |
 | Loss beyond the window | The execute is lost for good | It would arrive after 3 s | Resets the connection, which a server with one connection may not learn |

@@ -171,6 +171,8 @@ func (m *Modbus) validate(problems *problemList, key string, operateTimeout time
 	for index, name := range names {
 		problems.require(len(ListNonzeroConditions(m.Positions[name].Status))+len(ListNonzeroConditions(m.Ready)) > 0, key+".positions."+name+".status",
 			"a dead device whose points read 0 would match it; add a point that is not 0, such as a second contact or a health bit, here or to ready")
+		problems.require(!m.acceptsAllOnesAsMinusOne(m.Positions[name].Status), key+".positions."+name+".status",
+			"a dead device whose bits all read 1 would match its signed range as -1; add to ready a bit that must be 0, or any register that is never 0xffff, with min: 0")
 		for _, other := range names[:index] {
 			a, b := m.Positions[other], m.Positions[name]
 			problems.require(len(listExcluding(a.Status, b.Status, Condition.excludes)) > 0, key+".positions", statusOverlapFormat, other, name)
@@ -179,6 +181,15 @@ func (m *Modbus) validate(problems *problemList, key string, operateTimeout time
 			problems.require(!isToggle, key+".positions", "%q and %q have the same command", other, name)
 		}
 	}
+}
+
+// acceptsAllOnesAsMinusOne reports whether status has a signed range, and no point tells -1 from a device whose bits all read 1.
+func (m *Modbus) acceptsAllOnesAsMinusOne(status []Condition) bool {
+	isBit := func(c Condition) bool { return c.GetLocation().Table.IsBit() }
+	rejectsAllOnes := func(c Condition) bool { return isBit(c) && !c.IsMetBy(1) || !isBit(c) && !c.IsMetBy(AllOnes) }
+	// The driver itself refuses -1 if ready has only registers, and each reads AllOnes without expecting it.
+	isCheckedByDriver := len(m.Ready) > 0 && !slices.ContainsFunc(m.Ready, func(c Condition) bool { return isBit(c) || c.Value != nil && *c.Value == AllOnes })
+	return slices.ContainsFunc(status, func(c Condition) bool { return c.IsSigned }) && !isCheckedByDriver && !slices.ContainsFunc(slices.Concat(status, m.Ready), rejectsAllOnes)
 }
 
 func validateConditions(problems *problemList, key string, conditions []Condition) {
