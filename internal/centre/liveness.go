@@ -38,7 +38,10 @@ func SaveLiveness(db *database.Database, stations *fleet.Fleet, now time.Time, r
 					}
 					station.LastContact = slices.MaxFunc([]time.Time{station.ReportedAt, decision.TruncateTime(heardAt)}, time.Time.Compare)
 					station.CaughtUpAt, heard = now, append(heard, member)
-					if reply.NeedsHeartbeats = reply.NeedsHeartbeats || station.HasBacklog; !station.HasBacklog {
+					// After an outage, a relay can list a member before it has heard of that member's backlog. So only a report ends a gap.
+					if station.HasBacklog || now.Sub(station.DeliveredUntil).Abs() > MaxGroupLag {
+						reply.NeedsHeartbeats = true
+					} else {
 						station.DeliveredUntil = now
 					}
 					t.SetStation(member, station)
