@@ -13,7 +13,8 @@ Most bugs that were found later, and leads that nobody had reproduced, have only
 
 | Area | Bug | State | Test, argument or attempt |
 |---|---|---|---|
-| Equipment | A failed meter reads as a dead line. An old interrogation passes the last check | Fixed | More than one old response for an earlier process is not covered, and has no test |
+| Equipment | A failed meter reads as a dead line | Fixed | |
+| | An old interrogation passes the last check | Fixed, but for two cases | Open: `RepeatedBurstsOfEventsPassAnOldResponse`, `IrregularOldResponsesPassAfterARestart` |
 | | A signed -1 is unreadable. A float fails its own bound | Fixed | |
 | | `switched` with no command after a late trip, or after a held command while the controller was down (known issue) | Fixed | |
 | | A held command reverses the next action. A crew's operation becomes a result. SIGTERM in travel raises `unconfirmed` | Fixed | |
@@ -62,7 +63,7 @@ Most bugs that were found later, and leads that nobody had reproduced, have only
 | | Fields count characters. A lost race blocks a text. The prediction, reversed text, "Test", the filter and early votes mislead | Fixed | |
 | | Decisions in doubt and acknowledged incidents are undercounted. The totals differ | Fixed | |
 | | A false last contact, a false `tower_silent`, a tower's alarm that is not found, a false "stays listed", and refused vote buttons | Fixed | |
-| Reports | An export at a centre lacks decisions: in an overload, in a backlog, after an unmounted disk, with two silent stations, or after a rollback (known issue) | Fixed | |
+| Reports | An export at a centre lacks decisions: in an overload, in a backlog, after an unmounted disk, with two silent stations, or after a rollback (known issue) | Fixed, but for one case | Open, also for state points: `ReportThatTheNetworkHasHeldCountsAsNew` |
 | | It lacks those of the last minute, of one silent station, or of stations that have never reported | Open | `ExportAtACentreLacksTheLastMinute`, `ExportLacksTheUnproposedDecisionOfOneSilentStation`, `ExportLacksTheDecisionsOfStationsThatHaveNeverReported` |
 | | A station's export lacks the decision of a silent holder | Impossible | [Argument](undetectable-faults.md#disks) |
 | | It lacks that of a holder beyond the 80 nearest nodes | Open | `ExportInANewFleetMissesADistantHolder` |
@@ -87,7 +88,7 @@ Most bugs that were found later, and leads that nobody had reproduced, have only
 | | It lacks the reports from or to a removed station | Not yet attempted | |
 | | A lost log leaves a day's exports incomplete. Three failed reads drop a sound block | Open | `SpanOfALostLogStaysIncompleteAfterItsDecisionsReturn`, `ThreeFailedReadsOfASoundTableCountAsDamage` |
 | | A data directory that is moved during a start is created again | Open | `DirectoryThatIsMovedDuringAStartIsCreatedAgain` |
-| | `pending` past the deadline after a reboot, `recovering` while no node answers, and a split that a lost disk hides | Impossible | [Arguments](undetectable-faults.md#disks), unchecked. A centre now passes on what it knows |
+| | `pending` past the deadline after a reboot, `recovering` while no node answers, and a split that a lost disk hides | Impossible | [Arguments](undetectable-faults.md#disks). A centre now passes on what it knows |
 | | `pending` past the deadline after a pause. `recovering` with differing fleet files, and once for 3.4 s | Not yet attempted | |
 | Clocks | A wrong clock executes early just after a wired relay's pause (known issue) | Fixed | |
 | | A jump of a clock, or a pause of most towers, mistimes a switch with no alarm | Fixed for the alarm | The right time is [impossible](undetectable-faults.md#clocks) |
@@ -98,7 +99,7 @@ Most bugs that were found later, and leads that nobody had reproduced, have only
 | | A stale sample gave `clock_offset` for 20 s | Not yet attempted | Three attempts before 0.5.0 failed |
 | | A step of every clock gives NO-GO | Open | `StepOfEveryClockGivesNoGoWithoutLoss` |
 | Network | A centre's calls overflow a field relay. Handshakes with a dark tower fill a link | Fixed | The second only below 5% loss |
-| | NO-GO with a station or tower that has lost both wired relays, or with one of three relays cut off | Fixed, but for one case | Open: `NATSeparatesATowerThatHasLostBothWiredRelays` |
+| | NO-GO with a station or tower that has lost both wired relays, or with one of three relays cut off | Fixed, but for two cases | Open: `NATSeparatesATowerThatHasLostBothWiredRelays`, `FieldRelayBehindANATLosesBothWiredRelays` |
 | | NO-GO with a distant field relay behind a NAT | Fixed, but for one case | Open: `FirstRequestAcrossManyNATsWithoutACentreIsBusy` |
 | | Calls have no failover. A reload misses scheduled decisions and `link_rate` | Fixed | |
 | | Ended decisions hold slots. A dead member stops its partner's recovery | Fixed | |
