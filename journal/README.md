@@ -12,11 +12,14 @@ Each file has a problem, the options tried with their numbers, and the choice. A
 - [The API certificate and local commands](decisions/api-certificate.md)
 - [A backup hub for late decisions](decisions/backup-hub.md)
 - [A second link for each station](decisions/backup-link.md)
+- [The state of each bug of 0.5.0](decisions/bugs-of-0.5.0.md)
 - [A busy host is not a slow link](decisions/busy-hosts.md)
 - [The catalogue of actions and devices](decisions/catalogue.md)
+- [Admission of calls](decisions/call-admission.md)
 - [Ordinary cellular delay: swings, smooth jitter and idle modems](decisions/cellular-delay.md)
 - [Actions at a centre](decisions/centre-actions.md)
 - [Alarms at the centre: its own timer, and a history](decisions/centre-alarms.md)
+- [What a centre may lack](decisions/centre-coverage.md)
 - [The centre's database](decisions/centre-database.md)
 - [Getting every decision to a control centre](decisions/centre-feed.md)
 - [Wrong clocks](decisions/clocks.md)
@@ -32,11 +35,13 @@ Each file has a problem, the options tried with their numbers, and the choice. A
 - [Early execution (`max_skew`)](decisions/early-execution.md)
 - [Checking the equipment path against the devices' records](decisions/equipment-check.md)
 - [What a protocol's driver has to do](decisions/equipment-driver.md)
+- [Evidence from the equipment](decisions/equipment-evidence.md)
 - [The event stream and the cost of the API](decisions/event-stream.md)
 - [Execution splits](decisions/execution.md)
 - [A wire format that later releases can extend](decisions/extensible-wire.md)
 - [Failover](decisions/failover.md)
 - [Judging each decision by its own faults](decisions/fault-scope.md)
+- [Whom a node compares its fleet file with, and when it has caught up](decisions/fleet-catch-up.md)
 - [Measurements of 0.1.0](decisions/first-measurements.md)
 - [Flaky tests](decisions/flaky-tests.md)
 - [The final figures](decisions/final-figures.md)
@@ -76,6 +81,7 @@ Each file has a problem, the options tried with their numbers, and the choice. A
 - [When relays report through a root](decisions/root.md)
 - [One layer for control messages](decisions/rpc-layer.md)
 - [2,000 stations on 32 cores](decisions/saturated-machine.md)
+- [Refusals that the members save](decisions/saved-refusals.md)
 - [The centre's IEC 104 server](decisions/scada.md)
 - [One scheduler for a station's bottleneck](decisions/scheduler.md)
 - [Exit codes, waiting and alerts](decisions/scripts-and-alerts.md)
